@@ -1,0 +1,23 @@
+package io.domicile.core.host;
+
+/**
+ * Sizes and times of a shard. The simulator lowers them to reach rare paths.
+ *
+ * @param supportMillis how long a follower refuses other candidates after a heartbeat; equal on all nodes
+ * @param checkpointBytes log size, or size of unsaved changes, that starts a checkpoint
+ * @param retainedLogBytes applied entries kept in memory for followers that are behind
+ * @param chunkBytes size of one message of replication, catch-up or a move
+ * @param cachedCustomers decoded customer headers kept in memory
+ * @param maxPendingRequests waiting and uncommitted requests above which new ones are shed
+ */
+public record ShardSettings(
+        long supportMillis,
+        long checkpointBytes,
+        long retainedLogBytes,
+        int chunkBytes,
+        int cachedCustomers,
+        int maxPendingRequests,
+        long idempotencyRetentionMillis) {
+    public static final ShardSettings DEFAULT =
+            new ShardSettings(600, 64 << 20, 64 << 20, 512 << 10, 200_000, 20_000, 24 * 3_600_000L);
+}

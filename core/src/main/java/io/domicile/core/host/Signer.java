@@ -1,0 +1,9 @@
+package io.domicile.core.host;
+
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.wire.Signed;
+
+/** Signs erasure statements and receipts with the node's key. */
+public interface Signer {
+    Signed sign(ByteString body);
+}

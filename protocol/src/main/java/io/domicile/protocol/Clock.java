@@ -1,0 +1,23 @@
+package io.domicile.protocol;
+
+/** The only source of time for code that also runs in the simulator. */
+public interface Clock {
+    /** The machine's clocks. */
+    Clock SYSTEM = new Clock() {
+        @Override
+        public long getMonotonicNanos() {
+            return System.nanoTime();
+        }
+
+        @Override
+        public long getWallMillis() {
+            return System.currentTimeMillis();
+        }
+    };
+
+    /** Never decreases. Its origin is arbitrary, and it may stop while the machine is suspended. */
+    long getMonotonicNanos();
+
+    /** Milliseconds since the Unix epoch. It may step in either direction. */
+    long getWallMillis();
+}

@@ -1,0 +1,38 @@
+package io.domicile.protocol;
+
+import java.util.HexFormat;
+
+/** The keyed 128-bit digest of a customer id. Digests are ordered as unsigned integers. */
+public record Digest(long high, long low) implements Comparable<Digest> {
+    public static final Digest MIN = new Digest(0, 0);
+    public static final Digest MAX = new Digest(-1, -1);
+    private static final int HEX_LENGTH = 32;
+
+    /** Parses the output of {@link #toString}. */
+    public static Digest parseHex(String text) {
+        if (text.length() != HEX_LENGTH) {
+            throw new IllegalArgumentException("a digest has 32 hexadecimal digits, not " + text.length());
+        }
+        return new Digest(HexFormat.fromHexDigitsToLong(text, 0, 16), HexFormat.fromHexDigitsToLong(text, 16, 32));
+    }
+
+    /** Returns the home of the group that owns this digest until its first release. */
+    public int getInitialHome() {
+        return (int) Long.remainderUnsigned(low, Topology.REGION_COUNT);
+    }
+
+    /** Returns the next digest in order. {@link #MAX} wraps to {@link #MIN}. */
+    public Digest getSuccessor() {
+        return new Digest(low == -1 ? high + 1 : high, low + 1);
+    }
+
+    @Override
+    public int compareTo(Digest other) {
+        return high != other.high ? Long.compareUnsigned(high, other.high) : Long.compareUnsigned(low, other.low);
+    }
+
+    @Override
+    public String toString() {
+        return HexFormat.of().toHexDigits(high) + HexFormat.of().toHexDigits(low);
+    }
+}

@@ -1,0 +1,28 @@
+package io.domicile.protocol;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/** Computes customer digests: HMAC-SHA-256 under the cluster secret, truncated. Not thread-safe. */
+public final class Digester {
+    private static final String ALGORITHM = "HmacSHA256";
+
+    private final Mac mac;
+
+    public Digester(byte[] clusterSecret) {
+        try {
+            mac = Mac.getInstance(ALGORITHM);
+            mac.init(new SecretKeySpec(clusterSecret, ALGORITHM));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("the JDK lacks " + ALGORITHM, e);
+        }
+    }
+
+    public Digest computeDigest(String customerId) {
+        ByteBuffer hash = ByteBuffer.wrap(mac.doFinal(customerId.getBytes(StandardCharsets.UTF_8)));
+        return new Digest(hash.getLong(), hash.getLong());
+    }
+}

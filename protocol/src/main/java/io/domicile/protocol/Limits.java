@@ -1,0 +1,34 @@
+package io.domicile.protocol;
+
+/** Published limits, and the timing constants on which clients and nodes must agree. */
+public final class Limits {
+    public static final int MAX_CUSTOMER_ID_BYTES = 128;
+    public static final int MAX_KEY_BYTES = 512;
+    public static final int MAX_IDEMPOTENCY_KEY_BYTES = 255;
+    public static final int MAX_VALUE_BYTES = 4 << 20;
+    public static final int MAX_OPERATIONS = 128;
+
+    /** Bounds the keys and values of a transaction, and separately the values of its result. */
+    public static final int MAX_TRANSACTION_BYTES = 8 << 20;
+
+    public static final int MAX_SCAN_RECORDS = 10_000;
+
+    /** A scan page ends with the record that reaches this size. */
+    public static final int SCAN_PAGE_BYTES = 1 << 20;
+
+    public static final int MAX_LISTED_MOVES = 1000;
+
+    /** Bounds a frame on any connection. The largest entry holds a transaction and its stored result. */
+    public static final int MAX_FRAME_BYTES = 24 << 20;
+
+    /** Contents are sent only this long after the send time of a request that confirmed residence. */
+    public static final long RESIDENCE_WINDOW_MILLIS = 2_000;
+
+    /** A shard refuses a request that it could not start within this time. */
+    public static final long MAX_SERVER_WAIT_MILLIS = 1_000;
+
+    /** A request id older than this, by the customer's watermark, is refused. */
+    public static final long REQUEST_ID_RETENTION_MILLIS = 120_000;
+
+    private Limits() {}
+}

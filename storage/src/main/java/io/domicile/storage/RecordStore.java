@@ -1,0 +1,98 @@
+package io.domicile.storage;
+
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.StoredRecord;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The applied state of one shard: a header and ordered records per customer.
+ *
+ * <p>Only the shard's thread calls it, and callbacks run later on that thread, never inside the call that registered
+ * them. A change is visible at once and durable after the next checkpoint. After a crash each customer, independently
+ * of the others, is in exactly one of its past states, no older than the last completed checkpoint.
+ *
+ * <p>Keys are ordered as unsigned bytes. A store may drop a record whose nonzero {@code expires_at_millis} is at most
+ * its customer's {@code watermark_millis}, and may return it until then. A read that meets corrupt data throws, and
+ * the next open reports {@link #isDamaged}.
+ */
+public interface RecordStore extends AutoCloseable {
+    /** A customer's position in its history. */
+    record IndexEntry(Digest digest, long sequence) {}
+
+    /** A replacement for all records of one customer, built in several steps and invisible until installed. */
+    interface Import {
+        /** Adds or deletes records. A later mutation of a key overrides an earlier one. */
+        void add(List<StoredRecord> mutations);
+
+        /** Atomically replaces the customer's header and records. The header has the import's generation. */
+        void install(CustomerHeader header);
+
+        void discard();
+    }
+
+    @Nullable
+    CustomerHeader getHeader(Digest digest);
+
+    @Nullable
+    StoredRecord getRecord(Digest digest, ByteString key);
+
+    /**
+     * Visits the records with {@code fromKey <= key < toKey} until {@code visitor} returns false.
+     *
+     * @param toKey null for no upper bound
+     * @param reverse visit in descending order
+     */
+    void scanRecords(
+            Digest digest,
+            ByteString fromKey,
+            @Nullable ByteString toKey,
+            boolean reverse,
+            Predicate<StoredRecord> visitor);
+
+    /**
+     * Atomically sets the header and applies mutations, in order.
+     *
+     * @param clear remove all earlier records first; always true if the header raises the generation
+     */
+    void apply(Digest digest, CustomerHeader header, boolean clear, List<StoredRecord> mutations);
+
+    /** Starts an import. A customer has at most one, which the caller ends before the generation passes it. */
+    Import beginImport(Digest digest, int generation);
+
+    /** Lists at most {@code limit} customers from {@code first} to {@code last} inclusive, in digest order. */
+    List<IndexEntry> listCustomers(Digest first, Digest last, int limit);
+
+    /** Lists the customers whose header has {@code has_unfinished_moves}, in digest order. */
+    List<Digest> listCustomersWithUnfinishedMoves();
+
+    /** Makes every earlier change durable. The caller has at most one checkpoint or purge in progress. */
+    void checkpoint(Runnable onDurable);
+
+    /**
+     * Does a checkpoint, then physically erases, from files and memory, all record data (imports included) whose
+     * generation was below its customer's when the call was made. That covers data written before a crash.
+     */
+    void purge(Runnable onErased);
+
+    /** Returns the size of the changes that await a checkpoint. */
+    long getDirtyBytes();
+
+    /** Returns false while the disk is too full for more changes. It becomes true again once there is space. */
+    boolean hasCapacity();
+
+    /**
+     * Returns whether corrupt or missing data made the store drop customers. Those that remain are each in one of their
+     * past states. It stays true, across restarts too, until a checkpoint that follows {@link #clearDamage}.
+     */
+    boolean isDamaged();
+
+    void clearDamage();
+
+    /** Releases resources without making anything durable. */
+    @Override
+    void close();
+}
