@@ -1,0 +1,77 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.domicile</groupId>
+    <artifactId>domicile-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+
+  <artifactId>domicile-testing</artifactId>
+  <description>Simulation, architecture and integration tests. Not shipped.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.domicile</groupId>
+      <artifactId>domicile-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.domicile</groupId>
+      <artifactId>domicile-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.domicile</groupId>
+      <artifactId>domicile-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.domicile</groupId>
+      <artifactId>domicile-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.domicile</groupId>
+      <artifactId>domicile-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.domicile</groupId>
+      <artifactId>domicile-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.domicile</groupId>
+      <artifactId>domicile-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.domicile</groupId>
+      <artifactId>domicile-cli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.domicile</groupId>
+      <artifactId>domicile-storage</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+</project>
