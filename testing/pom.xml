@@ -63,6 +63,12 @@
     <plugins>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <environmentVariables>
+            <!-- bin/domicile runs the jars of this build instead of starting a nested one. -->
+            <DOMICILE_LIB_DIRECTORY>${maven.multiModuleProjectDirectory}/cli/target/lib</DOMICILE_LIB_DIRECTORY>
+          </environmentVariables>
+        </configuration>
         <executions>
           <execution>
             <goals>
