@@ -1,0 +1,102 @@
+package io.domicile.storage.disk;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** A real file. */
+final class ChannelFile implements DiskFile {
+    /** Caps each system call, and with it the native staging buffer that the JDK caches per thread. */
+    private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+    /** Aligned for direct I/O with any block size up to its own size. */
+    private static final ByteBuffer ZEROS = Arena.global()
+            .allocate(MAX_TRANSFER_BYTES, MAX_TRANSFER_BYTES)
+            .asByteBuffer()
+            .asReadOnlyBuffer();
+
+    private final Path path;
+    private final FileChannel channel;
+
+    ChannelFile(Path path, FileChannel channel) {
+        this.path = path;
+        this.channel = channel;
+    }
+
+    @Override
+    public long getSizeBytes() {
+        try {
+            return channel.size();
+        } catch (IOException e) {
+            throw describeFailure("read the size of", e);
+        }
+    }
+
+    @Override
+    public void read(long offset, ByteBuffer target) {
+        long nextOffset = offset;
+        try {
+            while (target.hasRemaining()) {
+                int byteCount = channel.read(sliceTransfer(target), nextOffset);
+                if (byteCount < 0) {
+                    throw new EOFException("offset " + nextOffset + " is past the end of the file");
+                }
+                target.position(target.position() + byteCount);
+                nextOffset += byteCount;
+            }
+        } catch (IOException e) {
+            throw describeFailure("read", e);
+        }
+    }
+
+    @Override
+    public void write(long offset, ByteBuffer source) {
+        long nextOffset = offset;
+        try {
+            while (source.hasRemaining()) {
+                int byteCount = channel.write(sliceTransfer(source), nextOffset);
+                source.position(source.position() + byteCount);
+                nextOffset += byteCount;
+            }
+        } catch (IOException e) {
+            throw describeFailure("write", e);
+        }
+    }
+
+    @Override
+    public void writeZeros(long offset, long lengthBytes) {
+        for (long writtenBytes = 0; writtenBytes < lengthBytes; writtenBytes += MAX_TRANSFER_BYTES) {
+            write(offset + writtenBytes, ZEROS.slice(0, (int) Math.min(MAX_TRANSFER_BYTES, lengthBytes - writtenBytes)));
+        }
+    }
+
+    @Override
+    public void sync() {
+        try {
+            channel.force(false);
+        } catch (IOException e) {
+            throw describeFailure("sync", e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            channel.close();
+        } catch (IOException e) {
+            throw describeFailure("close", e);
+        }
+    }
+
+    private static ByteBuffer sliceTransfer(ByteBuffer buffer) {
+        return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
+    }
+
+    private UncheckedIOException describeFailure(String operation, IOException cause) {
+        return new UncheckedIOException("Cannot " + operation + " " + path + ": " + cause.getMessage(), cause);
+    }
+}

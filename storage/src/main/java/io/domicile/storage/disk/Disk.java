@@ -1,0 +1,45 @@
+package io.domicile.storage.disk;
+
+import java.util.List;
+
+/**
+ * One flat directory of preallocated files, and the background queues that work on them.
+ *
+ * <p>File operations block, may be called from any thread, and throw {@link java.io.UncheckedIOException} on failure.
+ * Creations, renames and deletions are durable only after {@link #syncDirectory}. Whoever opens a file or a queue
+ * closes it.
+ */
+public interface Disk {
+    /** Returns the file names in ascending order. */
+    List<String> listFiles();
+
+    /**
+     * Creates a file or extends it with zeros until it has at least {@code sizeBytes}, and syncs it. A crash can leave
+     * a shorter file.
+     *
+     * @return false, with nothing changed, if the disk is out of space
+     */
+    boolean allocateFile(String name, long sizeBytes);
+
+    /** Opens an existing file for access through the page cache. */
+    DiskFile openFile(String name);
+
+    /**
+     * Opens an existing file for access that bypasses the page cache. Offsets and lengths must be multiples of the file
+     * system's block size.
+     */
+    DiskFile openDirectFile(String name);
+
+    /** Deletes a file without overwriting it. */
+    void deleteFile(String name);
+
+    /** Atomically renames a file, replacing any file named {@code newName}. Open handles stay valid. */
+    void renameFile(String oldName, String newName);
+
+    void syncDirectory();
+
+    long getUsableBytes();
+
+    /** Creates a serial queue that runs concurrently with all other queues. */
+    WorkQueue openQueue(String name);
+}

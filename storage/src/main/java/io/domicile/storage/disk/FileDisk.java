@@ -1,0 +1,160 @@
+package io.domicile.storage.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** A real directory, with one thread per queue. */
+public final class FileDisk implements Disk {
+    private final Path directory;
+    private final FileStore fileStore;
+    private final Executor completionExecutor;
+    private final Consumer<Throwable> fatalErrorHandler;
+
+    /**
+     * Opens an existing directory.
+     *
+     * @param completionExecutor runs a completion on the shard's thread
+     * @param fatalErrorHandler called on a background thread when a task fails; it must stop the process
+     */
+    public FileDisk(Path directory, Executor completionExecutor, Consumer<Throwable> fatalErrorHandler) {
+        this.directory = directory.toAbsolutePath();
+        this.completionExecutor = completionExecutor;
+        this.fatalErrorHandler = fatalErrorHandler;
+        try {
+            this.fileStore = Files.getFileStore(directory);
+        } catch (IOException e) {
+            throw describeFailure("open", directory, e);
+        }
+    }
+
+    /** Makes the entries of {@code directory} durable. */
+    public static void syncDirectory(Path directory) {
+        try (FileChannel channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+        } catch (IOException e) {
+            throw describeFailure("sync", directory, e);
+        }
+    }
+
+    @Override
+    public void syncDirectory() {
+        syncDirectory(directory);
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    @Override
+    public List<String> listFiles() {
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.map(path -> path.getFileName().toString()).sorted().toList();
+        } catch (IOException e) {
+            throw describeFailure("list", directory, e);
+        }
+    }
+
+    @Override
+    public boolean allocateFile(String name, long sizeBytes) {
+        Path path = directory.resolve(name);
+        boolean existed = Files.exists(path);
+        try {
+            long oldSizeBytes = existed ? Files.size(path) : 0;
+            if (sizeBytes - oldSizeBytes > getUsableBytes()) {
+                return false;
+            }
+            try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
+                try {
+                    new ChannelFile(path, channel).writeZeros(oldSizeBytes, sizeBytes - oldSizeBytes);
+                } catch (UncheckedIOException e) {
+                    channel.truncate(oldSizeBytes);
+                    throw e.getCause();
+                }
+                new ChannelFile(path, channel).sync();
+            }
+            return true;
+        } catch (IOException e) {
+            // The JDK does not expose errno, so ENOSPC and EDQUOT are recognizable only by their messages.
+            String message = String.valueOf(e.getMessage());
+            if (!message.contains("No space left on device") && !message.contains("quota exceeded")) {
+                throw describeFailure("allocate", path, e);
+            }
+            if (!existed && Files.exists(path)) {
+                deleteFile(name);
+            }
+            return false;
+        }
+    }
+
+    @Override
+    public DiskFile openFile(String name) {
+        return openChannel(name, READ, WRITE);
+    }
+
+    @Override
+    public DiskFile openDirectFile(String name) {
+        return openChannel(name, READ, WRITE, ExtendedOpenOption.DIRECT);
+    }
+
+    private DiskFile openChannel(String name, OpenOption... options) {
+        Path path = directory.resolve(name);
+        try {
+            return new ChannelFile(path, FileChannel.open(path, options));
+        } catch (IOException e) {
+            throw describeFailure("open", path, e);
+        }
+    }
+
+    @Override
+    public void deleteFile(String name) {
+        try {
+            Files.delete(directory.resolve(name));
+        } catch (IOException e) {
+            throw describeFailure("delete", directory.resolve(name), e);
+        }
+    }
+
+    @Override
+    public void renameFile(String oldName, String newName) {
+        try {
+            Files.move(directory.resolve(oldName), directory.resolve(newName), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw describeFailure("rename", directory.resolve(oldName), e);
+        }
+    }
+
+    @Override
+    public long getUsableBytes() {
+        try {
+            return fileStore.getUsableSpace();
+        } catch (IOException e) {
+            throw describeFailure("read the usable space of", directory, e);
+        }
+    }
+
+    @Override
+    public WorkQueue openQueue(String name) {
+        Path parent = directory.getParent();
+        String threadName = parent == null ? name : parent.getFileName() + "-" + name;
+        return new ThreadWorkQueue(threadName, completionExecutor, fatalErrorHandler);
+    }
+
+    private static UncheckedIOException describeFailure(String operation, Path path, IOException cause) {
+        return new UncheckedIOException("Cannot " + operation + " " + path + ": " + cause, cause);
+    }
+}

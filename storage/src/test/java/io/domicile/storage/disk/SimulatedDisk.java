@@ -1,0 +1,265 @@
+package io.domicile.storage.disk;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A deterministic in-memory device with fault injection, for one node. It has no threads: background work runs in
+ * events of the injected scheduler. A <em>mutation</em> is a write, a sync or a directory operation.
+ */
+public final class SimulatedDisk {
+    /** The simulator's event queue. */
+    public interface Scheduler {
+        void schedule(long delayNanos, Runnable event);
+    }
+
+    /**
+     * The device's parameters.
+     *
+     * @param sectorBytes the unit in which a crash tears writes, and the alignment of direct I/O
+     * @param minTaskNanos lower bound of a background task's duration
+     * @param maxTaskNanos upper bound of a background task's duration
+     */
+    public record Settings(int sectorBytes, long minTaskNanos, long maxTaskNanos) {
+        public static final Settings DEFAULT = new Settings(64, 100_000, 2_000_000);
+    }
+
+    /** An immutable copy of the device. */
+    public static final class Snapshot {
+        private final SimulatedFileSystem fileSystem;
+
+        private Snapshot(SimulatedFileSystem fileSystem) {
+            this.fileSystem = fileSystem;
+        }
+    }
+
+    /** Unwinds the code that reached an armed crash point. It is an Error so that storage code does not catch it. */
+    public static final class CrashPoint extends Error {
+        private static final long serialVersionUID = 1;
+        private final transient Runnable listener;
+
+        private CrashPoint(Runnable listener) {
+            super("Simulated crash point", null, false, false);
+            this.listener = listener;
+        }
+
+        void notifyListener() {
+            listener.run();
+        }
+    }
+
+    private static final double[] KEEP_PROBABILITIES = {0, 0.5, 0.5, 0.9, 1};
+
+    private final SplittableRandom random;
+    private final Scheduler scheduler;
+    private final Settings settings;
+    private final List<Runnable> stalledSteps = new ArrayList<>();
+    private SimulatedFileSystem fileSystem = new SimulatedFileSystem();
+    private long capacityBytes = 1L << 50;
+    private int processId;
+    private long mutationCount;
+    private boolean stalled;
+    private boolean failNextSync;
+    private boolean inBackgroundTask;
+    private @Nullable CrashPoint crashPoint;
+    private long mutationsUntilCrash;
+    private boolean crashInForeground;
+
+    public SimulatedDisk(long seed, Scheduler scheduler, Settings settings) {
+        this.random = new SplittableRandom(seed);
+        this.scheduler = scheduler;
+        this.settings = settings;
+    }
+
+    /** Opens a directory for the current process. The arguments are those of {@link FileDisk}. */
+    public Disk openDirectory(String name, Executor completionExecutor, Consumer<Throwable> fatalErrorHandler) {
+        return new SimulatedDirectory(this, name, completionExecutor, fatalErrorHandler);
+    }
+
+    /** Ends the process: handles, tasks and completions are gone, but unsynced changes stay in the page cache. */
+    public void killProcess() {
+        processId++;
+        crashPoint = null;
+        stalledSteps.clear();
+    }
+
+    /** Cuts the power: ends the process, and loses or tears whatever was not synced. */
+    public void crash() {
+        killProcess();
+        double keepProbability = KEEP_PROBABILITIES[random.nextInt(KEEP_PROBABILITIES.length)];
+        fileSystem.loseUnsyncedChanges(random, settings.sectorBytes, keepProbability);
+    }
+
+    /**
+     * Lets background tasks perform {@code allowedMutationCount} mutations, and aborts the task that attempts another.
+     *
+     * @param listener called then; it must call {@link #crash} or {@link #killProcess}
+     */
+    public void armCrashPoint(long allowedMutationCount, Runnable listener) {
+        crashPoint = new CrashPoint(listener);
+        mutationsUntilCrash = allowedMutationCount;
+        crashInForeground = false;
+    }
+
+    /**
+     * Like {@link #armCrashPoint}, but also counts mutations outside background tasks, such as those of recovery. There
+     * the caller catches {@link CrashPoint}, and the listener is not called.
+     */
+    public void armCrashPointIncludingForeground(long allowedMutationCount, Runnable listener) {
+        armCrashPoint(allowedMutationCount, listener);
+        crashInForeground = true;
+    }
+
+    public void disarmCrashPoint() {
+        crashPoint = null;
+    }
+
+    /** While stalled, no background task starts or completes. */
+    public void setStalled(boolean stalled) {
+        this.stalled = stalled;
+        if (!stalled) {
+            stalledSteps.forEach(this::scheduleStep);
+            stalledSteps.clear();
+        }
+    }
+
+    /** Sets the device's size. With 0, every allocation fails. */
+    public void setCapacityBytes(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    /** Makes the next sync throw without making anything durable. */
+    public void failNextSync() {
+        failNextSync = true;
+    }
+
+    /** Flips a random bit of a random nonempty file whose path starts with {@code pathPrefix}, if there is one. */
+    public boolean corruptRandomBit(String pathPrefix) {
+        List<String> paths = listPaths().stream()
+                .filter(path -> path.startsWith(pathPrefix) && getFileSizeBytes(path) > 0)
+                .toList();
+        if (paths.isEmpty()) {
+            return false;
+        }
+        String path = paths.get(random.nextInt(paths.size()));
+        corruptBit(path, random.nextInt(getFileSizeBytes(path)));
+        return true;
+    }
+
+    /** Flips a random bit of the byte at {@code offset}. */
+    public void corruptBit(String path, int offset) {
+        fileSystem.getFile(path).flipBit(offset, random.nextInt(Byte.SIZE));
+    }
+
+    /** Lists all files as {@code directory/name}, in ascending order. */
+    public List<String> listPaths() {
+        return List.copyOf(fileSystem.getFiles().keySet());
+    }
+
+    public int getFileSizeBytes(String path) {
+        return fileSystem.getFile(path).getSizeBytes();
+    }
+
+    /** Copies the device as a crash at this moment could leave it. */
+    public Snapshot takeSnapshot() {
+        return new Snapshot(copyAfterCrash(random, 0.5));
+    }
+
+    /** Ends the process and rolls the device back. */
+    public void restoreSnapshot(Snapshot snapshot) {
+        killProcess();
+        fileSystem = snapshot.fileSystem.copyFileSystem();
+    }
+
+    /** Ends the process and replaces the device with an empty one. */
+    public void wipe() {
+        killProcess();
+        fileSystem = new SimulatedFileSystem();
+    }
+
+    /** Returns an independent device with only what is certain to survive a crash. This device is unaffected. */
+    public SimulatedDisk copyDurableState(Scheduler copyScheduler) {
+        SimulatedDisk copy = new SimulatedDisk(0, copyScheduler, settings);
+        copy.fileSystem = copyAfterCrash(copy.random, 0);
+        return copy;
+    }
+
+    /** Searches all files, deleted files that were not overwritten, and bytes whose overwrite is not durable yet. */
+    public boolean containsBytes(byte[] pattern) {
+        return fileSystem.containsBytes(pattern);
+    }
+
+    public long getUsedBytes() {
+        return fileSystem.getUsedBytes();
+    }
+
+    public long getMutationCount() {
+        return mutationCount;
+    }
+
+    private SimulatedFileSystem copyAfterCrash(SplittableRandom crashRandom, double keepProbability) {
+        SimulatedFileSystem copy = fileSystem.copyFileSystem();
+        copy.loseUnsyncedChanges(crashRandom, settings.sectorBytes, keepProbability);
+        return copy;
+    }
+
+    SimulatedFileSystem getFileSystem() {
+        return fileSystem;
+    }
+
+    int getProcessId() {
+        return processId;
+    }
+
+    int getSectorBytes() {
+        return settings.sectorBytes;
+    }
+
+    long getUsableBytes() {
+        return Math.max(0, capacityBytes - getUsedBytes());
+    }
+
+    /** Schedules the start or the completion of a task, each of which takes half of the task's duration. */
+    void scheduleStep(Runnable step) {
+        scheduler.schedule(random.nextLong(settings.minTaskNanos, settings.maxTaskNanos + 1) / 2, () -> {
+            if (stalled) {
+                stalledSteps.add(step);
+            } else {
+                step.run();
+            }
+        });
+    }
+
+    <T> T runBackgroundTask(Supplier<T> task) {
+        inBackgroundTask = true;
+        try {
+            return task.get();
+        } finally {
+            inBackgroundTask = false;
+        }
+    }
+
+    void beginMutation() {
+        CrashPoint armedCrashPoint = crashPoint;
+        if (armedCrashPoint != null && (inBackgroundTask || crashInForeground) && mutationsUntilCrash-- == 0) {
+            crashPoint = null;
+            throw armedCrashPoint;
+        }
+        mutationCount++;
+    }
+
+    void beginSync() {
+        beginMutation();
+        if (failNextSync) {
+            failNextSync = false;
+            throw new UncheckedIOException(new IOException("Simulated sync failure"));
+        }
+    }
+}
