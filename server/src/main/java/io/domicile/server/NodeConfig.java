@@ -1,0 +1,112 @@
+package io.domicile.server;
+
+import io.domicile.server.json.InvalidJsonException;
+import io.domicile.server.json.StrictJson;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration file of one node.
+ *
+ * @param node the node's name in the topology
+ * @param logFile null to log to standard error
+ * @param logLevel one of {@link #LOG_LEVELS}
+ * @param caFile the certificate of the own jurisdiction's authority
+ * @param foreignCaFiles the certificate of each other jurisdiction's authority, by jurisdiction name
+ * @param memoryMib the memory that the record stores of all shards may use for caches and buffers
+ * @param listen where to bind, if that differs from the node's address in the topology
+ * @param dialOverrides where to connect to other nodes, by node name, if that differs from the topology
+ */
+public record NodeConfig(
+        int formatVersion,
+        String node,
+        Path topologyFile,
+        Path clusterSecretFile,
+        Path dataDirectory,
+        @Nullable Path logFile,
+        String logLevel,
+        Path caFile,
+        Path certFile,
+        Path keyFile,
+        Map<String, Path> foreignCaFiles,
+        int memoryMib,
+        @Nullable AddressOverride listen,
+        @Nullable Map<String, AddressOverride> dialOverrides) {
+    public static final int FORMAT_VERSION = 1;
+    public static final List<String> LOG_LEVELS = List.of("error", "warn", "info", "debug", "trace");
+    public static final int MIN_MEMORY_MIB = 16;
+
+    /** Replaces parts of a node's address. A null part keeps the topology's value. */
+    public record AddressOverride(
+            @Nullable String host,
+            @Nullable Integer port,
+            @Nullable Integer borderPort,
+            @Nullable Integer httpPort) {
+        public AddressOverride {
+            validatePort("port", port);
+            validatePort("border_port", borderPort);
+            validatePort("http_port", httpPort);
+        }
+
+        private static void validatePort(String name, @Nullable Integer port) {
+            if (port != null && (port < 1 || port > 65_535)) {
+                throw new IllegalArgumentException(name + " must be from 1 to 65535, not " + port);
+            }
+        }
+    }
+
+    public NodeConfig {
+        if (formatVersion != FORMAT_VERSION) {
+            throw new IllegalArgumentException("format_version must be " + FORMAT_VERSION + ", not " + formatVersion);
+        }
+        if (!LOG_LEVELS.contains(logLevel)) {
+            throw new IllegalArgumentException("log_level must be one of " + LOG_LEVELS + ", not '" + logLevel + "'");
+        }
+        if (memoryMib < MIN_MEMORY_MIB) {
+            throw new IllegalArgumentException("memory_mib must be at least " + MIN_MEMORY_MIB + ", not " + memoryMib);
+        }
+    }
+
+    /**
+     * Reads {@code file}, and resolves relative paths against its directory.
+     *
+     * @throws IllegalArgumentException if a field is unknown, missing or invalid
+     */
+    public static NodeConfig read(Path file) throws IOException {
+        try {
+            return StrictJson.parse(Files.readAllBytes(file), NodeConfig.class).resolvePaths(file.toAbsolutePath());
+        } catch (InvalidJsonException e) {
+            throw new IllegalArgumentException("node configuration " + file + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Writes the configuration with its paths as they are, so relative paths stay relative. */
+    public void write(Path file) throws IOException {
+        Files.writeString(file, StrictJson.encodeIndented(this));
+    }
+
+    private NodeConfig resolvePaths(Path file) {
+        Map<String, Path> resolvedCaFiles = new TreeMap<>();
+        foreignCaFiles.forEach((name, path) -> resolvedCaFiles.put(name, file.resolveSibling(path)));
+        return new NodeConfig(
+                formatVersion,
+                node,
+                file.resolveSibling(topologyFile),
+                file.resolveSibling(clusterSecretFile),
+                file.resolveSibling(dataDirectory),
+                logFile == null ? null : file.resolveSibling(logFile),
+                logLevel,
+                file.resolveSibling(caFile),
+                file.resolveSibling(certFile),
+                file.resolveSibling(keyFile),
+                resolvedCaFiles,
+                memoryMib,
+                listen,
+                dialOverrides);
+    }
+}

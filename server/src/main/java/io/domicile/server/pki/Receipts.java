@@ -1,0 +1,192 @@
+package io.domicile.server.pki;
+
+import static io.domicile.server.pki.CertificateAuthority.getSubjectAttribute;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ErasureStatement;
+import io.domicile.protocol.wire.Receipt;
+import io.domicile.protocol.wire.ReceiptHolder;
+import io.domicile.protocol.wire.Signed;
+import io.domicile.server.json.InvalidJsonException;
+import io.domicile.server.json.StrictJson;
+import io.domicile.server.pki.ReceiptJson.HolderJson;
+import io.domicile.server.pki.ReceiptJson.SignedJson;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+
+/** Converts erasure receipts to and from JSON, and verifies them offline. Failures are InvalidReceiptExceptions. */
+public final class Receipts {
+    public static final int FORMAT_VERSION = 1;
+
+    private Receipts() {}
+
+    /** Returns the JSON form of a signed {@link Receipt}, without verifying it. */
+    public static ReceiptJson convertToJson(Signed signed) {
+        Receipt receipt = parseBody(Receipt.parser(), signed);
+        String destination = receipt.getDestinationJurisdiction();
+        return new ReceiptJson(
+                receipt.getFormatVersion(),
+                receipt.getClusterId(),
+                receipt.getMoveId(),
+                receipt.getSourceJurisdiction(),
+                destination.isEmpty() ? null : destination,
+                getSubjectAttribute(parseCertificate(signed), BCStyle.CN),
+                receipt.getHoldersList().stream().map(Receipts::convertHolder).toList(),
+                new SignedJson(
+                        encodeBase64(signed.getBody()),
+                        encodeBase64(signed.getSignature()),
+                        encodeBase64(signed.getCertificate())));
+    }
+
+    /** Parses a receipt file, without verifying it. */
+    public static ReceiptJson parseJson(byte[] json) {
+        try {
+            return StrictJson.parse(json, ReceiptJson.class);
+        } catch (InvalidJsonException e) {
+            throw new InvalidReceiptException("the receipt is malformed: " + e.getMessage(), e);
+        }
+    }
+
+    /**
+     * Verifies that a node of the source jurisdiction signed the receipt, that the readable fields are the signed
+     * ones, and that every holder either signed a statement for this move or is retired.
+     *
+     * @param authority the certificate of the source jurisdiction's authority
+     */
+    public static void verifyReceipt(ReceiptJson json, X509Certificate authority) {
+        Signed signed = Signed.newBuilder()
+                .setBody(decodeBase64(json.signed().bodyBase64()))
+                .setSignature(decodeBase64(json.signed().signatureBase64()))
+                .setCertificate(decodeBase64(json.signed().certificateBase64()))
+                .build();
+        verifySignature("the receipt", signed, authority);
+        Receipt receipt = parseBody(Receipt.parser(), signed);
+        require(
+                receipt.getFormatVersion() == FORMAT_VERSION,
+                "format_version must be " + FORMAT_VERSION + ", not " + receipt.getFormatVersion());
+        require(convertToJson(signed).equals(json), "the readable fields differ from the signed bytes");
+        require(
+                receipt.getClusterId().equals(getSubjectAttribute(authority, BCStyle.O))
+                        && receipt.getSourceJurisdiction().equals(getSubjectAttribute(authority, BCStyle.ST)),
+                "the authority is not that of the receipt's cluster and source jurisdiction");
+        verifyHolders(receipt, authority);
+    }
+
+    /** A partition has a replica in each region, so a receipt that accounts for fewer regions lacks a holder. */
+    private static void verifyHolders(Receipt receipt, X509Certificate authority) {
+        Set<String> signingRegions = new HashSet<>();
+        Set<String> signingNodes = new HashSet<>();
+        Set<String> retiredNodes = new HashSet<>();
+        Set<List<Object>> disks = new HashSet<>();
+        for (ReceiptHolder holder : receipt.getHoldersList()) {
+            String name = "holder " + holder.getNode();
+            require(disks.add(List.of(holder.getNode(), holder.getDiskId())), name + " is listed twice");
+            require(holder.getRetired() != holder.hasStatement(), name + " must either have a statement or be retired");
+            if (holder.getRetired()) {
+                retiredNodes.add(holder.getNode());
+            } else {
+                signingRegions.add(getSubjectAttribute(verifyStatement(receipt, holder, authority), BCStyle.L));
+                signingNodes.add(holder.getNode());
+            }
+        }
+        retiredNodes.removeAll(signingNodes);
+        int regionCount = signingRegions.size() + retiredNodes.size();
+        require(
+                regionCount >= Topology.REGION_COUNT,
+                "a holder is missing: the receipt accounts for " + regionCount + " of " + Topology.REGION_COUNT
+                        + " regions");
+    }
+
+    private static X509Certificate verifyStatement(Receipt receipt, ReceiptHolder holder, X509Certificate authority) {
+        String name = "the statement of holder " + holder.getNode();
+        X509Certificate signer = verifySignature(name, holder.getStatement(), authority);
+        ErasureStatement statement = parseBody(ErasureStatement.parser(), holder.getStatement());
+        require(statement.getFormatVersion() == FORMAT_VERSION, name + " has an unknown format_version");
+        require(statement.getClusterId().equals(receipt.getClusterId()), name + " is for another cluster");
+        require(statement.getMoveId().equals(receipt.getMoveId()), name + " is for another move");
+        require(statement.getNode().equals(holder.getNode()), name + " is for another node");
+        require(statement.getDiskId() == holder.getDiskId(), name + " is for another disk");
+        require(getSubjectAttribute(signer, BCStyle.CN).equals(holder.getNode()), name + " is signed by another node");
+        // The time of the statement counts, so that a receipt stays valid after the certificate has expired.
+        Instant erasedAt = Instant.ofEpochMilli(statement.getErasedAtMillis());
+        require(
+                !erasedAt.isBefore(signer.getNotBefore().toInstant())
+                        && !erasedAt.isAfter(signer.getNotAfter().toInstant()),
+                name + " is dated outside the validity of its certificate");
+        return signer;
+    }
+
+    private static X509Certificate verifySignature(String name, Signed signed, X509Certificate authority) {
+        X509Certificate signer = parseCertificate(signed);
+        try {
+            signer.verify(authority.getPublicKey());
+        } catch (GeneralSecurityException e) {
+            throw new InvalidReceiptException(
+                    name + " has a certificate that was not issued by " + authority.getSubjectX500Principal(), e);
+        }
+        require(getSubjectAttribute(signer, BCStyle.OU).equals("node"), name + " is not signed by a node");
+        require(Credential.hasValidSignature(signed, signer), name + " does not match its signature");
+        return signer;
+    }
+
+    private static HolderJson convertHolder(ReceiptHolder holder) {
+        String erasedAt = null;
+        if (holder.hasStatement()) {
+            long millis =
+                    parseBody(ErasureStatement.parser(), holder.getStatement()).getErasedAtMillis();
+            erasedAt = Instant.ofEpochMilli(millis).toString();
+        }
+        return new HolderJson(
+                holder.getNode(), HexFormat.of().toHexDigits(holder.getDiskId()), holder.getRetired(), erasedAt);
+    }
+
+    private static <T> T parseBody(Parser<T> parser, Signed signed) {
+        try {
+            return parser.parseFrom(signed.getBody());
+        } catch (InvalidProtocolBufferException e) {
+            throw new InvalidReceiptException("a signed body in the receipt is malformed", e);
+        }
+    }
+
+    private static X509Certificate parseCertificate(Signed signed) {
+        try {
+            X509Certificate certificate =
+                    PemFiles.decodeCertificate(signed.getCertificate().toByteArray());
+            require(
+                    ByteString.copyFrom(certificate.getEncoded()).equals(signed.getCertificate()),
+                    "a certificate in the receipt is not in DER format");
+            return certificate;
+        } catch (CertificateException e) {
+            throw new InvalidReceiptException("a certificate in the receipt is malformed", e);
+        }
+    }
+
+    private static String encodeBase64(ByteString bytes) {
+        return Base64.getEncoder().encodeToString(bytes.toByteArray());
+    }
+
+    private static ByteString decodeBase64(String text) {
+        try {
+            return ByteString.copyFrom(Base64.getDecoder().decode(text));
+        } catch (IllegalArgumentException e) {
+            throw new InvalidReceiptException("a field of 'signed' is not valid base64", e);
+        }
+    }
+
+    private static void require(boolean condition, String message) {
+        if (!condition) {
+            throw new InvalidReceiptException(message);
+        }
+    }
+}
