@@ -1,0 +1,127 @@
+package io.domicile.client;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The methods of {@link DomicileClient}, waiting for the result and throwing {@link DomicileException}. A call waits at
+ * most the request timeout, and ignores interrupts so that the outcome of a write is not lost. Thread-safe, but not for
+ * use in callbacks of the asynchronous API.
+ */
+public final class BlockingClient {
+    private final DomicileClient client;
+
+    BlockingClient(DomicileClient client) {
+        this.client = client;
+    }
+
+    public Placement createCustomer(String customerId, String home) {
+        return awaitResult(() -> client.createCustomer(customerId, home));
+    }
+
+    public Placement createCustomer(String customerId, String home, RequestOptions options) {
+        return awaitResult(() -> client.createCustomer(customerId, home, options));
+    }
+
+    public Placement locate(String customerId) {
+        return awaitResult(() -> client.locate(customerId));
+    }
+
+    public Placement locate(String customerId, RequestOptions options) {
+        return awaitResult(() -> client.locate(customerId, options));
+    }
+
+    public GetResult get(String customerId, String key) {
+        return awaitResult(() -> client.get(customerId, key));
+    }
+
+    public GetResult get(String customerId, String key, RequestOptions options) {
+        return awaitResult(() -> client.get(customerId, key, options));
+    }
+
+    public TransactionResult getAll(String customerId, List<String> keys) {
+        return awaitResult(() -> client.getAll(customerId, keys));
+    }
+
+    public TransactionResult getAll(String customerId, List<String> keys, RequestOptions options) {
+        return awaitResult(() -> client.getAll(customerId, keys, options));
+    }
+
+    public WriteResult put(String customerId, String key, Contents value) {
+        return awaitResult(() -> client.put(customerId, key, value));
+    }
+
+    public WriteResult put(String customerId, String key, Contents value, Condition condition, RequestOptions options) {
+        return awaitResult(() -> client.put(customerId, key, value, condition, options));
+    }
+
+    public WriteResult delete(String customerId, String key) {
+        return awaitResult(() -> client.delete(customerId, key));
+    }
+
+    public WriteResult delete(String customerId, String key, Condition condition, RequestOptions options) {
+        return awaitResult(() -> client.delete(customerId, key, condition, options));
+    }
+
+    public ScanPage scan(String customerId, ScanQuery query) {
+        return awaitResult(() -> client.scan(customerId, query));
+    }
+
+    public ScanPage scan(String customerId, ScanQuery query, RequestOptions options) {
+        return awaitResult(() -> client.scan(customerId, query, options));
+    }
+
+    public TransactionResult transact(String customerId, List<Operation> operations) {
+        return awaitResult(() -> client.transact(customerId, operations));
+    }
+
+    public TransactionResult transact(String customerId, List<Operation> operations, RequestOptions options) {
+        return awaitResult(() -> client.transact(customerId, operations, options));
+    }
+
+    public Placement rehome(String customerId, String home) {
+        return awaitResult(() -> client.rehome(customerId, home));
+    }
+
+    public Placement rehome(String customerId, String home, @Nullable Boolean pinned, RequestOptions options) {
+        return awaitResult(() -> client.rehome(customerId, home, pinned, options));
+    }
+
+    public Move startMove(String customerId, String home) {
+        return awaitResult(() -> client.startMove(customerId, home));
+    }
+
+    public Move eraseCustomer(String customerId) {
+        return awaitResult(() -> client.eraseCustomer(customerId));
+    }
+
+    public Move getMove(String moveId) {
+        return awaitResult(() -> client.getMove(moveId));
+    }
+
+    public Move abortMove(String moveId) {
+        return awaitResult(() -> client.abortMove(moveId));
+    }
+
+    public List<ShardReport> getShardReports() {
+        return awaitResult(() -> client.getShardReports());
+    }
+
+    public List<ShardReport> retireDisk(int nodeId, long diskId) {
+        return awaitResult(() -> client.retireDisk(nodeId, diskId));
+    }
+
+    private <T> T awaitResult(Supplier<CompletableFuture<T>> request) {
+        if (client.isIoThread()) {
+            throw new IllegalStateException("a blocking call on an I/O thread of the client would deadlock");
+        }
+        try {
+            return request.get().join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof DomicileException cause ? cause.copyWithStackTrace() : e;
+        }
+    }
+}

@@ -1,0 +1,344 @@
+package io.domicile.client;
+
+import io.domicile.client.internal.ShardAddress;
+import io.domicile.protocol.MoveId;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.CreateCustomer;
+import io.domicile.protocol.wire.Empty;
+import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.MoveReference;
+import io.domicile.protocol.wire.Rehome;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.Scan;
+import io.domicile.protocol.wire.StartMove;
+import io.domicile.protocol.wire.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The asynchronous client of one jurisdiction. It is thread-safe; share one instance.
+ *
+ * <p>It routes, batches and retries by itself, and applies each write at most once. Every future completes within the
+ * request timeout, with a result or a {@link DomicileException}. Futures complete on an I/O thread, so callbacks must
+ * not block. Concurrent requests have no defined order.
+ */
+public final class DomicileClient implements AutoCloseable {
+    private final Topology topology;
+    private final Topology.Location location;
+    private final CallDispatcher dispatcher;
+    private final ResultDecoder decoder;
+    private final RequestSender sender;
+
+    DomicileClient(Topology topology, byte[] clusterSecret, Topology.Location location, CallDispatcher dispatcher) {
+        this.topology = topology;
+        this.location = location;
+        this.dispatcher = dispatcher;
+        this.decoder = new ResultDecoder(topology, location.jurisdiction());
+        this.sender = new RequestSender(topology, clusterSecret, decoder, dispatcher);
+    }
+
+    public static ClientBuilder builder() {
+        return new ClientBuilder();
+    }
+
+    /** Returns a view whose methods wait for the result. */
+    public BlockingClient asBlocking() {
+        return new BlockingClient(this);
+    }
+
+    /** Returns the jurisdiction of the client's certificate. */
+    public String getJurisdiction() {
+        return location.jurisdiction().name();
+    }
+
+    /** Returns the region of the client's certificate. */
+    public String getRegion() {
+        return location.getRegion().name();
+    }
+
+    public Topology getTopology() {
+        return topology;
+    }
+
+    /** Creates a customer, whose id must start with this jurisdiction, as in {@code eu:12345}. */
+    public CompletableFuture<Placement> createCustomer(String customerId, String home) {
+        return createCustomer(customerId, home, RequestOptions.DEFAULT);
+    }
+
+    public CompletableFuture<Placement> createCustomer(String customerId, String home, RequestOptions options) {
+        return sender.sendRequest(
+                () -> {
+                    Request.Builder request = sender.createRequest(customerId, options);
+                    // The core refuses another issuer as wrong_jurisdiction, which says more than an invalid home.
+                    boolean isIssuer = request.getIssuer().equals(getJurisdiction());
+                    return request.setCreateCustomer(CreateCustomer.newBuilder()
+                            .setCustomerId(customerId)
+                            .setHome(isIssuer ? getLocalRegionIndex(home) : 0));
+                },
+                decoder::decodePlacement);
+    }
+
+    /** Returns the placement of a customer in any jurisdiction. */
+    public CompletableFuture<Placement> locate(String customerId) {
+        return locate(customerId, RequestOptions.DEFAULT);
+    }
+
+    public CompletableFuture<Placement> locate(String customerId, RequestOptions options) {
+        return sender.sendRequest(
+                () -> sender.createRequest(customerId, options)
+                        .clearIdempotencyKey()
+                        .setLocate(Empty.getDefaultInstance()),
+                decoder::decodePlacement);
+    }
+
+    /** Reads one record, or fails with {@code record_not_found}. */
+    public CompletableFuture<GetResult> get(String customerId, String key) {
+        return get(customerId, key, RequestOptions.DEFAULT);
+    }
+
+    public CompletableFuture<GetResult> get(String customerId, String key, RequestOptions options) {
+        return sendTransaction(customerId, () -> List.of(Operation.get(key)), options, decoder::decodeGet);
+    }
+
+    /** Reads several records at one point in time. A missing record has version 0. */
+    public CompletableFuture<TransactionResult> getAll(String customerId, List<String> keys) {
+        return getAll(customerId, keys, RequestOptions.DEFAULT);
+    }
+
+    public CompletableFuture<TransactionResult> getAll(String customerId, List<String> keys, RequestOptions options) {
+        return sendTransaction(
+                customerId, () -> keys.stream().map(Operation::get).toList(), options, decoder::decodeTransaction);
+    }
+
+    public CompletableFuture<WriteResult> put(String customerId, String key, Contents value) {
+        return put(customerId, key, value, Condition.NONE, RequestOptions.DEFAULT);
+    }
+
+    public CompletableFuture<WriteResult> put(
+            String customerId, String key, Contents value, Condition condition, RequestOptions options) {
+        return sendTransaction(
+                customerId,
+                () -> List.of(Operation.put(key, value).withCondition(condition)),
+                options,
+                decoder::decodeWrite);
+    }
+
+    /** Deletes a record. Without a condition, deleting a missing record succeeds. */
+    public CompletableFuture<WriteResult> delete(String customerId, String key) {
+        return delete(customerId, key, Condition.NONE, RequestOptions.DEFAULT);
+    }
+
+    public CompletableFuture<WriteResult> delete(
+            String customerId, String key, Condition condition, RequestOptions options) {
+        return sendTransaction(
+                customerId,
+                () -> List.of(Operation.delete(key).withCondition(condition)),
+                options,
+                decoder::decodeWrite);
+    }
+
+    /** Reads one page. Continue with {@link ScanPage#nextQuery}. */
+    public CompletableFuture<ScanPage> scan(String customerId, ScanQuery query) {
+        return scan(customerId, query, RequestOptions.DEFAULT);
+    }
+
+    public CompletableFuture<ScanPage> scan(String customerId, ScanQuery query, RequestOptions options) {
+        return sender.sendRequest(
+                () -> sender.createRequest(customerId, options)
+                        .setScan(Scan.newBuilder()
+                                .setPrefix(query.prefix().toByteString())
+                                .setLimit(query.limit())
+                                .setReverse(query.reverse())
+                                .setKeysOnly(query.keysOnly())
+                                .setAfterKey(query.afterKey().toByteString())),
+                (response, trace) -> decoder.decodeScan(query, response, trace));
+    }
+
+    /** Applies all operations atomically, or none. */
+    public CompletableFuture<TransactionResult> transact(String customerId, List<Operation> operations) {
+        return transact(customerId, operations, RequestOptions.DEFAULT);
+    }
+
+    public CompletableFuture<TransactionResult> transact(
+            String customerId, List<Operation> operations, RequestOptions options) {
+        return sendTransaction(customerId, () -> operations, options, decoder::decodeTransaction);
+    }
+
+    /** Makes another region of this jurisdiction the customer's home. No data is copied. */
+    public CompletableFuture<Placement> rehome(String customerId, String home) {
+        return rehome(customerId, home, null, RequestOptions.DEFAULT);
+    }
+
+    /** Re-homes a customer. A pinned home does not follow traffic; a null {@code pinned} keeps the setting. */
+    public CompletableFuture<Placement> rehome(
+            String customerId, String home, @Nullable Boolean pinned, RequestOptions options) {
+        return sender.sendRequest(
+                () -> {
+                    Rehome.Builder rehome = Rehome.newBuilder().setHome(getLocalRegionIndex(home));
+                    if (pinned != null) {
+                        rehome.setPinned(pinned);
+                    }
+                    return sender.createRequest(customerId, options).setRehome(rehome);
+                },
+                decoder::decodePlacement);
+    }
+
+    /**
+     * Starts moving a customer to a region of another jurisdiction. Needs role admin. Repeating the call returns the
+     * same move.
+     */
+    public CompletableFuture<Move> startMove(String customerId, String home) {
+        return sendMoveRequest(() -> {
+            Topology.Location destination = getLocation(home);
+            if (destination.jurisdiction().name().equals(getJurisdiction())) {
+                throw new DomicileException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "region " + home + " is in jurisdiction " + getJurisdiction() + "; use a re-home");
+            }
+            return sender.createRequest(customerId, RequestOptions.DEFAULT)
+                    .setStartMove(StartMove.newBuilder()
+                            .setDestinationJurisdiction(
+                                    destination.jurisdiction().name())
+                            .setDestinationHome(destination.regionIndex()));
+        });
+    }
+
+    /** Starts erasing a customer for good: a move without a destination. Needs role admin. */
+    public CompletableFuture<Move> eraseCustomer(String customerId) {
+        return sendMoveRequest(() ->
+                sender.createRequest(customerId, RequestOptions.DEFAULT).setStartMove(StartMove.getDefaultInstance()));
+    }
+
+    /** Returns the status of a move whose source is this jurisdiction. Needs role admin. */
+    public CompletableFuture<Move> getMove(String moveId) {
+        return sendMoveRequest(() -> {
+            MoveId id = parseMoveId(moveId);
+            return sender.createRequest(id.digest())
+                    .setGetMove(MoveReference.newBuilder().setAttempt(id.attempt()));
+        });
+    }
+
+    /** Aborts a move that has not been committed yet. Needs role admin. */
+    public CompletableFuture<Move> abortMove(String moveId) {
+        return sendMoveRequest(() -> {
+            MoveId id = parseMoveId(moveId);
+            return sender.createRequest(id.digest())
+                    .setAbortMove(MoveReference.newBuilder().setAttempt(id.attempt()));
+        });
+    }
+
+    /** Returns a report for every shard of every node of this jurisdiction, reachable or not. Needs role admin. */
+    public CompletableFuture<List<ShardReport>> getShardReports() {
+        return sendToAllShards(Request.newBuilder()
+                .setGetShardStatus(Empty.getDefaultInstance())
+                .build());
+    }
+
+    /**
+     * Attests to every shard that a disk is destroyed, so that moves stop waiting for it. Needs role admin. Repeat the
+     * call until no report lists the disk as a holder that is not retired.
+     */
+    public CompletableFuture<List<ShardReport>> retireDisk(int nodeId, long diskId) {
+        return sendToAllShards(Request.newBuilder()
+                .setRetireDisk(
+                        Holder.newBuilder().setNodeId(nodeId).setDiskId(diskId).setRetired(true))
+                .build());
+    }
+
+    /** Closes all connections. Unfinished requests fail with {@code unavailable} or {@code outcome_unknown}. */
+    @Override
+    public void close() {
+        dispatcher.close();
+    }
+
+    boolean isIoThread() {
+        return dispatcher.isIoThread();
+    }
+
+    private <T> CompletableFuture<T> sendTransaction(
+            String customerId,
+            Supplier<List<Operation>> operations,
+            RequestOptions options,
+            BiFunction<Response, RequestTrace, T> resultFactory) {
+        return sender.sendRequest(
+                () -> {
+                    Transaction.Builder transaction = Transaction.newBuilder();
+                    for (Operation operation : operations.get()) {
+                        transaction.addOperations(operation.getMessage());
+                    }
+                    return sender.createRequest(customerId, options).setTransaction(transaction);
+                },
+                resultFactory);
+    }
+
+    private CompletableFuture<Move> sendMoveRequest(Supplier<Request.Builder> requestFactory) {
+        return sender.sendRequest(requestFactory, (response, trace) -> decoder.decodeMove(response.getMove()));
+    }
+
+    private CompletableFuture<List<ShardReport>> sendToAllShards(Request request) {
+        List<CompletableFuture<ShardReport>> reports = new ArrayList<>();
+        for (Topology.Region region : location.jurisdiction().regions()) {
+            for (Topology.Node node : region.nodes()) {
+                for (int index = 0; index < topology.shardCount(); index++) {
+                    reports.add(requestReport(region, node, index, request));
+                }
+            }
+        }
+        return CompletableFuture.allOf(reports.toArray(CompletableFuture<?>[]::new))
+                .thenApply(done -> reports.stream().map(CompletableFuture::join).toList());
+    }
+
+    private CompletableFuture<ShardReport> requestReport(
+            Topology.Region region, Topology.Node node, int shardIndex, Request request) {
+        return sender.sendToShard(new ShardAddress(node.id(), shardIndex), request)
+                .handle((response, error) -> {
+                    var status = Optional.ofNullable(response).map(Response::getShardStatus);
+                    List<Move> moves = status.stream()
+                            .flatMap(each -> each.getMovesList().stream())
+                            .map(decoder::decodeMove)
+                            .toList();
+                    return new ShardReport(
+                            node.name(),
+                            region.name(),
+                            shardIndex,
+                            status,
+                            moves,
+                            Optional.ofNullable((DomicileException) error));
+                });
+    }
+
+    private int getLocalRegionIndex(String region) {
+        Topology.Location home = getLocation(region);
+        if (!home.jurisdiction().name().equals(getJurisdiction())) {
+            throw new DomicileException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "region " + region + " is not in jurisdiction " + getJurisdiction()
+                            + "; only a move changes the jurisdiction");
+        }
+        return home.regionIndex();
+    }
+
+    private Topology.Location getLocation(String region) {
+        return topology.findRegion(region)
+                .orElseThrow(() -> new DomicileException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "home must be one of the regions "
+                                + topology.listRegions().stream()
+                                        .map(each -> each.getRegion().name())
+                                        .toList()));
+    }
+
+    private static MoveId parseMoveId(String moveId) {
+        try {
+            return MoveId.parse(moveId);
+        } catch (IllegalArgumentException e) {
+            throw new DomicileException(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package io.domicile.client;
+
+import io.domicile.protocol.wire.Failure;
+import java.util.Optional;
+import java.util.OptionalInt;
+
+/** A failed request. The message holds no contents. Only the blocking API fills in a stack trace. */
+public final class DomicileException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+    private static final String WIRE_PREFIX = "FAILURE_CODE_";
+
+    private final ErrorCode code;
+    private final Failure failure;
+    private final RequestTrace trace;
+
+    /** Creates the error of a request that was refused before any attempt. */
+    public DomicileException(ErrorCode code, String detail) {
+        this(code, Failure.newBuilder().setDetail(detail).build(), RequestTrace.NOT_SENT, false);
+    }
+
+    DomicileException(Failure failure, RequestTrace trace) {
+        this(ErrorCode.valueOf(failure.getCode().name().substring(WIRE_PREFIX.length())), failure, trace, false);
+    }
+
+    private DomicileException(ErrorCode code, Failure failure, RequestTrace trace, boolean hasStackTrace) {
+        super(code.getCodeName() + ": " + failure.getDetail(), null, true, hasStackTrace);
+        this.code = code;
+        this.failure = failure;
+        this.trace = trace;
+    }
+
+    public ErrorCode getCode() {
+        return code;
+    }
+
+    /** Returns the message without the code. */
+    public String getDetail() {
+        return failure.getDetail();
+    }
+
+    public boolean isRetryable() {
+        return code.isRetryable();
+    }
+
+    /** Returns the index of the transaction's operation that caused the failure. */
+    public OptionalInt getOperationIndex() {
+        return failure.hasOperationIndex() ? OptionalInt.of(failure.getOperationIndex()) : OptionalInt.empty();
+    }
+
+    /** Returns where the customer resides, as far as this jurisdiction knows. */
+    public Optional<String> getHintJurisdiction() {
+        return Optional.of(failure.getHintJurisdiction()).filter(name -> !name.isEmpty());
+    }
+
+    /** Returns the placement epoch of the hint, or 0. Of two hints, the one with the higher epoch is newer. */
+    public long getHintEpoch() {
+        return failure.getHintEpoch();
+    }
+
+    public RequestTrace getTrace() {
+        return trace;
+    }
+
+    DomicileException copyWithStackTrace() {
+        return new DomicileException(code, failure, trace, true);
+    }
+}

@@ -1,0 +1,44 @@
+package io.domicile.client;
+
+import io.domicile.protocol.wire.Signed;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * The status of a jurisdiction move or an erasure.
+ *
+ * @param destinationJurisdiction empty for an erasure
+ * @param destinationHome empty for an erasure
+ * @param waitingFor the nodes, jurisdictions or earlier moves that the move waits for
+ * @param receipt present in state {@link State#DONE}
+ * @param finishedAtMillis 0 until the move has finished
+ */
+public record Move(
+        String moveId,
+        State state,
+        Optional<String> destinationJurisdiction,
+        Optional<String> destinationHome,
+        List<String> waitingFor,
+        Optional<Signed> receipt,
+        long startedAtMillis,
+        long finishedAtMillis) {
+    /** The phase of a move. */
+    public enum State {
+        COPYING,
+        CUTTING_OVER,
+        ERASING,
+        DONE,
+        ABORTING,
+        ABORTED;
+
+        public boolean isFinished() {
+            return this == DONE || this == ABORTED;
+        }
+
+        /** Returns the name that the HTTP API and the command line use, such as {@code cutting_over}. */
+        public String getStateName() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+}

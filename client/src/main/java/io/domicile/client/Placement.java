@@ -1,0 +1,10 @@
+package io.domicile.client;
+
+/**
+ * Where a customer resides.
+ *
+ * @param home the region that orders the customer's writes
+ * @param epoch rises with every re-home and move
+ * @param pinned the home does not follow the customer's traffic
+ */
+public record Placement(String jurisdiction, String home, long epoch, boolean pinned, RequestTrace trace) {}
