@@ -1,0 +1,310 @@
+package io.domicile.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.domicile.storage.disk.FileDisk;
+import io.domicile.storage.wal.LogSettings;
+import io.domicile.storage.wal.SegmentedLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * A node's locked data directory: whose it is, which disk it is, and whether its contents can be trusted to be current.
+ * Every method blocks, and reports a failure as a {@link DataDirectoryException}.
+ *
+ * <pre>
+ * label                 the stamp, the disk id and the retired disk ids
+ * lock                  held by the running node
+ * trusted, anchor-*     see TrustMarker
+ * shard-N/log/          a write-ahead log
+ * shard-N/store/        a record store
+ * </pre>
+ */
+public final class DataDirectory implements AutoCloseable {
+    /** The id of a disk that was formatted with its cluster. */
+    public static final long INITIAL_DISK_ID = 1;
+
+    private static final String LABEL_NAME = "label";
+    private static final String LOCK_NAME = "lock";
+    private static final String TEMPORARY_SUFFIX = ".tmp";
+
+    /** What a new file system or an interrupted first start leaves in a directory that is otherwise empty. */
+    private static final Set<String> IGNORED_NAMES = Set.of("lost+found", LOCK_NAME, LABEL_NAME + TEMPORARY_SUFFIX);
+
+    /** Closing any descriptor of a file drops the process's POSIX lock, so a second open must not even try. */
+    private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
+
+    /** The node to which a directory belongs. */
+    public record Stamp(String clusterId, String jurisdiction, String node, int shardCount) {
+        private static final Pattern NAME_PATTERN = Pattern.compile("[\\p{Graph}&&[^\\\\]]+");
+
+        public Stamp {
+            if (shardCount < 1 || !Stream.of(clusterId, jurisdiction, node).allMatch(NAME_PATTERN.asMatchPredicate())) {
+                throw new IllegalArgumentException("A stamp needs a positive shardCount, and a clusterId, jurisdiction"
+                        + " and node of printable ASCII without spaces or backslashes");
+            }
+        }
+
+        @Override
+        public String toString() {
+            return "node " + node + " (jurisdiction " + jurisdiction + ", cluster " + clusterId + ", shard count "
+                    + shardCount + ")";
+        }
+    }
+
+    private interface FileOperation<T> {
+        T run() throws IOException;
+    }
+
+    /** The exclusive right to change a directory, among processes and within this one. */
+    private record DirectoryLock(Path directory, FileChannel channel) implements AutoCloseable {
+        static DirectoryLock acquireLock(Path path) throws IOException {
+            Files.createDirectories(path);
+            Path directory = path.toRealPath();
+            if (LOCKED_DIRECTORIES.add(directory)) {
+                boolean locked = false;
+                try {
+                    FileChannel channel = FileChannel.open(directory.resolve(LOCK_NAME), CREATE, WRITE);
+                    locked = channel.tryLock() != null;
+                    if (locked) {
+                        return new DirectoryLock(directory, channel);
+                    }
+                    channel.close();
+                } finally {
+                    if (!locked) {
+                        LOCKED_DIRECTORIES.remove(directory);
+                    }
+                }
+            }
+            throw new DataDirectoryException("Data directory " + path + " is locked by a running node");
+        }
+
+        @Override
+        public void close() throws IOException {
+            if (channel.isOpen()) {
+                channel.close();
+                LOCKED_DIRECTORIES.remove(directory);
+            }
+        }
+    }
+
+    private final DirectoryLock lock;
+    private final DiskLabel label;
+    private volatile boolean untrusted;
+
+    private DataDirectory(DirectoryLock lock, DiskLabel label, boolean untrusted) {
+        this.lock = lock;
+        this.label = label;
+        this.untrusted = untrusted;
+    }
+
+    /** Makes an empty or missing directory a trusted disk of a new cluster. */
+    public static void format(Path path, Stamp stamp) {
+        runOperation(path, () -> {
+            try (DirectoryLock lock = lockEmptyDirectory(path)) {
+                createLayout(lock.directory, new DiskLabel(stamp, INITIAL_DISK_ID, List.of()));
+                for (int shardIndex = 0; shardIndex < stamp.shardCount(); shardIndex++) {
+                    Path logDirectory = getLogDirectory(lock.directory, shardIndex);
+                    // Formatting runs no background work, so neither callback is used.
+                    SegmentedLog.format(new FileDisk(logDirectory, Runnable::run, _ -> {}), LogSettings.DEFAULT);
+                }
+                new TrustMarker(lock.directory).renewMarker();
+                return path;
+            }
+        });
+    }
+
+    /**
+     * Makes an empty or missing directory an untrusted disk with a random id.
+     *
+     * @param retiredDiskIds the node's earlier disks, which the operator attests were destroyed
+     */
+    public static void formatReplacement(Path path, Stamp stamp, List<Long> retiredDiskIds) {
+        runOperation(path, () -> {
+            try (DirectoryLock lock = lockEmptyDirectory(path)) {
+                createLayout(lock.directory, new DiskLabel(stamp, generateDiskId(), List.copyOf(retiredDiskIds)));
+                return path;
+            }
+        });
+    }
+
+    /**
+     * Locks a directory until {@link #close}. An empty or missing one becomes an untrusted disk with a random id. One of
+     * another node, of another format version or with unrelated files is refused and left unchanged.
+     *
+     * @param restored the operator says that the disk may have been rolled back, so it becomes untrusted
+     */
+    public static DataDirectory open(Path path, Stamp stamp, boolean restored) {
+        return runOperation(path, () -> {
+            // Checked before the lock file is created, and again under the lock.
+            readMatchingLabel(path, stamp);
+            DirectoryLock lock = DirectoryLock.acquireLock(path);
+            try {
+                DiskLabel label = readMatchingLabel(path, stamp)
+                        .orElseGet(() -> new DiskLabel(stamp, generateDiskId(), List.of()));
+                createLayout(lock.directory, label);
+                TrustMarker marker = new TrustMarker(lock.directory);
+                boolean untrusted = restored || !marker.isValid();
+                if (untrusted) {
+                    marker.removeMarker();
+                } else {
+                    marker.renewMarker();
+                }
+                return new DataDirectory(lock, label, untrusted);
+            } catch (IOException | RuntimeException e) {
+                lock.close();
+                throw e;
+            }
+        });
+    }
+
+    /** Returns the disk id, if the directory has one. It takes no lock. */
+    public static OptionalLong readDiskId(Path path) {
+        return runOperation(path, () -> readLabel(path)).stream()
+                .mapToLong(DiskLabel::diskId)
+                .findFirst();
+    }
+
+    /** Returns the ids that {@link #formatReplacement} recorded. It takes no lock. */
+    public static List<Long> readRetiredDiskIds(Path path) {
+        return runOperation(path, () -> readLabel(path))
+                .map(DiskLabel::retiredDiskIds)
+                .orElse(List.of());
+    }
+
+    public long getDiskId() {
+        return label.diskId();
+    }
+
+    public List<Long> getRetiredDiskIds() {
+        return label.retiredDiskIds();
+    }
+
+    /** Returns whether the directory was empty or may be an old copy. It stays true until {@link #markTrusted}. */
+    public boolean isUntrusted() {
+        return untrusted;
+    }
+
+    /** Trusts the directory from now on. Call it once every shard has durably recorded that it must recover. */
+    public synchronized void markTrusted() {
+        if (untrusted) {
+            untrusted = runOperation(lock.directory, () -> {
+                new TrustMarker(lock.directory).renewMarker();
+                return false;
+            });
+        }
+    }
+
+    public Path getLogDirectory(int shardIndex) {
+        return getLogDirectory(lock.directory, shardIndex);
+    }
+
+    private static Path getLogDirectory(Path directory, int shardIndex) {
+        return directory.resolve("shard-" + shardIndex, "log");
+    }
+
+    public Path getStoreDirectory(int shardIndex) {
+        return getLogDirectory(shardIndex).resolveSibling("store");
+    }
+
+    @Override
+    public void close() {
+        runOperation(lock.directory, () -> {
+            lock.close();
+            return lock;
+        });
+    }
+
+    /** Replaces a file atomically and durably. */
+    static void replaceFile(Path file, String contents) throws IOException {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + TEMPORARY_SUFFIX);
+        Files.writeString(temporaryFile, contents, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        FileDisk.syncDirectory(file.resolveSibling("."));
+    }
+
+    /** Creates whatever is missing. The label comes first, so an interrupted format leaves an untrusted disk. */
+    private static void createLayout(Path directory, DiskLabel label) throws IOException {
+        if (!Files.exists(directory.resolve(LABEL_NAME))) {
+            replaceFile(directory.resolve(LABEL_NAME), label.encodeLabel());
+            FileDisk.syncDirectory(directory.resolve(".."));
+        }
+        for (int shardIndex = 0; shardIndex < label.stamp().shardCount(); shardIndex++) {
+            Path logDirectory = Files.createDirectories(getLogDirectory(directory, shardIndex));
+            Files.createDirectories(logDirectory.resolveSibling("store"));
+            FileDisk.syncDirectory(logDirectory.resolve(".."));
+        }
+        FileDisk.syncDirectory(directory);
+    }
+
+    private static Optional<DiskLabel> readLabel(Path path) throws IOException {
+        Path file = path.resolve(LABEL_NAME);
+        return Files.exists(file) ? Optional.of(DiskLabel.readLabel(file)) : Optional.empty();
+    }
+
+    /** Returns the label if it has {@code stamp}, nothing if the directory is empty, and throws otherwise. */
+    private static Optional<DiskLabel> readMatchingLabel(Path path, Stamp stamp) throws IOException {
+        Optional<DiskLabel> label = readLabel(path);
+        if (label.isEmpty()) {
+            requireEmpty(path, "has no label file and is not empty");
+        } else if (!label.get().stamp().equals(stamp)) {
+            throw new DataDirectoryException(
+                    "Data directory " + path + " belongs to " + label.get().stamp() + ", not to " + stamp);
+        }
+        return label;
+    }
+
+    private static DirectoryLock lockEmptyDirectory(Path path) throws IOException {
+        String problem = "cannot be formatted because it is not empty";
+        requireEmpty(path, problem);
+        DirectoryLock lock = DirectoryLock.acquireLock(path);
+        try {
+            requireEmpty(path, problem);
+            return lock;
+        } catch (IOException | RuntimeException e) {
+            lock.close();
+            throw e;
+        }
+    }
+
+    private static void requireEmpty(Path path, String problem) throws IOException {
+        if (!Files.exists(path)) {
+            return;
+        }
+        try (Stream<Path> entries = Files.list(path)) {
+            Optional<String> name = entries.map(entry -> entry.getFileName().toString())
+                    .filter(entryName -> !IGNORED_NAMES.contains(entryName))
+                    .findFirst();
+            if (name.isPresent()) {
+                throw new DataDirectoryException("Data directory " + path + " " + problem + ": it holds " + name.get());
+            }
+        }
+    }
+
+    private static long generateDiskId() {
+        return new SecureRandom().nextLong(INITIAL_DISK_ID + 1, Long.MAX_VALUE);
+    }
+
+    private static <T> T runOperation(Path path, FileOperation<T> operation) {
+        try {
+            return operation.run();
+        } catch (IOException | UncheckedIOException e) {
+            throw new DataDirectoryException("Cannot use data directory " + path + ": " + e, e);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package io.domicile.storage.wal;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the intact frames of a log in order, then classifies what follows them. */
+final class FrameReader {
+    /**
+     * What follows the last intact frame.
+     *
+     * @param endOffset the end of the last block that is not zero
+     * @param corrupt a torn write cannot explain it
+     */
+    record Tail(long endOffset, boolean corrupt) {}
+
+    private final SegmentFiles files;
+    private final LogSettings settings;
+    private final Sectors sectors;
+    private final ByteBuffer buffer;
+    private final long endOffset;
+    private long bufferOffset;
+    private long nextOffset;
+    private long nextPosition;
+    private boolean foundMalformedFrame;
+
+    FrameReader(SegmentFiles files, LogSettings settings, Manifest manifest) {
+        this.files = files;
+        this.settings = settings;
+        this.sectors = new Sectors(settings.sectorBytes());
+        this.buffer = ByteBuffer.allocate(settings.getTransferBytes()).limit(0);
+        this.endOffset = manifest.endOffset();
+        this.nextOffset = manifest.startOffset();
+        this.nextPosition = manifest.startPosition();
+    }
+
+    long getNextOffset() {
+        return nextOffset;
+    }
+
+    long getNextPosition() {
+        return nextPosition;
+    }
+
+    /** Returns the next frame, or null if it is absent, incomplete or corrupt. */
+    @Nullable
+    Frame readFrame() {
+        ByteBuffer header = nextOffset < endOffset ? readFrameBytes(Frame.HEADER_BYTES) : null;
+        if (header == null) {
+            return null;
+        }
+        long firstPosition = header.getLong();
+        int payloadBytes = header.getInt();
+        long frameEndOffset = nextOffset + settings.getFrameBytes(payloadBytes);
+        if (firstPosition != nextPosition || payloadBytes <= 0 || frameEndOffset > endOffset) {
+            foundMalformedFrame = true;
+            return null;
+        }
+        ByteBuffer encoded = readFrameBytes(Frame.HEADER_BYTES + payloadBytes);
+        List<ByteString> records = encoded == null ? null : decodeRecords(encoded.position(Frame.HEADER_BYTES));
+        if (records == null) {
+            return null;
+        }
+        nextOffset = frameEndOffset;
+        nextPosition += records.size();
+        return new Frame(firstPosition, records, payloadBytes, frameEndOffset);
+    }
+
+    /** Examines the rest of the log, after {@link #readFrame} has returned null. */
+    Tail scanTail() {
+        long nonzeroEndOffset = nextOffset;
+        boolean corrupt = foundMalformedFrame;
+        for (long offset = nextOffset; offset < endOffset; offset += settings.sectorBytes()) {
+            int index = loadSector(offset);
+            if (!sectors.isZero(buffer, index)) {
+                nonzeroEndOffset = offset + settings.sectorBytes();
+                corrupt |= !sectors.isValid(buffer, index, offset)
+                        || sectors.getBatchOffset(buffer, index, offset) > nextOffset;
+            }
+        }
+        return new Tail(settings.alignToBlock(nonzeroEndOffset), corrupt);
+    }
+
+    private @Nullable List<ByteString> decodeRecords(ByteBuffer payload) {
+        List<ByteString> records = new ArrayList<>();
+        while (payload.hasRemaining()) {
+            int recordBytes = payload.remaining() < Integer.BYTES ? -1 : payload.getInt();
+            if (recordBytes < 0 || recordBytes > payload.remaining()) {
+                foundMalformedFrame = true;
+                return null;
+            }
+            records.add(ByteString.copyFrom(payload, recordBytes));
+        }
+        return records;
+    }
+
+    /** Returns the first {@code lengthBytes} of the next frame, or null if a sector is not valid. */
+    private @Nullable ByteBuffer readFrameBytes(int lengthBytes) {
+        ByteBuffer result = ByteBuffer.allocate(lengthBytes);
+        for (long offset = nextOffset; result.hasRemaining(); offset += settings.sectorBytes()) {
+            int index = loadSector(offset);
+            if (!sectors.isValid(buffer, index, offset)) {
+                return null;
+            }
+            int byteCount = Math.min(result.remaining(), settings.sectorBytes() - Sectors.HEADER_BYTES);
+            result.put(buffer.array(), index + Sectors.HEADER_BYTES, byteCount);
+        }
+        return result.flip();
+    }
+
+    /** Returns the index in the buffer of the sector at {@code offset}. */
+    private int loadSector(long offset) {
+        if (offset < bufferOffset || offset >= bufferOffset + buffer.limit()) {
+            bufferOffset = offset - offset % settings.blockBytes();
+            files.read(bufferOffset, buffer.clear().limit((int) Math.min(buffer.capacity(), endOffset - bufferOffset)));
+        }
+        return (int) (offset - bufferOffset);
+    }
+}

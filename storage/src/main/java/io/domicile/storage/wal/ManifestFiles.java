@@ -1,0 +1,121 @@
+package io.domicile.storage.wal;
+
+import io.domicile.storage.disk.Disk;
+import io.domicile.storage.disk.DiskFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the manifest in two files that are overwritten one after the other. That needs no free space, and either file
+ * is enough: the log acts on a manifest only after both hold it.
+ *
+ * <p>In every format version, a file starts with the magic number and the version, and ends with its checksum.
+ */
+final class ManifestFiles {
+    static final int FORMAT_VERSION = 1;
+
+    private static final List<String> FILE_NAMES = List.of("manifest-0", "manifest-1");
+    private static final int MAGIC = 0x444D574C;
+    private static final int FILE_BYTES = 64;
+    private static final int MAX_FILE_BYTES = 4096;
+
+    private record Copy(long revision, Manifest manifest) {}
+
+    private final Disk disk;
+    private final LogSettings settings;
+    private List<String> writeOrder = FILE_NAMES;
+    private long revision;
+
+    ManifestFiles(Disk disk, LogSettings settings) {
+        this.disk = disk;
+        this.settings = settings;
+    }
+
+    /** Returns the newest valid manifest, or null if there is none. Throws if its format is not the expected one. */
+    @Nullable
+    Manifest readManifest() {
+        Manifest newestManifest = null;
+        for (String name : disk.listFiles()) {
+            Copy copy = FILE_NAMES.contains(name) ? readCopy(name) : null;
+            if (copy != null && copy.revision > revision) {
+                revision = copy.revision;
+                newestManifest = copy.manifest;
+                // The copy that is known to be valid is overwritten last.
+                writeOrder = name.equals(FILE_NAMES.getLast()) ? FILE_NAMES : FILE_NAMES.reversed();
+            }
+        }
+        return newestManifest;
+    }
+
+    /** Creates the files that are missing or short, then writes {@code manifest}. */
+    void initializeManifest(Manifest manifest) {
+        for (String name : FILE_NAMES) {
+            if (!disk.allocateFile(name, FILE_BYTES)) {
+                throw new UncheckedIOException(new IOException("No space is left for the log's file " + name));
+            }
+        }
+        disk.syncDirectory();
+        writeManifest(manifest);
+    }
+
+    void writeManifest(Manifest manifest) {
+        revision++;
+        for (String name : writeOrder) {
+            try (DiskFile file = disk.openFile(name)) {
+                file.write(0, encodeManifest(manifest, (int) Math.min(file.getSizeBytes(), MAX_FILE_BYTES)));
+                file.sync();
+            }
+        }
+    }
+
+    private ByteBuffer encodeManifest(Manifest manifest, int fileBytes) {
+        ByteBuffer buffer = ByteBuffer.allocate(fileBytes)
+                .putInt(MAGIC)
+                .putInt(FORMAT_VERSION)
+                .putInt(settings.sectorBytes())
+                .putInt(settings.blockBytes())
+                .putInt(settings.segmentBytes())
+                .putLong(revision)
+                .putLong(manifest.startOffset())
+                .putLong(manifest.startPosition())
+                .putLong(manifest.endOffset())
+                .put((byte) (manifest.damaged() ? 1 : 0));
+        return buffer.putInt(fileBytes - Integer.BYTES, computeChecksum(buffer)).clear();
+    }
+
+    private @Nullable Copy readCopy(String name) {
+        ByteBuffer buffer;
+        try (DiskFile file = disk.openFile(name)) {
+            buffer = ByteBuffer.allocate((int) Math.min(file.getSizeBytes(), MAX_FILE_BYTES));
+            file.read(0, buffer);
+        }
+        if (buffer.flip().limit() < FILE_BYTES
+                || buffer.getInt() != MAGIC
+                || buffer.getInt(buffer.limit() - Integer.BYTES) != computeChecksum(buffer)) {
+            return null;
+        }
+        int formatVersion = buffer.getInt();
+        if (formatVersion != FORMAT_VERSION) {
+            throw new IllegalStateException("The write-ahead log has format version " + formatVersion
+                    + ", but this release reads only version " + FORMAT_VERSION);
+        }
+        List<Integer> storedSizes = List.of(buffer.getInt(), buffer.getInt(), buffer.getInt());
+        List<Integer> expectedSizes = List.of(settings.sectorBytes(), settings.blockBytes(), settings.segmentBytes());
+        if (!storedSizes.equals(expectedSizes)) {
+            throw new IllegalStateException("The write-ahead log has sector, block and segment sizes " + storedSizes
+                    + ", but the settings have " + expectedSizes);
+        }
+        return new Copy(
+                buffer.getLong(), new Manifest(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.get() != 0));
+    }
+
+    private static int computeChecksum(ByteBuffer buffer) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(buffer.array(), 0, buffer.capacity() - Integer.BYTES);
+        return (int) checksum.getValue();
+    }
+}

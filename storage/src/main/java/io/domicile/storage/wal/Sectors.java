@@ -1,0 +1,51 @@
+package io.domicile.storage.wal;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/**
+ * Encodes and classifies sectors, for one thread. A sector starts with its checksum and its ordinal (from 1) in the
+ * batch that wrote it.
+ *
+ * <p>A torn write leaves each sector either zero or valid, and only in the last batch. So a sector that is neither, or
+ * a valid one from a batch after a gap, proves corruption.
+ */
+final class Sectors {
+    static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+    private final CRC32C checksum = new CRC32C();
+    private final byte[] zeros;
+    private final int sectorBytes;
+
+    Sectors(int sectorBytes) {
+        this.sectorBytes = sectorBytes;
+        this.zeros = new byte[sectorBytes];
+    }
+
+    /** Writes the header of the sector at {@code index} in {@code buffer}, which will be stored at {@code offset}. */
+    void writeHeader(ByteBuffer buffer, int index, long offset, long batchOffset) {
+        buffer.putInt(index + Integer.BYTES, Math.toIntExact((offset - batchOffset) / sectorBytes + 1));
+        buffer.putInt(index, computeChecksum(buffer, index, offset));
+    }
+
+    boolean isZero(ByteBuffer buffer, int index) {
+        return Arrays.equals(buffer.array(), index, index + sectorBytes, zeros, 0, sectorBytes);
+    }
+
+    boolean isValid(ByteBuffer buffer, int index, long offset) {
+        return buffer.getInt(index + Integer.BYTES) > 0 && buffer.getInt(index) == computeChecksum(buffer, index, offset);
+    }
+
+    /** Returns the offset at which the batch of a valid sector started. */
+    long getBatchOffset(ByteBuffer buffer, int index, long offset) {
+        return offset - (buffer.getInt(index + Integer.BYTES) - 1L) * sectorBytes;
+    }
+
+    /** Includes the offset, so that a misdirected write or a swapped file is invalid. */
+    private int computeChecksum(ByteBuffer buffer, int index, long offset) {
+        checksum.reset();
+        checksum.update(buffer.array(), index + Integer.BYTES, sectorBytes - Integer.BYTES);
+        return (int) checksum.getValue() ^ Long.hashCode(offset);
+    }
+}

@@ -1,0 +1,144 @@
+package io.domicile.storage.wal;
+
+import io.domicile.storage.disk.Disk;
+import io.domicile.storage.disk.DiskFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+
+/**
+ * Maps the log's offsets to segment files, each named after the offset at which it starts. The commit queue and the
+ * maintenance queue use it concurrently, on disjoint ranges.
+ *
+ * <p>I/O is direct. So a commit's sync has no dirty pages of an erasure to flush, and a read-back reads the device.
+ */
+final class SegmentFiles implements AutoCloseable {
+    private static final String NAME_PREFIX = "segment-";
+    private static final Pattern NAME_PATTERN = Pattern.compile(NAME_PREFIX + "[0-7][0-9a-f]{15}");
+
+    private interface RangeVisitor {
+        void visitRange(DiskFile file, long fileOffset, int lengthBytes);
+    }
+
+    private final Disk disk;
+    private final LogSettings settings;
+    private final Map<Long, DiskFile> openFiles = new ConcurrentHashMap<>();
+
+    SegmentFiles(Disk disk, LogSettings settings) {
+        this.disk = disk;
+        this.settings = settings;
+    }
+
+    /** Returns the start offsets of the files in the directory, in ascending order. */
+    List<Long> listSegments() {
+        return disk.listFiles().stream()
+                .filter(NAME_PATTERN.asMatchPredicate())
+                .map(name -> HexFormat.fromHexDigitsToLong(name.substring(NAME_PREFIX.length())))
+                .toList();
+    }
+
+    boolean hasFullSize(long segmentOffset) {
+        try (DiskFile file = disk.openFile(getFileName(segmentOffset))) {
+            return file.getSizeBytes() >= settings.segmentBytes();
+        }
+    }
+
+    /** Opens a segment, after creating, extending or just syncing it. Returns false if the disk is full. */
+    boolean allocateSegment(long segmentOffset) {
+        String name = getFileName(segmentOffset);
+        if (!disk.allocateFile(name, settings.segmentBytes())) {
+            return false;
+        }
+        openFiles.put(segmentOffset, disk.openDirectFile(name));
+        return true;
+    }
+
+    /** Moves an erased segment to another offset. */
+    void recycleSegment(long oldOffset, long newOffset) {
+        disk.renameFile(getFileName(oldOffset), getFileName(newOffset));
+        openFiles.put(newOffset, Objects.requireNonNull(openFiles.remove(oldOffset)));
+    }
+
+    /** Deletes an erased segment. */
+    void deleteSegment(long segmentOffset) {
+        Objects.requireNonNull(openFiles.remove(segmentOffset)).close();
+        disk.deleteFile(getFileName(segmentOffset));
+    }
+
+    /** Erases and deletes a file that is not part of the log, whatever its size. */
+    void removeStaleSegment(long segmentOffset) {
+        try (DiskFile file = disk.openFile(getFileName(segmentOffset))) {
+            eraseFileRange(file, 0, Math.toIntExact(file.getSizeBytes()));
+        }
+        disk.deleteFile(getFileName(segmentOffset));
+    }
+
+    void read(long offset, ByteBuffer target) {
+        visitRanges(
+                offset,
+                offset + target.remaining(),
+                (file, fileOffset, lengthBytes) -> file.read(fileOffset, takeSlice(target, lengthBytes)));
+    }
+
+    void write(long offset, ByteBuffer source) {
+        visitRanges(
+                offset,
+                offset + source.remaining(),
+                (file, fileOffset, lengthBytes) -> file.write(fileOffset, takeSlice(source, lengthBytes)));
+    }
+
+    void syncRange(long startOffset, long endOffset) {
+        visitRanges(startOffset, endOffset, (file, _, _) -> file.sync());
+    }
+
+    /** Overwrites a range with zeros, syncs it and reads it back. */
+    void eraseRange(long startOffset, long endOffset) {
+        visitRanges(startOffset, endOffset, this::eraseFileRange);
+    }
+
+    @Override
+    public void close() {
+        openFiles.values().forEach(DiskFile::close);
+    }
+
+    private void eraseFileRange(DiskFile file, long fileOffset, int lengthBytes) {
+        file.writeZeros(fileOffset, lengthBytes);
+        file.sync();
+        byte[] bytes = new byte[Math.min(lengthBytes, settings.getTransferBytes())];
+        for (int verifiedBytes = 0; verifiedBytes < lengthBytes; verifiedBytes += bytes.length) {
+            int byteCount = Math.min(bytes.length, lengthBytes - verifiedBytes);
+            file.read(fileOffset + verifiedBytes, ByteBuffer.wrap(bytes, 0, byteCount));
+            // All bytes are zero if the first one is, and each equals its successor.
+            if (bytes[0] != 0 || !Arrays.equals(bytes, 0, byteCount - 1, bytes, 1, byteCount)) {
+                throw new UncheckedIOException(new IOException(
+                        "A log segment is not zero after erasure, near file offset " + (fileOffset + verifiedBytes)));
+            }
+        }
+    }
+
+    private void visitRanges(long startOffset, long endOffset, RangeVisitor visitor) {
+        for (long offset = startOffset; offset < endOffset; ) {
+            long segmentOffset = settings.getSegmentStart(offset);
+            int lengthBytes = (int) (Math.min(endOffset, segmentOffset + settings.segmentBytes()) - offset);
+            visitor.visitRange(Objects.requireNonNull(openFiles.get(segmentOffset)), offset - segmentOffset, lengthBytes);
+            offset += lengthBytes;
+        }
+    }
+
+    private static ByteBuffer takeSlice(ByteBuffer buffer, int lengthBytes) {
+        ByteBuffer slice = buffer.slice(buffer.position(), lengthBytes);
+        buffer.position(buffer.position() + lengthBytes);
+        return slice;
+    }
+
+    private static String getFileName(long segmentOffset) {
+        return NAME_PREFIX + HexFormat.of().toHexDigits(segmentOffset);
+    }
+}

@@ -1,0 +1,240 @@
+package io.domicile.storage.wal;
+
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.Limits;
+import io.domicile.storage.WriteAheadLog;
+import io.domicile.storage.disk.Disk;
+import io.domicile.storage.disk.WorkQueue;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write-ahead log. One queue commits batches; another allocates, erases and recycles segments, so that a commit is
+ * one write and one sync of space that already exists. A roll only ends a frame, and costs no I/O.
+ */
+public final class SegmentedLog implements WriteAheadLog {
+    public static final int MAX_RECORD_BYTES = Limits.MAX_FRAME_BYTES;
+
+    /** The log has no clock, and a shard flushes at least once per tick. */
+    private static final int FLUSHES_PER_ALLOCATION_RETRY = 32;
+
+    private record Truncation(long startOffset, long startPosition, long awaitedPosition, Runnable onErased) {}
+
+    private final LogSettings settings;
+    private final SegmentFiles files;
+    private final BatchWriter writer;
+    private final LogMaintenance maintenance;
+    private final WorkQueue commitQueue;
+    private final WorkQueue maintenanceQueue;
+    private final PendingFrames pendingFrames;
+    private final NavigableMap<Long, Long> rollOffsetsByPosition = new TreeMap<>();
+
+    private Manifest manifest;
+    private long durableOffset;
+    private long durablePosition;
+    private long pendingBytes;
+    private boolean commitInProgress;
+    private boolean maintenanceInProgress;
+    private boolean allocationFailed;
+    private int flushesUntilAllocation;
+    private @Nullable Truncation truncation;
+
+    private SegmentedLog(
+            Disk disk,
+            LogSettings settings,
+            SegmentFiles files,
+            ManifestFiles manifestFiles,
+            LogRecovery.Result recovered) {
+        this.settings = settings;
+        this.files = files;
+        this.writer = new BatchWriter(files, settings);
+        this.maintenance = new LogMaintenance(disk, settings, files, manifestFiles);
+        this.commitQueue = disk.openQueue("log-commit");
+        this.maintenanceQueue = disk.openQueue("log-maintenance");
+        this.pendingFrames = new PendingFrames(settings, recovered.nextOffset(), recovered.nextPosition());
+        this.manifest = recovered.manifest();
+        this.durableOffset = recovered.nextOffset();
+        this.durablePosition = recovered.nextPosition() - 1;
+    }
+
+    /** Creates an empty, undamaged log in an empty directory. */
+    public static void format(Disk disk, LogSettings settings) {
+        List<String> fileNames = disk.listFiles();
+        if (!fileNames.isEmpty()) {
+            throw new IllegalStateException("Cannot format a log in a directory that holds " + fileNames.getFirst());
+        }
+        new ManifestFiles(disk, settings).initializeManifest(new Manifest(0, 1, 0, false));
+    }
+
+    /**
+     * Recovers the log in a directory, blocking. An unformatted directory gives an empty, damaged log.
+     *
+     * @throws IllegalStateException with nothing changed, if the log has another format version or other sizes
+     */
+    public static SegmentedLog open(Disk disk, LogSettings settings) {
+        SegmentFiles files = new SegmentFiles(disk, settings);
+        ManifestFiles manifestFiles = new ManifestFiles(disk, settings);
+        try {
+            LogRecovery.Result recovered = new LogRecovery(settings, files, manifestFiles).recoverLog();
+            return new SegmentedLog(disk, settings, files, manifestFiles, recovered);
+        } catch (RuntimeException e) {
+            files.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public void replay(Consumer<ByteString> consumer) {
+        FrameReader reader = new FrameReader(files, settings, manifest);
+        while (reader.getNextOffset() < durableOffset) {
+            Frame frame = reader.readFrame();
+            if (frame == null) {
+                throw new IllegalStateException(
+                        "The log's frame at offset " + reader.getNextOffset() + " became corrupt after recovery");
+            }
+            frame.records().forEach(consumer);
+        }
+    }
+
+    @Override
+    public boolean isDamaged() {
+        return manifest.damaged();
+    }
+
+    @Override
+    public long append(ByteString record) {
+        if (record.size() > MAX_RECORD_BYTES) {
+            throw new IllegalArgumentException(
+                    "A log record of " + record.size() + " bytes exceeds the limit of " + MAX_RECORD_BYTES);
+        }
+        pendingBytes += record.size();
+        return pendingFrames.addRecord(record);
+    }
+
+    @Override
+    public void flush() {
+        if (!commitInProgress) {
+            startCommit();
+        }
+        if (!maintenanceInProgress) {
+            startMaintenance();
+        }
+    }
+
+    private void startCommit() {
+        List<Frame> frames = pendingFrames.takeFrames(manifest.endOffset());
+        if (frames.isEmpty()) {
+            return;
+        }
+        long startOffset = durableOffset;
+        commitInProgress = true;
+        commitQueue.execute(() -> writer.writeBatch(startOffset, frames), () -> {
+            commitInProgress = false;
+            durableOffset = frames.getLast().endOffset();
+            durablePosition = frames.getLast().getLastPosition();
+            frames.forEach(frame -> pendingBytes -= frame.getRecordBytes());
+        });
+    }
+
+    private void startMaintenance() {
+        // A full disk does not count as a blocked commit here: only a truncation can free space then.
+        boolean commitBlocked = getSpareBytes() < 0 && !allocationFailed;
+        if (truncation != null && durablePosition >= truncation.awaitedPosition && !commitBlocked) {
+            startTruncation(truncation);
+        } else if (getSpareBytes() < settings.reserveBytes() + settings.headroomBytes()) {
+            if (flushesUntilAllocation == 0) {
+                startAllocation();
+            } else {
+                flushesUntilAllocation--;
+            }
+        }
+    }
+
+    private void startAllocation() {
+        Manifest oldManifest = manifest;
+        long targetOffset = Math.max(manifest.endOffset() + 1, pendingFrames.getEndOffset());
+        maintenanceInProgress = true;
+        maintenanceQueue.submit(() -> maintenance.extendLog(oldManifest, targetOffset), newManifest -> {
+            maintenanceInProgress = false;
+            manifest = newManifest;
+            allocationFailed = newManifest.endOffset() < targetOffset;
+            flushesUntilAllocation = allocationFailed ? FLUSHES_PER_ALLOCATION_RETRY : 0;
+        });
+    }
+
+    private void startTruncation(Truncation request) {
+        Manifest oldManifest = manifest;
+        long recycleLimitOffset = pendingFrames.getEndOffset() + settings.maxSpareBytes();
+        maintenanceInProgress = true;
+        maintenanceQueue.submit(
+                () -> maintenance.truncateLog(oldManifest, request.startOffset, request.startPosition, recycleLimitOffset),
+                newManifest -> {
+                    maintenanceInProgress = false;
+                    manifest = newManifest;
+                    truncation = null;
+                    request.onErased.run();
+                });
+    }
+
+    @Override
+    public long getLastPosition() {
+        return pendingFrames.getNextPosition() - 1;
+    }
+
+    @Override
+    public long getDurablePosition() {
+        return durablePosition;
+    }
+
+    @Override
+    public long roll() {
+        pendingFrames.sealFrame();
+        rollOffsetsByPosition.put(pendingFrames.getNextPosition(), pendingFrames.getEndOffset());
+        return pendingFrames.getNextPosition();
+    }
+
+    @Override
+    public void truncate(long position, Runnable onErased) {
+        if (truncation != null) {
+            throw new IllegalStateException("A truncation to position " + truncation.startPosition + " is in progress");
+        }
+        Long startOffset = rollOffsetsByPosition.get(position);
+        if (startOffset == null) {
+            throw new IllegalArgumentException(
+                    "Position " + position + " is not a result of roll() since the last open and truncation");
+        }
+        rollOffsetsByPosition.headMap(position).clear();
+        truncation = new Truncation(startOffset, position, getLastPosition(), onErased);
+    }
+
+    /** Includes checksums and padding, since those decide the disk usage and the time to replay. */
+    @Override
+    public long getSizeBytes() {
+        return pendingFrames.getEndOffset() - manifest.startOffset();
+    }
+
+    @Override
+    public long getPendingBytes() {
+        return pendingBytes;
+    }
+
+    @Override
+    public boolean hasCapacity() {
+        return !allocationFailed || getSpareBytes() > settings.reserveBytes();
+    }
+
+    /** Returns the allocated space after the last appended record, which is negative while records wait for space. */
+    private long getSpareBytes() {
+        return manifest.endOffset() - pendingFrames.getEndOffset();
+    }
+
+    @Override
+    public void close() {
+        commitQueue.close();
+        maintenanceQueue.close();
+        files.close();
+    }
+}
