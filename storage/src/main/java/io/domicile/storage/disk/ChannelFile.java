@@ -70,7 +70,8 @@ final class ChannelFile implements DiskFile {
     @Override
     public void writeZeros(long offset, long lengthBytes) {
         for (long writtenBytes = 0; writtenBytes < lengthBytes; writtenBytes += MAX_TRANSFER_BYTES) {
-            write(offset + writtenBytes, ZEROS.slice(0, (int) Math.min(MAX_TRANSFER_BYTES, lengthBytes - writtenBytes)));
+            write(offset + writtenBytes, ZEROS.slice(0, (int)
+                    Math.min(MAX_TRANSFER_BYTES, lengthBytes - writtenBytes)));
         }
     }
 

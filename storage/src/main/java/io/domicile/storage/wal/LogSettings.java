@@ -27,8 +27,9 @@ public record LogSettings(
                 || Integer.bitCount(segmentBytes) != 1
                 || blockBytes < sectorBytes
                 || segmentBytes < blockBytes) {
-            throw new IllegalArgumentException("sectorBytes " + sectorBytes + ", blockBytes " + blockBytes
-                    + " and segmentBytes " + segmentBytes + " must be ascending powers of two from " + MIN_SECTOR_BYTES);
+            throw new IllegalArgumentException(
+                    "sectorBytes " + sectorBytes + ", blockBytes " + blockBytes + " and segmentBytes " + segmentBytes
+                            + " must be ascending powers of two from " + MIN_SECTOR_BYTES);
         }
         if (reserveBytes < 0 || headroomBytes < 0 || maxSpareBytes < reserveBytes + headroomBytes) {
             throw new IllegalArgumentException("reserveBytes " + reserveBytes + " and headroomBytes " + headroomBytes

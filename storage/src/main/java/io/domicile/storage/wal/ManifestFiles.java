@@ -110,7 +110,8 @@ final class ManifestFiles {
                     + ", but the settings have " + expectedSizes);
         }
         return new Copy(
-                buffer.getLong(), new Manifest(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.get() != 0));
+                buffer.getLong(),
+                new Manifest(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.get() != 0));
     }
 
     private static int computeChecksum(ByteBuffer buffer) {

@@ -36,7 +36,8 @@ final class PendingFrames {
     void sealFrame() {
         if (!openRecords.isEmpty()) {
             sealedEndOffset = getEndOffset();
-            sealedFrames.add(new Frame(nextPosition - openRecords.size(), openRecords, openPayloadBytes, sealedEndOffset));
+            sealedFrames.add(
+                    new Frame(nextPosition - openRecords.size(), openRecords, openPayloadBytes, sealedEndOffset));
             openRecords = new ArrayList<>();
             openPayloadBytes = 0;
         }

@@ -34,7 +34,8 @@ final class Sectors {
     }
 
     boolean isValid(ByteBuffer buffer, int index, long offset) {
-        return buffer.getInt(index + Integer.BYTES) > 0 && buffer.getInt(index) == computeChecksum(buffer, index, offset);
+        return buffer.getInt(index + Integer.BYTES) > 0
+                && buffer.getInt(index) == computeChecksum(buffer, index, offset);
     }
 
     /** Returns the offset at which the batch of a valid sector started. */

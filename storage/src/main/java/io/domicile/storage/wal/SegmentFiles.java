@@ -127,7 +127,8 @@ final class SegmentFiles implements AutoCloseable {
         for (long offset = startOffset; offset < endOffset; ) {
             long segmentOffset = settings.getSegmentStart(offset);
             int lengthBytes = (int) (Math.min(endOffset, segmentOffset + settings.segmentBytes()) - offset);
-            visitor.visitRange(Objects.requireNonNull(openFiles.get(segmentOffset)), offset - segmentOffset, lengthBytes);
+            visitor.visitRange(
+                    Objects.requireNonNull(openFiles.get(segmentOffset)), offset - segmentOffset, lengthBytes);
             offset += lengthBytes;
         }
     }

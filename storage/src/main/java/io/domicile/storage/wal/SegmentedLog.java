@@ -170,7 +170,8 @@ public final class SegmentedLog implements WriteAheadLog {
         long recycleLimitOffset = pendingFrames.getEndOffset() + settings.maxSpareBytes();
         maintenanceInProgress = true;
         maintenanceQueue.submit(
-                () -> maintenance.truncateLog(oldManifest, request.startOffset, request.startPosition, recycleLimitOffset),
+                () -> maintenance.truncateLog(
+                        oldManifest, request.startOffset, request.startPosition, recycleLimitOffset),
                 newManifest -> {
                     maintenanceInProgress = false;
                     manifest = newManifest;

@@ -17,7 +17,10 @@ final class SimulatedDirectory implements Disk {
     private final Consumer<Throwable> fatalErrorHandler;
 
     SimulatedDirectory(
-            SimulatedDisk device, String directory, Executor completionExecutor, Consumer<Throwable> fatalErrorHandler) {
+            SimulatedDisk device,
+            String directory,
+            Executor completionExecutor,
+            Consumer<Throwable> fatalErrorHandler) {
         this.device = device;
         this.directory = directory + "/";
         this.processId = device.getProcessId();

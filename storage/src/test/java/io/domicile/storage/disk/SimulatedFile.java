@@ -1,5 +1,6 @@
 package io.domicile.storage.disk;
 
+import io.domicile.storage.ByteSearch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -70,23 +71,13 @@ final class SimulatedFile {
     /** Searches the current contents and every earlier version that a crash could bring back. */
     boolean containsBytes(byte[] pattern) {
         byte[] version = unsyncedWrites.isEmpty() ? bytes : bytes.clone();
-        boolean found = containsBytes(version, pattern);
+        boolean found = ByteSearch.containsBytes(version, pattern);
         for (int index = unsyncedWrites.size() - 1; index >= 0 && !found; index--) {
             UnsyncedWrite write = unsyncedWrites.get(index);
             System.arraycopy(write.oldBytes, 0, version, write.offset, write.oldBytes.length);
-            found = containsBytes(version, pattern);
+            found = ByteSearch.containsBytes(version, pattern);
         }
         return found;
-    }
-
-    private static boolean containsBytes(byte[] contents, byte[] pattern) {
-        for (int offset = 0; offset + pattern.length <= contents.length; offset++) {
-            if (contents[offset] == pattern[0]
-                    && Arrays.equals(contents, offset, offset + pattern.length, pattern, 0, pattern.length)) {
-                return true;
-            }
-        }
-        return false;
     }
 
     boolean isDurablyZero() {

@@ -70,7 +70,9 @@ final class SimulatedFileSystem {
         }
         unsyncedOperations.clear();
         unlinkedFiles.removeIf(durableFiles::containsValue);
-        files.values().stream().filter(file -> !durableFiles.containsValue(file)).forEach(this::retainIfNonzero);
+        files.values().stream()
+                .filter(file -> !durableFiles.containsValue(file))
+                .forEach(this::retainIfNonzero);
         files.clear();
         files.putAll(durableFiles);
         files.values().forEach(file -> file.loseUnsyncedWrites(random, sectorBytes, keepProbability));

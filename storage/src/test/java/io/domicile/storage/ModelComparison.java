@@ -1,0 +1,273 @@
+package io.domicile.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.StoredRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One seeded run of random operations on a store and on the model, with crashes, comparing every answer. */
+final class ModelComparison {
+    private static final int STEP_COUNT = 250;
+    private static final List<Digest> DIGESTS = List.of(
+            Digest.MIN,
+            new Digest(1, -1),
+            new Digest(2, 0),
+            new Digest(Long.MIN_VALUE, 7),
+            new Digest(-2, 3),
+            Digest.MAX);
+
+    /** A customer without its expired records, which a store may or may not return. */
+    private record State(@Nullable CustomerHeader header, List<StoredRecord> records) {}
+
+    private record OpenImport(int generation, RecordStore.Import actual, RecordStore.Import expected) {}
+
+    private final RecordStoreContract fixture;
+    private final SplittableRandom random;
+    private final Map<Digest, OpenImport> imports = new TreeMap<>();
+    /** Each customer's states from the last completed checkpoint on. */
+    private final Map<Digest, List<State>> histories = new TreeMap<>();
+
+    private RecordStore store;
+    private RecordStore model = new ModelRecordStore(Runnable::run);
+    private boolean checkpointInProgress;
+    private long step;
+
+    ModelComparison(RecordStoreContract fixture, long seed) {
+        this.fixture = fixture;
+        this.random = new SplittableRandom(seed);
+        this.store = fixture.createStore(seed);
+        DIGESTS.forEach(digest -> histories.put(digest, new ArrayList<>(List.of(readState(model, digest)))));
+    }
+
+    static List<StoredRecord> readRecords(RecordStore source, Digest digest) {
+        List<StoredRecord> records = new ArrayList<>();
+        source.scanRecords(digest, ByteString.EMPTY, null, false, records::add);
+        return records;
+    }
+
+    void run() {
+        try {
+            for (step = 1; step <= STEP_COUNT; step++) {
+                Digest digest = pickDigest();
+                int choice = random.nextInt(100);
+                if (choice < 58) {
+                    applyMutations(digest);
+                } else if (choice < 83) {
+                    advanceImport(digest);
+                } else if (choice < 92) {
+                    startCheckpoint(random.nextInt(3) == 0);
+                } else if (choice < 98) {
+                    fixture.runUntil(() -> !checkpointInProgress);
+                } else {
+                    crashAndReopen();
+                }
+                fixture.runSomeEvents();
+                histories.get(digest).add(readState(model, digest));
+                compareReads(digest);
+                compareIndexes();
+            }
+            startCheckpoint(true);
+            fixture.runUntil(() -> !checkpointInProgress);
+            crashAndReopen();
+        } finally {
+            store.close();
+        }
+    }
+
+    private void applyMutations(Digest digest) {
+        int oldGeneration = getGeneration(digest);
+        int generation = oldGeneration + (random.nextInt(12) == 0 ? 1 : 0);
+        OpenImport openImport = imports.get(digest);
+        if (openImport != null && generation > openImport.generation) {
+            imports.remove(digest).actual.discard();
+        }
+        boolean clear = generation > oldGeneration || random.nextInt(15) == 0;
+        CustomerHeader header = createHeader(generation);
+        List<StoredRecord> mutations = createMutations(digest, generation);
+        store.apply(digest, header, clear, mutations);
+        model.apply(digest, header, clear, mutations);
+    }
+
+    private void advanceImport(Digest digest) {
+        OpenImport openImport = imports.computeIfAbsent(digest, _ -> {
+            int generation = getGeneration(digest) + random.nextInt(2);
+            return new OpenImport(
+                    generation, store.beginImport(digest, generation), model.beginImport(digest, generation));
+        });
+        List<StoredRecord> mutations = createMutations(digest, openImport.generation);
+        openImport.actual.add(mutations);
+        openImport.expected.add(mutations);
+        int choice = random.nextInt(6);
+        if (choice < 2) {
+            CustomerHeader header = createHeader(openImport.generation);
+            imports.remove(digest).actual.install(header);
+            openImport.expected.install(header);
+        } else if (choice == 2) {
+            imports.remove(digest).actual.discard();
+        }
+    }
+
+    private void startCheckpoint(boolean purge) {
+        fixture.runUntil(() -> !checkpointInProgress);
+        checkpointInProgress = true;
+        Map<Digest, Integer> supersededStateCounts = new TreeMap<>();
+        List<String> erasedMarkers = new ArrayList<>();
+        for (Digest digest : DIGESTS) {
+            supersededStateCounts.put(digest, histories.get(digest).size() - 1);
+            IntStream.range(0, purge ? getGeneration(digest) : 0)
+                    .forEach(generation -> erasedMarkers.add(getMarker(digest, generation)));
+        }
+        Runnable onCompleted = () -> {
+            checkpointInProgress = false;
+            supersededStateCounts.forEach(
+                    (digest, count) -> histories.get(digest).subList(0, count).clear());
+            assertThat(erasedMarkers)
+                    .as("markers after the purge at step %d", step)
+                    .noneMatch(marker -> fixture.containsBytes(marker.getBytes(UTF_8)));
+        };
+        if (purge) {
+            store.purge(onCompleted);
+        } else {
+            store.checkpoint(onCompleted);
+        }
+    }
+
+    private void crashAndReopen() {
+        store = fixture.reopenAfterCrash(store);
+        model = new ModelRecordStore(Runnable::run);
+        imports.clear();
+        checkpointInProgress = false;
+        assertThat(store.isDamaged()).as("damaged at step %d", step).isFalse();
+        for (Digest digest : DIGESTS) {
+            State state = readState(store, digest);
+            List<State> history = histories.get(digest);
+            assertThat(state)
+                    .as("customer %s after the crash at step %d", digest, step)
+                    .isIn(history);
+            // The recovered state need not be durable yet, so the older ones remain possible.
+            history.add(state);
+            if (state.header != null) {
+                model.apply(digest, state.header, true, state.records);
+            }
+        }
+    }
+
+    private void compareReads(Digest digest) {
+        assertThat(readState(store, digest)).as("state at step %d", step).isEqualTo(readState(model, digest));
+        int generation = getGeneration(digest);
+        ByteString key = createKey(digest, generation);
+        StoredRecord expectedRecord = model.getRecord(digest, key);
+        StoredRecord actualRecord = store.getRecord(digest, key);
+        if (actualRecord != null || (expectedRecord != null && isLive(digest, expectedRecord))) {
+            // After a crash the model has lost the expired records that the store still has.
+            if (expectedRecord != null || isLive(digest, actualRecord)) {
+                assertThat(actualRecord).as("record at step %d", step).isEqualTo(expectedRecord);
+            }
+        }
+        ByteString toKey = random.nextBoolean() ? null : createKey(digest, generation);
+        boolean reverse = random.nextBoolean();
+        int limit = 1 + random.nextInt(8);
+        assertThat(scanLiveRecords(store, digest, key, toKey, reverse, limit))
+                .as("scan at step %d", step)
+                .isEqualTo(scanLiveRecords(model, digest, key, toKey, reverse, limit));
+    }
+
+    private void compareIndexes() {
+        int firstIndex = random.nextInt(DIGESTS.size());
+        Digest first = DIGESTS.get(firstIndex);
+        Digest last = DIGESTS.get(random.nextInt(firstIndex, DIGESTS.size()));
+        int limit = 1 + random.nextInt(DIGESTS.size());
+        assertThat(store.listCustomers(first, last, limit)).isEqualTo(model.listCustomers(first, last, limit));
+        assertThat(store.listCustomersWithUnfinishedMoves()).isEqualTo(model.listCustomersWithUnfinishedMoves());
+    }
+
+    private List<StoredRecord> scanLiveRecords(
+            RecordStore source,
+            Digest digest,
+            ByteString fromKey,
+            @Nullable ByteString toKey,
+            boolean reverse,
+            int limit) {
+        List<StoredRecord> records = new ArrayList<>();
+        source.scanRecords(digest, fromKey, toKey, reverse, record -> {
+            if (isLive(digest, record)) {
+                records.add(record);
+            }
+            return records.size() < limit;
+        });
+        return records;
+    }
+
+    private static State readState(RecordStore source, Digest digest) {
+        CustomerHeader header = source.getHeader(digest);
+        List<StoredRecord> records = readRecords(source, digest);
+        records.removeIf(record -> isExpired(record, Objects.requireNonNull(header)));
+        return new State(header, records);
+    }
+
+    private boolean isLive(Digest digest, StoredRecord record) {
+        return !isExpired(record, Objects.requireNonNull(model.getHeader(digest)));
+    }
+
+    private static boolean isExpired(StoredRecord record, CustomerHeader header) {
+        return record.getExpiresAtMillis() != 0 && record.getExpiresAtMillis() <= header.getWatermarkMillis();
+    }
+
+    private CustomerHeader createHeader(int generation) {
+        return CustomerHeader.newBuilder()
+                .setSequence(step)
+                .setWatermarkMillis(step)
+                .setGeneration(generation)
+                .setHasUnfinishedMoves(random.nextInt(4) == 0)
+                .build();
+    }
+
+    private List<StoredRecord> createMutations(Digest digest, int generation) {
+        List<StoredRecord> mutations = new ArrayList<>();
+        for (int count = random.nextInt(random.nextInt(10) == 0 ? 100 : 5); count > 0; count--) {
+            StoredRecord.Builder mutation = StoredRecord.newBuilder().setKey(createKey(digest, generation));
+            if (random.nextInt(5) == 0) {
+                mutation.setDeleted(true);
+            } else {
+                int repeatCount = random.nextInt(random.nextInt(30) == 0 ? 300 : 4);
+                mutation.setValue(ByteString.copyFromUtf8(
+                                getMarker(digest, generation).repeat(repeatCount)))
+                        .setVersion(random.nextLong(1, 1000))
+                        .setExpiresAtMillis(random.nextInt(5) == 0 ? step + random.nextInt(1, 60) : 0);
+            }
+            mutations.add(mutation.build());
+        }
+        return mutations;
+    }
+
+    /** Covers the unsigned order, keys that are prefixes of others, and keys that carry a marker. */
+    private ByteString createKey(Digest digest, int generation) {
+        int firstByte = random.nextInt(random.nextBoolean() ? 4 : 40);
+        ByteString key = ByteString.copyFrom(new byte[] {(byte) (firstByte % 2 == 0 ? firstByte : -firstByte)});
+        return random.nextBoolean() ? key : key.concat(ByteString.copyFromUtf8(getMarker(digest, generation)));
+    }
+
+    private int getGeneration(Digest digest) {
+        CustomerHeader header = model.getHeader(digest);
+        return header == null ? 0 : header.getGeneration();
+    }
+
+    private Digest pickDigest() {
+        return DIGESTS.get(random.nextInt(DIGESTS.size()));
+    }
+
+    private static String getMarker(Digest digest, int generation) {
+        return "<mark-" + DIGESTS.indexOf(digest) + "-" + generation + ">";
+    }
+}

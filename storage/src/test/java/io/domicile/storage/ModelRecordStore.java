@@ -1,0 +1,186 @@
+package io.domicile.storage;
+
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.StoredRecord;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The simplest store that meets the contract, all in memory. It never drops an expired record. */
+public final class ModelRecordStore implements RecordStore {
+    /** Never changed once stored, so copying the map of customers takes a snapshot. */
+    private record Customer(CustomerHeader header, NavigableMap<ByteString, StoredRecord> records) {}
+
+    private final Executor completionExecutor;
+    private final NavigableMap<Digest, Customer> customers = new TreeMap<>();
+    private NavigableMap<Digest, Customer> durableCustomers = new TreeMap<>();
+    private long dirtyBytes;
+    private boolean closed;
+
+    /** {@code completionExecutor} must run its tasks later, on the caller's thread. */
+    public ModelRecordStore(Executor completionExecutor) {
+        this.completionExecutor = completionExecutor;
+    }
+
+    /** Closes this store and returns one with the state of its last completed checkpoint. */
+    public ModelRecordStore reopenAfterCrash(Executor newCompletionExecutor) {
+        close();
+        ModelRecordStore store = new ModelRecordStore(newCompletionExecutor);
+        store.customers.putAll(durableCustomers);
+        store.durableCustomers = durableCustomers;
+        return store;
+    }
+
+    /** Searches the keys and values of the current and the durable state. */
+    public boolean containsBytes(byte[] pattern) {
+        return List.of(customers, durableCustomers).stream()
+                .flatMap(state -> state.values().stream())
+                .flatMap(customer -> customer.records.values().stream())
+                .anyMatch(record -> ByteSearch.containsBytes(record.toByteArray(), pattern));
+    }
+
+    @Override
+    public @Nullable CustomerHeader getHeader(Digest digest) {
+        Customer customer = customers.get(digest);
+        return customer == null ? null : customer.header;
+    }
+
+    @Override
+    public @Nullable StoredRecord getRecord(Digest digest, ByteString key) {
+        return getRecords(digest).get(key);
+    }
+
+    @Override
+    public void scanRecords(
+            Digest digest,
+            ByteString fromKey,
+            @Nullable ByteString toKey,
+            boolean reverse,
+            Predicate<StoredRecord> visitor) {
+        NavigableMap<ByteString, StoredRecord> range = getRecords(digest).tailMap(fromKey, true);
+        if (toKey != null) {
+            if (range.comparator().compare(fromKey, toKey) >= 0) {
+                return;
+            }
+            range = range.headMap(toKey, false);
+        }
+        Collection<StoredRecord> records = (reverse ? range.descendingMap() : range).values();
+        for (StoredRecord record : records) {
+            if (!visitor.test(record)) {
+                return;
+            }
+        }
+    }
+
+    @Override
+    public void apply(Digest digest, CustomerHeader header, boolean clear, List<StoredRecord> mutations) {
+        NavigableMap<ByteString, StoredRecord> records = clear ? createRecordMap() : new TreeMap<>(getRecords(digest));
+        for (StoredRecord mutation : mutations) {
+            dirtyBytes += mutation.getSerializedSize();
+            if (mutation.getDeleted()) {
+                records.remove(mutation.getKey());
+            } else {
+                records.put(mutation.getKey(), mutation);
+            }
+        }
+        dirtyBytes += header.getSerializedSize();
+        customers.put(digest, new Customer(header, records));
+    }
+
+    @Override
+    public Import beginImport(Digest digest, int generation) {
+        List<StoredRecord> stagedMutations = new ArrayList<>();
+        return new Import() {
+            @Override
+            public void add(List<StoredRecord> mutations) {
+                stagedMutations.addAll(mutations);
+            }
+
+            @Override
+            public void install(CustomerHeader header) {
+                apply(digest, header, true, stagedMutations);
+            }
+
+            @Override
+            public void discard() {
+                stagedMutations.clear();
+            }
+        };
+    }
+
+    @Override
+    public List<IndexEntry> listCustomers(Digest first, Digest last, int limit) {
+        return customers.tailMap(first, true).entrySet().stream()
+                .takeWhile(entry -> entry.getKey().compareTo(last) <= 0)
+                .limit(limit)
+                .map(entry ->
+                        new IndexEntry(entry.getKey(), entry.getValue().header.getSequence()))
+                .toList();
+    }
+
+    @Override
+    public List<Digest> listCustomersWithUnfinishedMoves() {
+        return customers.keySet().stream()
+                .filter(digest -> customers.get(digest).header.getHasUnfinishedMoves())
+                .toList();
+    }
+
+    @Override
+    public void checkpoint(Runnable onDurable) {
+        NavigableMap<Digest, Customer> snapshot = new TreeMap<>(customers);
+        long snapshotBytes = dirtyBytes;
+        completionExecutor.execute(() -> {
+            if (!closed) {
+                durableCustomers = snapshot;
+                dirtyBytes -= snapshotBytes;
+                onDurable.run();
+            }
+        });
+    }
+
+    @Override
+    public void purge(Runnable onErased) {
+        checkpoint(onErased);
+    }
+
+    @Override
+    public long getDirtyBytes() {
+        return dirtyBytes;
+    }
+
+    @Override
+    public boolean hasCapacity() {
+        return true;
+    }
+
+    @Override
+    public boolean isDamaged() {
+        return false;
+    }
+
+    @Override
+    public void clearDamage() {
+        // Memory is never damaged.
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    private NavigableMap<ByteString, StoredRecord> getRecords(Digest digest) {
+        Customer customer = customers.get(digest);
+        return customer == null ? createRecordMap() : customer.records;
+    }
+
+    private static NavigableMap<ByteString, StoredRecord> createRecordMap() {
+        return new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+    }
+}
