@@ -4,7 +4,15 @@ package io.domicile.server.json;
 public final class InvalidJsonException extends IllegalArgumentException {
     private static final long serialVersionUID = 1L;
 
-    public InvalidJsonException(String message) {
+    private final boolean tooLarge;
+
+    InvalidJsonException(String message, boolean tooLarge) {
         super(message);
+        this.tooLarge = tooLarge;
+    }
+
+    /** Returns whether parsing stopped at a size limit, as opposed to an error in the document. */
+    public boolean isTooLarge() {
+        return tooLarge;
     }
 }

@@ -44,7 +44,7 @@ final class JsonErrors {
             case JsonMappingException wrapper
             when wrapper.getCause() instanceof IOException cause -> describeError(cause);
             case JsonMappingException other -> describePath(other) + " is invalid";
-            case StreamConstraintsException ignored -> "a JSON string, number or nesting depth exceeds its limit";
+            case StreamConstraintsException ignored -> "the JSON document has too many tokens, or one that is too long";
             case JsonProcessingException syntax -> describeSyntaxError(syntax);
             default -> "the document is not valid UTF-8";
         };

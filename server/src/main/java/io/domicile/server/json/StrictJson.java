@@ -6,7 +6,9 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * duplicate fields, trailing text and values of another type are errors.
  */
 public final class StrictJson {
+    /** Bounds the objects that one document can allocate. */
+    private static final long MAX_TOKEN_COUNT = 200_000;
+
     private static final ObjectMapper MAPPER = createMapper();
 
     private StrictJson() {}
@@ -48,10 +53,12 @@ public final class StrictJson {
             value = MAPPER.readValue(json, type);
         } catch (IOException e) {
             // The cause is dropped, because Jackson's messages quote the input.
-            throw new InvalidJsonException(JsonErrors.describeError(e));
+            throw new InvalidJsonException(
+                    JsonErrors.describeError(e),
+                    e instanceof StreamConstraintsException || e.getCause() instanceof StreamConstraintsException);
         }
         if (value == null) {
-            throw new InvalidJsonException("the document must be an object");
+            throw new InvalidJsonException("the document must be exactly one JSON object", false);
         }
         return value;
     }
@@ -79,6 +86,9 @@ public final class StrictJson {
         JsonFactory factory = JsonFactory.builder()
                 .recyclerPool(JsonRecyclerPools.nonRecyclingPool())
                 .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+                .streamReadConstraints(StreamReadConstraints.builder()
+                        .maxTokenCount(MAX_TOKEN_COUNT)
+                        .build())
                 .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                 .build();
         return JsonMapper.builder(factory)

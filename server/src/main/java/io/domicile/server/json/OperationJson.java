@@ -1,0 +1,77 @@
+package io.domicile.server.json;
+
+import io.domicile.client.Condition;
+import io.domicile.client.Contents;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
+import io.domicile.client.Operation;
+import java.util.Base64;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON form of one operation of a transaction. A field that does not apply to {@code op} is an error. */
+public record OperationJson(
+        String op,
+        String key,
+        @Nullable String value,
+        @Nullable String valueBase64,
+        @Nullable Long amount,
+        @Nullable Long min,
+        @Nullable Long ifVersion,
+        @Nullable Boolean ifAbsent,
+        @Nullable Boolean ifPresent) {
+    Operation convertToOperation() {
+        Operation operation = switch (op) {
+            case "get" -> Operation.get(key);
+            case "check" -> Operation.check(key, Condition.NONE);
+            case "put" -> Operation.put(key, decodeValue());
+            case "delete" -> Operation.delete(key);
+            case "add" -> createAdd();
+            default -> throw reportInvalid("op must be get, check, put, delete or add");
+        };
+        if (!op.equals("put") && (value != null || valueBase64 != null)) {
+            throw reportInvalid("value and value_base64 apply only to put");
+        }
+        if (!op.equals("add") && (amount != null || min != null)) {
+            throw reportInvalid("amount and min apply only to add");
+        }
+        if (ifVersion != null && ifVersion < 0) {
+            throw reportInvalid("if_version must not be negative");
+        }
+        return operation.withCondition(new Condition(
+                ifVersion == null ? OptionalLong.empty() : OptionalLong.of(ifVersion),
+                Boolean.TRUE.equals(ifAbsent),
+                Boolean.TRUE.equals(ifPresent)));
+    }
+
+    private Operation createAdd() {
+        if (amount == null) {
+            throw reportInvalid("add needs amount");
+        }
+        return min == null ? Operation.add(key, amount) : Operation.add(key, amount, min);
+    }
+
+    private Contents decodeValue() {
+        if (value != null && valueBase64 == null) {
+            return Contents.ofUtf8(value);
+        }
+        if (value != null || valueBase64 == null) {
+            throw reportInvalid("put needs exactly one of value and value_base64");
+        }
+        try {
+            return Contents.copyOf(Base64.getDecoder().decode(valueBase64));
+        } catch (IllegalArgumentException quotesContents) {
+            throw reportInvalid("value_base64 is not valid base64");
+        }
+    }
+
+    private static DomicileException reportInvalid(String detail) {
+        return new DomicileException(ErrorCode.INVALID_ARGUMENT, detail);
+    }
+
+    /** Omits the contents. */
+    @Override
+    public String toString() {
+        return "OperationJson";
+    }
+}

@@ -1,0 +1,30 @@
+package io.domicile.server.json;
+
+import io.domicile.client.DomicileException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The JSON form of an error.
+ *
+ * @param operationIndex the operation of a transaction that caused the error
+ * @param jurisdiction with {@code epoch}, a hint of where the customer resides
+ */
+public record ProblemJson(
+        String code,
+        String detail,
+        boolean retryable,
+        @Nullable Integer operationIndex,
+        @Nullable String jurisdiction,
+        @Nullable Long epoch) {
+    public static ProblemJson of(DomicileException error) {
+        return new ProblemJson(
+                error.getCode().getCodeName(),
+                error.getDetail(),
+                error.isRetryable(),
+                error.getOperationIndex().isPresent()
+                        ? error.getOperationIndex().getAsInt()
+                        : null,
+                error.getHintJurisdiction().orElse(null),
+                error.getHintJurisdiction().isPresent() ? error.getHintEpoch() : null);
+    }
+}
