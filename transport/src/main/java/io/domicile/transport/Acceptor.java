@@ -1,0 +1,201 @@
+package io.domicile.transport;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.Json;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ConnectionKind;
+import io.domicile.protocol.wire.Hello;
+import io.domicile.protocol.wire.Welcome;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts connections on one port of a node, checks who may open which kind, and hands each to its shard's loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a closed channel.
+public final class Acceptor {
+    private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
+    private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
+    private static final Welcome WELCOME =
+            Welcome.newBuilder().setFormatVersion(Connection.FORMAT_VERSION).build();
+
+    private final TlsContexts tls;
+    private final Topology topology;
+    private final Welcome bootstrapWelcome;
+    private final IntFunction<EventLoop> shardLoops;
+    private final Function<Connection, ConnectionListener> listenerFactory;
+
+    /**
+     * Creates an acceptor.
+     *
+     * @param shardLoops returns the event loop of a shard index
+     * @param listenerFactory called on the shard's loop for each accepted connection
+     */
+    public Acceptor(
+            TlsContexts tls,
+            Topology topology,
+            byte[] clusterSecret,
+            IntFunction<EventLoop> shardLoops,
+            Function<Connection, ConnectionListener> listenerFactory) {
+        this.tls = tls;
+        this.topology = topology;
+        this.shardLoops = shardLoops;
+        this.listenerFactory = listenerFactory;
+        try {
+            bootstrapWelcome = WELCOME.toBuilder()
+                    .setTopologyJson(Json.createMapper().writeValueAsString(topology))
+                    .setClusterSecret(ByteString.copyFrom(clusterSecret))
+                    .build();
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Listens on {@code address}. Handshakes run on {@code group}, so that they do not delay the shards. */
+    public ChannelFuture bind(EventLoopGroup group, InetSocketAddress address) {
+        return new ServerBootstrap()
+                .group(group)
+                .channel(EpollServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        Connection.initChannel(channel, tls.getServerContext(), new HelloHandler());
+                    }
+                })
+                .bind(address);
+    }
+
+    private void checkHello(Identity peer, Hello hello) throws HandshakeException {
+        require(
+                hello.getFormatVersion() == Connection.FORMAT_VERSION,
+                "format version " + hello.getFormatVersion() + " is not supported; this node speaks version "
+                        + Connection.FORMAT_VERSION);
+        require(
+                hello.getKind() != ConnectionKind.UNRECOGNIZED,
+                "connection kind " + hello.getKindValue() + " is unknown");
+        boolean isForeign = !peer.jurisdiction().equals(tls.getIdentity().jurisdiction());
+        require(
+                isForeign == (hello.getKind() == ConnectionKind.CONNECTION_KIND_BORDER),
+                "a certificate of jurisdiction " + peer.jurisdiction() + " cannot open a " + hello.getKind());
+        Topology.Location location = topology.findRegion(peer.region())
+                .filter(each -> each.jurisdiction().name().equals(peer.jurisdiction()))
+                .orElseThrow(() -> new HandshakeException(
+                        "jurisdiction " + peer.jurisdiction() + " has no region " + peer.region()));
+        boolean isNode = peer.role() == Role.NODE
+                && location.getRegion().nodes().stream()
+                        .anyMatch(node -> node.name().equals(peer.name()));
+        require(
+                isNode || (hello.getKind() == ConnectionKind.CONNECTION_KIND_CLIENT && peer.role() != Role.NODE),
+                peer.name() + " is not a node of region " + peer.region());
+        require(
+                isBootstrap(hello)
+                        || (hello.getPartitionCount() == topology.partitionCount()
+                                && hello.getShardCount() == topology.shardCount()),
+                "the initiator has " + hello.getPartitionCount() + " partitions and " + hello.getShardCount()
+                        + " shards; this node has " + topology.partitionCount() + " and " + topology.shardCount());
+        require(
+                hello.getShardIndex() >= 0 && hello.getShardIndex() < topology.shardCount(),
+                "shard_index must be less than " + topology.shardCount() + ", not " + hello.getShardIndex());
+    }
+
+    private static boolean isBootstrap(Hello hello) {
+        return hello.getKind() == ConnectionKind.CONNECTION_KIND_CLIENT && hello.getPartitionCount() == 0;
+    }
+
+    private static void require(boolean condition, String refusal) throws HandshakeException {
+        if (!condition) {
+            throw new HandshakeException(refusal);
+        }
+    }
+
+    private final class HelloHandler extends SimpleChannelInboundHandler<ByteBuf> {
+        /** The timeout task reads it on the first loop, even after the channel has moved. */
+        private volatile boolean hasHello;
+
+        @Override
+        public void handlerAdded(ChannelHandlerContext context) {
+            Channel channel = context.channel();
+            Runnable closeIfIdle = () -> {
+                if (!hasHello) {
+                    channel.close();
+                }
+            };
+            context.executor().schedule(closeIfIdle, HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
+            require(!hasHello, "a frame arrived before the handshake was complete");
+            hasHello = true;
+            Channel channel = context.channel();
+            Hello hello = Frames.parseMessage(Hello.parser(), frame);
+            Identity peer;
+            try {
+                peer = tls.authenticatePeer(channel.pipeline().get(SslHandler.class));
+                checkHello(peer, hello);
+            } catch (HandshakeException e) {
+                LOG.warn("Refused a connection from {}: {}", channel.remoteAddress(), e.getMessage());
+                Welcome refusal = WELCOME.toBuilder()
+                        .setRefusal(String.valueOf(e.getMessage()))
+                        .build();
+                channel.writeAndFlush(Frames.encodeFrame(channel.alloc(), refusal))
+                        .addListener(ChannelFutureListener.CLOSE);
+                return;
+            }
+            Connection connection = new Connection(channel, peer, hello);
+            channel.deregister()
+                    .addListener(deregistered -> shardLoops
+                            .apply(hello.getShardIndex())
+                            .register(channel)
+                            .addListener(registered -> activateConnection(connection)));
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            LOG.debug("The handshake with {} failed: {}", context.channel().remoteAddress(), cause.toString());
+            context.close();
+        }
+
+        private void activateConnection(Connection connection) {
+            Channel channel = connection.getChannel();
+            if (!channel.isActive()) {
+                return;
+            }
+            // Queued before the listener exists, so that it precedes any frame that the listener sends.
+            connection.send(isBootstrap(connection.getHello()) ? bootstrapWelcome : WELCOME);
+            ChannelHandlerContext context = channel.pipeline().context(this);
+            int roundTripMillis = topology.getEmulatedRoundTripMillis(
+                    tls.getIdentity().region(), connection.getPeer().region());
+            try {
+                connection.activate(this, roundTripMillis, listenerFactory);
+                context.flush();
+            } catch (RuntimeException e) {
+                LOG.warn(
+                        "Cannot accept the connection of {}",
+                        connection.getPeer().name(),
+                        e);
+                connection.close();
+            }
+        }
+    }
+}

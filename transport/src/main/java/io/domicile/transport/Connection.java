@@ -1,0 +1,140 @@
+package io.domicile.transport;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.domicile.protocol.wire.Hello;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** An authenticated connection whose handshake is complete. Only its event loop may use it. */
+public final class Connection {
+    /** The version of the handshake and of every frame that follows it. */
+    public static final int FORMAT_VERSION = 1;
+
+    private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(512 << 10, 1 << 20);
+
+    private final Channel channel;
+    private final Identity peer;
+    private final Hello hello;
+
+    Connection(Channel channel, Identity peer, Hello hello) {
+        this.channel = channel;
+        this.peer = peer;
+        this.hello = hello;
+    }
+
+    public Channel getChannel() {
+        return channel;
+    }
+
+    public Identity getPeer() {
+        return peer;
+    }
+
+    public Hello getHello() {
+        return hello;
+    }
+
+    /** Queues one frame until {@link #flush}. The caller bounds the queue by checking {@link #isWritable}. */
+    public void send(MessageLite message) {
+        writeFrame(Frames.encodeFrame(channel.alloc(), message));
+    }
+
+    /** Queues one frame of opaque bytes. */
+    public void send(ByteString bytes) {
+        writeFrame(Frames.encodeFrame(channel.alloc(), bytes));
+    }
+
+    public void flush() {
+        channel.flush();
+    }
+
+    /** Returns false once the connection is closed, or while about 1 MiB waits for the socket. */
+    public boolean isWritable() {
+        return channel.isWritable();
+    }
+
+    /** Resets the connection. Unsent bytes are discarded, also in the kernel, so that they cannot arrive late. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The listener learns of the close.
+    public void close() {
+        ChannelHandlerContext tlsContext = channel.pipeline().context(SslHandler.class);
+        if (channel.isActive() && tlsContext != null) {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            // Starts below the TLS handler, which would first try to flush.
+            tlsContext.close();
+        }
+    }
+
+    /** Sets up a new channel for TLS and framing, with {@code handshake} as the receiver of its first frame. */
+    static void initChannel(Channel channel, SslContext tlsContext, SimpleChannelInboundHandler<ByteBuf> handshake) {
+        channel.config().setWriteBufferWaterMark(WATER_MARK).setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()), Frames.createDecoder(), handshake);
+    }
+
+    /** Ends the handshake phase: from now on, frames are delayed and delivered to a listener. */
+    void activate(
+            SimpleChannelInboundHandler<ByteBuf> handshake,
+            int roundTripMillis,
+            Function<Connection, ConnectionListener> listenerFactory) {
+        if (roundTripMillis > 0) {
+            channel.pipeline().addLast(new DelayHandler(roundTripMillis * 500_000L));
+        }
+        channel.pipeline().addLast(new ListenerHandler(listenerFactory.apply(this)));
+        channel.pipeline().remove(handshake);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports failures to exceptionCaught.
+    private void writeFrame(ByteBuf frame) {
+        channel.write(frame, channel.voidPromise());
+    }
+
+    private final class ListenerHandler extends SimpleChannelInboundHandler<ByteBuf> {
+        private final ConnectionListener listener;
+        private @Nullable Throwable failure;
+
+        ListenerHandler(ConnectionListener listener) {
+            this.listener = listener;
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws Exception {
+            if (failure == null) {
+                listener.receiveFrame(frame);
+            }
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            listener.finishRead();
+        }
+
+        @Override
+        public void channelWritabilityChanged(ChannelHandlerContext context) {
+            if (channel.isWritable()) {
+                listener.resumeWriting();
+            }
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            listener.handleClose(failure);
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (failure == null) {
+                failure = cause;
+                close();
+            }
+        }
+    }
+}

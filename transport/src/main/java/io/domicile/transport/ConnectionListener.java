@@ -1,0 +1,19 @@
+package io.domicile.transport;
+
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/** Receives the events of one connection, on its event loop. An exception from any method closes the connection. */
+public interface ConnectionListener {
+    /** Handles one frame, which is released when the method returns. */
+    void receiveFrame(ByteBuf frame) throws Exception;
+
+    /** Called after each batch of received bytes, even if they completed no frame. */
+    default void finishRead() {}
+
+    /** Called when {@link Connection#isWritable} becomes true again. */
+    default void resumeWriting() {}
+
+    /** Called once, when the connection has closed. {@code cause} is null after an orderly or local close. */
+    void handleClose(@Nullable Throwable cause);
+}

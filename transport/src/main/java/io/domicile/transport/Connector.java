@@ -1,0 +1,237 @@
+package io.domicile.transport;
+
+import io.domicile.protocol.Json;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ConnectionKind;
+import io.domicile.protocol.wire.Hello;
+import io.domicile.protocol.wire.Welcome;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.net.UnknownHostException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Opens connections to nodes. Thread-safe. */
+@SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in the promise of the handshake.
+public final class Connector {
+    /** Bounds the TCP connect, so that a lost SYN is not retried with the kernel's growing backoff. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+
+    /** Longer, because a process that has just started handles many TLS handshakes with cold code. */
+    private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+
+    /** A host name lookup blocks, so it must not run on an event loop. */
+    private static final Executor RESOLVER =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("domicile-resolver", true));
+
+    private final TlsContexts tls;
+
+    /** What a client needs to route requests. */
+    public static final class ClusterDescription {
+        private final Topology topology;
+        private final byte[] clusterSecret;
+
+        private ClusterDescription(Welcome welcome) throws IOException {
+            topology = Json.createMapper().readValue(welcome.getTopologyJson(), Topology.class);
+            clusterSecret = welcome.getClusterSecret().toByteArray();
+        }
+
+        public Topology getTopology() {
+            return topology;
+        }
+
+        public byte[] getClusterSecret() {
+            return clusterSecret.clone();
+        }
+    }
+
+    public Connector(TlsContexts tls) {
+        this.tls = tls;
+    }
+
+    /**
+     * Connects to a shard of {@code node}, whose certificate must have that node's name and location. The factory is
+     * called on {@code loop} just before the future succeeds. The caller reconnects after a failure.
+     */
+    public Future<Connection> connectNode(
+            EventLoop loop,
+            Topology topology,
+            Topology.Node node,
+            ConnectionKind kind,
+            int shardIndex,
+            int lane,
+            Function<Connection, ConnectionListener> listenerFactory) {
+        Hello hello = createHello()
+                .setKind(kind)
+                .setShardIndex(shardIndex)
+                .setLane(lane)
+                .setPartitionCount(topology.partitionCount())
+                .setShardCount(topology.shardCount())
+                .build();
+        Topology.Location location = topology.locateNode(node.id());
+        String region = location.getRegion().name();
+        Identity expected =
+                new Identity(topology.clusterId(), location.jurisdiction().name(), region, Role.NODE, node.name());
+        int roundTripMillis =
+                topology.getEmulatedRoundTripMillis(tls.getIdentity().region(), region);
+        Handshake<Connection> handshake = new Handshake<>(loop, hello, expected) {
+            @Override
+            Connection finishHandshake(Connection connection, Welcome welcome) {
+                connection.activate(this, roundTripMillis, listenerFactory);
+                return connection;
+            }
+        };
+        return handshake.start(
+                node.host(), kind == ConnectionKind.CONNECTION_KIND_BORDER ? node.borderPort() : node.port());
+    }
+
+    /** Asks any node of the own jurisdiction for the topology and the cluster secret. */
+    public Future<ClusterDescription> describeCluster(EventLoop loop, String host, int port) {
+        Handshake<ClusterDescription> handshake =
+                new Handshake<>(loop, createHello().build(), null) {
+                    @Override
+                    ClusterDescription finishHandshake(Connection connection, Welcome welcome) throws IOException {
+                        ClusterDescription description = new ClusterDescription(welcome);
+                        connection.getChannel().eventLoop().execute(connection.getChannel()::close);
+                        return description;
+                    }
+                };
+        return handshake.start(host, port);
+    }
+
+    private static Hello.Builder createHello() {
+        return Hello.newBuilder().setFormatVersion(Connection.FORMAT_VERSION);
+    }
+
+    private abstract class Handshake<T> extends SimpleChannelInboundHandler<ByteBuf> {
+        private final EventLoop loop;
+        private final Hello hello;
+        private final @Nullable Identity expected;
+        private final Promise<T> promise;
+        private @Nullable Identity peer;
+
+        Handshake(EventLoop loop, Hello hello, @Nullable Identity expected) {
+            this.loop = loop;
+            this.hello = hello;
+            this.expected = expected;
+            this.promise = loop.newPromise();
+        }
+
+        abstract T finishHandshake(Connection connection, Welcome welcome) throws IOException;
+
+        Future<T> start(String host, int port) {
+            Future<?> timeout = loop.schedule(
+                    () -> promise.tryFailure(
+                            new SocketTimeoutException("no handshake within " + HANDSHAKE_TIMEOUT_MILLIS + " ms")),
+                    HANDSHAKE_TIMEOUT_MILLIS,
+                    TimeUnit.MILLISECONDS);
+            promise.addListener(done -> timeout.cancel(false));
+            boolean isLiteral = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+            CompletableFuture.supplyAsync(() -> new InetSocketAddress(host, port), isLiteral ? loop : RESOLVER)
+                    .thenAcceptAsync(this::connect, loop)
+                    .exceptionally(error -> {
+                        promise.tryFailure(error.getCause());
+                        return null;
+                    });
+            return promise;
+        }
+
+        private void connect(InetSocketAddress address) {
+            if (address.isUnresolved()) {
+                promise.tryFailure(new UnknownHostException(address.getHostString()));
+                return;
+            }
+            ChannelFuture connecting = new Bootstrap()
+                    .group(loop)
+                    .channel(EpollSocketChannel.class)
+                    .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                    .handler(new ChannelInitializer<>() {
+                        @Override
+                        protected void initChannel(Channel channel) {
+                            Connection.initChannel(channel, tls.getClientContext(), Handshake.this);
+                        }
+                    })
+                    .connect(address);
+            connecting.addListener(connected -> {
+                if (!connected.isSuccess()) {
+                    promise.tryFailure(connected.cause());
+                }
+            });
+            promise.addListener(done -> {
+                if (!done.isSuccess()) {
+                    connecting.channel().close();
+                }
+            });
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) throws HandshakeException {
+            if (event instanceof SslHandshakeCompletionEvent completion) {
+                if (completion.isSuccess()) {
+                    peer = authenticateNode(context);
+                    context.writeAndFlush(Frames.encodeFrame(context.alloc(), hello));
+                } else {
+                    promise.tryFailure(completion.cause());
+                }
+            }
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
+            if (peer == null || promise.isDone()) {
+                return;
+            }
+            Welcome welcome = Frames.parseMessage(Welcome.parser(), frame);
+            if (!welcome.getRefusal().isEmpty()) {
+                throw new HandshakeException(
+                        "node " + peer.name() + " refused the connection: " + welcome.getRefusal());
+            }
+            if (welcome.getFormatVersion() != Connection.FORMAT_VERSION) {
+                throw new HandshakeException("node " + peer.name() + " speaks format version "
+                        + welcome.getFormatVersion() + ", not " + Connection.FORMAT_VERSION);
+            }
+            promise.trySuccess(finishHandshake(new Connection(context.channel(), peer, hello), welcome));
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            promise.tryFailure(new IOException("the node closed the connection during the handshake"));
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            promise.tryFailure(cause);
+        }
+
+        private Identity authenticateNode(ChannelHandlerContext context) throws HandshakeException {
+            Identity actual = tls.authenticatePeer(context.pipeline().get(SslHandler.class));
+            if (actual.role() != Role.NODE || (expected != null && !actual.equals(expected))) {
+                throw new HandshakeException("the server's certificate is " + actual + ", not "
+                        + (expected == null ? "a node's" : expected));
+            }
+            return actual;
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package io.domicile.transport;
+
+import io.domicile.protocol.Role;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.naming.ldap.Rdn;
+
+/** A certificate's subject: {@code O=<cluster id>, ST=<jurisdiction>, L=<region>, OU=<role>, CN=<name>}. */
+public record Identity(String clusterId, String jurisdiction, String region, Role role, String name) {
+    /**
+     * Parses the subject without verifying the certificate.
+     *
+     * @throws IllegalArgumentException if an attribute is missing or repeated, or the role is unknown
+     */
+    public static Identity parseCertificate(X509Certificate certificate) {
+        List<Rdn> subject;
+        try {
+            subject = new LdapName(certificate.getSubjectX500Principal().getName()).getRdns();
+        } catch (InvalidNameException e) {
+            throw new IllegalArgumentException("the certificate's subject is malformed", e);
+        }
+        Role role = switch (getAttribute(subject, "OU")) {
+            case "app" -> Role.APP;
+            case "admin" -> Role.ADMIN;
+            case "node" -> Role.NODE;
+            default -> throw new IllegalArgumentException("the certificate's OU must be app, admin or node");
+        };
+        return new Identity(
+                getAttribute(subject, "O"),
+                getAttribute(subject, "ST"),
+                getAttribute(subject, "L"),
+                role,
+                getAttribute(subject, "CN"));
+    }
+
+    private static String getAttribute(List<Rdn> subject, String type) {
+        List<Rdn> matches =
+                subject.stream().filter(rdn -> rdn.getType().equals(type)).toList();
+        if (matches.size() != 1
+                || !(matches.get(0).getValue() instanceof String value)
+                || value.chars().anyMatch(Character::isISOControl)) {
+            throw new IllegalArgumentException("the certificate's subject needs exactly one printable " + type);
+        }
+        return value;
+    }
+}

@@ -1,0 +1,113 @@
+package io.domicile.transport;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProtocols;
+import io.netty.handler.ssl.SslProvider;
+import java.io.File;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/** Mutual TLS 1.3 with one own identity and a set of trusted jurisdictions. Thread-safe. */
+public final class TlsContexts {
+    private final Identity identity;
+    private final Map<String, List<X509Certificate>> authorities = new HashMap<>();
+    private final SslContext serverContext;
+    private final SslContext clientContext;
+
+    private TlsContexts(Credentials credentials, Map<String, Path> caFiles) {
+        identity = credentials.identity();
+        caFiles.forEach((jurisdiction, file) -> authorities.put(jurisdiction, Credentials.readCertificates(file)));
+        File certificateFile = credentials.certificateFile().toFile();
+        File keyFile = credentials.keyFile().toFile();
+        try {
+            serverContext = buildContext(
+                    SslContextBuilder.forServer(certificateFile, keyFile).clientAuth(ClientAuth.REQUIRE));
+            // The connector checks the node name in the subject instead of a host name.
+            clientContext = buildContext(SslContextBuilder.forClient()
+                    .keyManager(certificateFile, keyFile)
+                    .endpointIdentificationAlgorithm(null));
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "cannot use certificate " + certificateFile + " with PKCS#8 key " + keyFile + ": " + e.getMessage(),
+                    e);
+        }
+    }
+
+    /** Trusts only the certificate authority of the own jurisdiction. */
+    public static TlsContexts createLocal(Credentials credentials) {
+        return new TlsContexts(credentials, Map.of(credentials.identity().jurisdiction(), credentials.caFile()));
+    }
+
+    /** Trusts only the other jurisdictions' authorities. An entry for the own jurisdiction is ignored. */
+    public static TlsContexts createBorder(Credentials credentials, Map<String, Path> caFilesByJurisdiction) {
+        Map<String, Path> foreignFiles = new HashMap<>(caFilesByJurisdiction);
+        foreignFiles.remove(credentials.identity().jurisdiction());
+        if (foreignFiles.isEmpty()) {
+            throw new IllegalArgumentException("a border needs the certificate authority of another jurisdiction");
+        }
+        return new TlsContexts(credentials, foreignFiles);
+    }
+
+    public Identity getIdentity() {
+        return identity;
+    }
+
+    public SslContext getServerContext() {
+        return serverContext;
+    }
+
+    SslContext getClientContext() {
+        return clientContext;
+    }
+
+    /**
+     * Returns the remote identity after the TLS handshake. It must be of this cluster, and its certificate must be
+     * signed directly by the authority of the jurisdiction that it names: one authority cannot speak for another.
+     */
+    public Identity authenticatePeer(SslHandler handler) throws HandshakeException {
+        X509Certificate certificate;
+        Identity peer;
+        try {
+            certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
+            peer = Identity.parseCertificate(certificate);
+        } catch (SSLPeerUnverifiedException | IllegalArgumentException e) {
+            throw new HandshakeException("the remote certificate is not valid: " + e.getMessage());
+        }
+        if (!peer.clusterId().equals(identity.clusterId())) {
+            throw new HandshakeException("the certificate of " + peer.name() + " is for cluster " + peer.clusterId()
+                    + ", not " + identity.clusterId());
+        }
+        if (authorities.getOrDefault(peer.jurisdiction(), List.of()).stream()
+                .noneMatch(authority -> isSignedBy(certificate, authority))) {
+            throw new HandshakeException("the certificate of " + peer.name()
+                    + " is not signed by a trusted authority of jurisdiction " + peer.jurisdiction());
+        }
+        return peer;
+    }
+
+    private SslContext buildContext(SslContextBuilder builder) throws SSLException {
+        return builder.sslProvider(SslProvider.OPENSSL)
+                .protocols(SslProtocols.TLS_v1_3)
+                .trustManager(
+                        authorities.values().stream().flatMap(List::stream).toList())
+                .build();
+    }
+
+    private static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {
+        try {
+            certificate.verify(authority.getPublicKey());
+            return true;
+        } catch (GeneralSecurityException otherSigner) {
+            return false;
+        }
+    }
+}
