@@ -23,9 +23,5 @@
       <groupId>io.domicile</groupId>
       <artifactId>domicile-transport</artifactId>
     </dependency>
-    <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-    </dependency>
   </dependencies>
 </project>

@@ -1,14 +1,49 @@
 package io.domicile.client;
 
 import io.domicile.client.internal.Call;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.Future;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
-/** Runs calls on the I/O threads. Thread-safe. */
-interface CallDispatcher extends AutoCloseable {
+/** Spreads calls over the I/O threads, and owns their lifetime. Thread-safe. */
+final class CallDispatcher implements AutoCloseable {
+    private static final long CLOSE_TIMEOUT_SECONDS = 5;
+
+    private final List<IoWorker> workers;
+    private final @Nullable EventLoopGroup ownedGroup;
+    private final AtomicBoolean isClosed = new AtomicBoolean();
+
+    /** Creates a dispatcher that shuts down {@code ownedGroup}, if any, when it is closed. */
+    CallDispatcher(List<IoWorker> workers, @Nullable EventLoopGroup ownedGroup) {
+        this.workers = List.copyOf(workers);
+        this.ownedGroup = ownedGroup;
+    }
+
     /** Starts {@code call}. Calls with equal {@code routingIndex} share a thread, its caches and its connections. */
-    void dispatchCall(int routingIndex, Call call);
+    void dispatchCall(int routingIndex, Call call) {
+        workers.get(routingIndex % workers.size()).submitCall(call);
+    }
 
-    boolean isIoThread();
+    boolean isIoThread() {
+        return workers.stream().anyMatch(IoWorker::isCurrentThread);
+    }
 
     @Override
-    void close();
+    @SuppressWarnings("FutureReturnValueIgnored") // The threads are daemons, and have no work left.
+    public void close() {
+        if (isClosed.getAndSet(true)) {
+            return;
+        }
+        List<? extends Future<?>> closing =
+                workers.stream().map(IoWorker::close).toList();
+        if (!isIoThread()) {
+            closing.forEach(future -> future.awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+        }
+        if (ownedGroup != null) {
+            ownedGroup.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        }
+    }
 }

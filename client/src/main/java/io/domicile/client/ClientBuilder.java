@@ -1,19 +1,33 @@
 package io.domicile.client;
 
+import io.domicile.client.internal.ClientSettings;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
+import io.domicile.transport.Connector;
+import io.domicile.transport.Credentials;
+import io.domicile.transport.EventLoops;
+import io.domicile.transport.Identity;
+import io.domicile.transport.TlsContexts;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Configures a {@link DomicileClient}. It needs credentials, and either endpoints or a topology. */
 public final class ClientBuilder {
+    /** Retries must end well before the nodes forget the request id. */
+    private static final Duration MAX_REQUEST_TIMEOUT = Duration.ofMillis(Limits.REQUEST_ID_RETENTION_MILLIS / 2);
+
     private List<String> endpoints = List.of();
     private List<Path> credentialFiles = List.of();
-    private Duration requestTimeout = Duration.ofMillis(4_500);
+    private Duration requestTimeout = Duration.ofMillis(ClientSettings.DEFAULT.requestTimeoutMillis());
     private int ioThreadCount = 1;
-    private int maxOutstandingRequests = 100_000;
+    private int maxOutstandingRequests = ClientSettings.DEFAULT.maxOutstandingRequests();
     private @Nullable EventLoopGroup eventLoopGroup;
     private @Nullable Topology topology;
     private byte[] clusterSecret = {};
@@ -44,7 +58,7 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Uses every loop of an epoll group, or a single loop, instead of own threads. The caller shuts it down. */
+    /** Uses every loop of an epoll group, or a single loop, instead of own threads. Close the client before the group. */
     public ClientBuilder setEventLoopGroup(EventLoopGroup eventLoopGroup) {
         this.eventLoopGroup = eventLoopGroup;
         return this;
@@ -68,7 +82,76 @@ public final class ClientBuilder {
      *
      * @throws DomicileException {@code invalid_argument} for bad settings, {@code unavailable} if no endpoint answers
      */
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for the unused threads to end.
     public DomicileClient build() {
-        throw new DomicileException(ErrorCode.UNAVAILABLE, "this build has no transport");
+        validateSettings();
+        TlsContexts tls;
+        try {
+            tls = TlsContexts.createLocal(
+                    Credentials.load(credentialFiles.get(0), credentialFiles.get(1), credentialFiles.get(2)));
+        } catch (IllegalArgumentException e) {
+            throw new DomicileException(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+        }
+        if (eventLoopGroup != null) {
+            return createClient(tls, eventLoopGroup, null);
+        }
+        EventLoopGroup ownedGroup = EventLoops.createGroup("domicile-client", ioThreadCount);
+        try {
+            return createClient(tls, ownedGroup, ownedGroup);
+        } catch (RuntimeException e) {
+            ownedGroup.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+            throw e;
+        }
+    }
+
+    private DomicileClient createClient(TlsContexts tls, EventLoopGroup group, @Nullable EventLoopGroup ownedGroup) {
+        Connector connector = new Connector(tls);
+        Topology clusterTopology = topology;
+        byte[] secret = clusterSecret;
+        if (clusterTopology == null) {
+            Connector.ClusterDescription description = SeedResolver.describeCluster(connector, group.next(), endpoints);
+            clusterTopology = description.getTopology();
+            secret = description.getClusterSecret();
+        }
+        Identity identity = tls.getIdentity();
+        Topology.Location location = clusterTopology
+                .findRegion(identity.region())
+                .filter(each -> each.jurisdiction().name().equals(identity.jurisdiction()))
+                .orElseThrow(() -> new DomicileException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "the certificate's region " + identity.region() + " is not in its jurisdiction "
+                                + identity.jurisdiction()));
+        List<EventExecutor> loops = new ArrayList<>();
+        group.forEach(loops::add);
+        ClientSettings settings = new ClientSettings(
+                requestTimeout.toMillis(),
+                Math.max(1, maxOutstandingRequests / loops.size()),
+                ClientSettings.DEFAULT.maxOutstandingBytes(),
+                ClientSettings.DEFAULT.maxCachedCustomers());
+        List<IoWorker> workers = new ArrayList<>();
+        for (EventExecutor loop : loops) {
+            workers.add(new IoWorker((EventLoop) loop, clusterTopology, identity.region(), settings, connector));
+        }
+        return new DomicileClient(clusterTopology, secret, location, new CallDispatcher(workers, ownedGroup));
+    }
+
+    private void validateSettings() {
+        require(!credentialFiles.isEmpty(), "the client needs credentials");
+        require(topology != null || !endpoints.isEmpty(), "the client needs at least one endpoint");
+        require(topology == null || clusterSecret.length > 0, "clusterSecret is empty");
+        require(
+                requestTimeout.compareTo(Duration.ofMillis(1)) >= 0
+                        && requestTimeout.compareTo(MAX_REQUEST_TIMEOUT) <= 0,
+                "requestTimeout must be from 1 ms to " + MAX_REQUEST_TIMEOUT.toSeconds() + " s, not " + requestTimeout);
+        require(ioThreadCount >= 1, "ioThreadCount must be at least 1, not " + ioThreadCount);
+        require(
+                maxOutstandingRequests >= 1,
+                "maxOutstandingRequests must be at least 1, not " + maxOutstandingRequests);
+    }
+
+    private static void require(boolean condition, String detail) {
+        if (!condition) {
+            throw new DomicileException(ErrorCode.INVALID_ARGUMENT, detail);
+        }
     }
 }

@@ -1,0 +1,104 @@
+package io.domicile.client.internal;
+
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Response;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unfinished calls. It bounds them, times them out, and decides whether a failure is definite. All calls have the
+ * same timeout, so one list in order of admission replaces a timer per call.
+ */
+final class CallTable {
+    private final ClientSettings settings;
+    private final Failure timeoutFailure;
+    private @Nullable Call oldest;
+    private @Nullable Call newest;
+    private int callCount;
+    private long byteCount;
+
+    CallTable(ClientSettings settings) {
+        this.settings = settings;
+        timeoutFailure = Requests.createFailure(
+                FailureCode.FAILURE_CODE_UNAVAILABLE,
+                "no replica served the request within " + settings.requestTimeoutMillis() + " ms");
+    }
+
+    int getCallCount() {
+        return callCount;
+    }
+
+    /** Adds {@code call}, or rejects it as overloaded and returns false. */
+    boolean admitCall(Call call) {
+        int size = call.request.getSerializedSize();
+        if (callCount >= settings.maxOutstandingRequests() || byteCount + size > settings.maxOutstandingBytes()) {
+            call.reject(Requests.createFailure(
+                    FailureCode.FAILURE_CODE_OVERLOADED,
+                    "the client already has " + callCount + " unfinished requests of " + byteCount + " bytes"));
+            return false;
+        }
+        callCount++;
+        byteCount += size;
+        call.older = newest;
+        if (newest == null) {
+            oldest = call;
+        } else {
+            newest.newer = call;
+        }
+        newest = call;
+        return true;
+    }
+
+    /** Completes {@code call} with a result, or with a failure that covers all its attempts. */
+    void completeCall(Call call, Response response) {
+        call.isDone = true;
+        callCount--;
+        byteCount -= call.request.getSerializedSize();
+        if (call.older == null) {
+            oldest = call.newer;
+        } else {
+            call.older.newer = call.newer;
+        }
+        if (call.newer == null) {
+            newest = call.older;
+        } else {
+            call.newer.older = call.older;
+        }
+        call.older = null;
+        call.newer = null;
+        call.complete(response);
+    }
+
+    /** Fails {@code call} for a reason that says nothing about its earlier attempts. */
+    void failCall(Call call, Failure failure) {
+        if (call.isInFlight) {
+            call.abandonAttempt();
+        }
+        Failure.Builder reported = failure.toBuilder().clearFenced();
+        if (call.hasUnknownOutcome) {
+            reported.setCode(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN)
+                    .setDetail("an attempt may have taken effect; the last error was: " + failure.getDetail())
+                    .clearOperationIndex();
+        } else if (failure.getCode() == FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN) {
+            reported.setCode(FailureCode.FAILURE_CODE_UNAVAILABLE);
+        }
+        completeCall(call, Response.newBuilder().setFailure(reported).build());
+    }
+
+    void expireCalls(long nowNanos) {
+        long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(settings.requestTimeoutMillis());
+        while (oldest != null && nowNanos - oldest.startNanos >= timeoutNanos) {
+            Call probe = oldest.awaitedProbe;
+            Failure failure = probe != null && probe.lastFailure != null ? probe.lastFailure : oldest.lastFailure;
+            failCall(oldest, failure == null ? timeoutFailure : failure);
+        }
+    }
+
+    void failAllCalls(Failure failure) {
+        while (oldest != null) {
+            failCall(oldest, failure);
+        }
+    }
+}

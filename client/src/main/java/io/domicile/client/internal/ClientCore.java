@@ -1,0 +1,215 @@
+package io.domicile.client.internal;
+
+import io.domicile.protocol.Clock;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.RequestId;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.ResponseFrame;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client's logic for one thread. The host delivers events, calls {@link #tick} every {@link #TICK_MILLIS}, and calls
+ * {@link #flush} after each batch of events, ticks included. Everything that was queued since the last flush goes out
+ * in one frame per connection, so batches grow with the load and add no delay.
+ */
+public final class ClientCore {
+    public static final long TICK_MILLIS = 10;
+
+    /** The failure of calls that a closed client holds or receives. */
+    public static final Failure CLOSED =
+            Requests.createFailure(FailureCode.FAILURE_CODE_UNAVAILABLE, "the client is closed");
+
+    /** A longer interval between ticks means that this thread did not run. */
+    private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(5 * TICK_MILLIS);
+
+    private final Topology topology;
+    private final String jurisdiction;
+    private final Clock clock;
+    private final CallTable calls;
+    private final Router router;
+    private final LinkTable links;
+    private final ArrayDeque<Call> submittedCalls = new ArrayDeque<>();
+    private final long clientId;
+    private long requestCounter;
+    private long lastTickNanos;
+    private boolean isClosed;
+
+    /**
+     * Creates the core of a client in {@code region}.
+     *
+     * @param random gives jitter and the client id, which must differ from that of every other client
+     */
+    public ClientCore(
+            Topology topology,
+            String region,
+            ClientSettings settings,
+            Clock clock,
+            RandomGenerator random,
+            ClientNetwork network) {
+        Topology.Location location = topology.findRegion(region)
+                .orElseThrow(() -> new IllegalArgumentException("the topology has no region " + region));
+        this.topology = topology;
+        this.jurisdiction = location.jurisdiction().name();
+        this.clock = clock;
+        this.clientId = random.nextLong();
+        this.calls = new CallTable(settings);
+        this.router = new Router(topology, location, settings, random, network, calls);
+        this.links = router.getLinks();
+        this.lastTickNanos = clock.getMonotonicNanos();
+    }
+
+    /** Queues a call, which starts at the next {@link #flush}. Its request has a digest, an issuer and a command. */
+    public void submit(Call call) {
+        submittedCalls.add(call);
+    }
+
+    /** Returns the number of calls that have not completed. */
+    public int getOutstandingCount() {
+        return calls.getCallCount() + submittedCalls.size();
+    }
+
+    /** Starts the submitted calls, and writes queued attempts to every writable connection. */
+    public void flush() {
+        if (!submittedCalls.isEmpty()) {
+            long nowNanos = readClock();
+            long wallMillis = clock.getWallMillis();
+            while (!submittedCalls.isEmpty()) {
+                startCall(submittedCalls.remove(), nowNanos, wallMillis);
+            }
+        }
+        // Sending can reroute a call whose confirmation has expired to a link that was already visited.
+        for (boolean hasSent = !isClosed; hasSent; ) {
+            hasSent = false;
+            List<Link> allLinks = links.getLinks();
+            for (int index = 0; index < allLinks.size(); index++) {
+                Link link = allLinks.get(index);
+                while (link.canSendFrame()) {
+                    link.sendFrame(readClock());
+                    hasSent = true;
+                }
+            }
+        }
+    }
+
+    /** Runs timeouts, pings, reconnects and retries. */
+    public void tick() {
+        if (isClosed) {
+            return;
+        }
+        long nowNanos = readClock();
+        long intervalNanos = nowNanos - lastTickNanos;
+        lastTickNanos = nowNanos;
+        calls.expireCalls(nowNanos);
+        List<Link> allLinks = links.getLinks();
+        for (int index = 0; index < allLinks.size(); index++) {
+            allLinks.get(index).tick(nowNanos, Math.max(0, intervalNanos - STALL_NANOS));
+        }
+        router.tick();
+    }
+
+    public void handleConnect(ShardAddress address) {
+        links.getLink(address).handleConnect(readClock());
+    }
+
+    /** Reports that a connect failed or a connection closed. */
+    public void handleDisconnect(ShardAddress address) {
+        links.getLink(address).handleDisconnect(readClock());
+    }
+
+    /** Reports that part of a frame arrived, so that a large response is not mistaken for silence. */
+    public void handleReceivedBytes(ShardAddress address) {
+        links.getLink(address).handleReceivedBytes(readClock());
+    }
+
+    /**
+     * Handles a frame.
+     *
+     * @throws IllegalArgumentException if a response is malformed; the host must close the connection
+     */
+    public void receiveFrame(ShardAddress address, ResponseFrame frame) {
+        long nowNanos = readClock();
+        Link link = links.getLink(address);
+        link.handleReceivedBytes(nowNanos);
+        for (int index = 0; index < frame.getResponsesCount(); index++) {
+            Response response = frame.getResponses(index);
+            requireWellFormed(response);
+            Call call = link.finishAttempt(response.getCallId(), nowNanos);
+            if (call != null) {
+                router.handleResponse(call, link, response);
+            }
+        }
+    }
+
+    /** Fails all unfinished and future calls. The host closes the connections. */
+    public void close() {
+        isClosed = true;
+        calls.failAllCalls(CLOSED);
+        flush();
+    }
+
+    private void startCall(Call call, long nowNanos, long wallMillis) {
+        Request request = call.request;
+        Failure failure = isClosed ? CLOSED : validateRequest(request);
+        if (failure != null) {
+            call.reject(failure);
+        } else if (calls.admitCall(call)) {
+            call.startNanos = nowNanos;
+            call.partition = topology.getPartition(Requests.getDigest(request));
+            call.needsResidence = Requests.needsResidence(request);
+            if (Requests.isWrite(request)) {
+                call.requestId = RequestId.newBuilder()
+                        .setClientId(clientId)
+                        .setCounter(++requestCounter)
+                        .setCreatedAtMillis(wallMillis)
+                        .build();
+            }
+            if (request.hasCreateCustomer()) {
+                call.home = Requests.getDigest(request).getInitialHome();
+            }
+            router.routeCall(call);
+        }
+    }
+
+    private @Nullable Failure validateRequest(Request request) {
+        Failure failure = Requests.validate(request);
+        if (failure == null
+                && request.hasCreateCustomer()
+                && !request.getIssuer().equals(jurisdiction)) {
+            return Failure.newBuilder()
+                    .setCode(FailureCode.FAILURE_CODE_WRONG_JURISDICTION)
+                    .setDetail("only the issuing jurisdiction " + request.getIssuer() + " can create this customer")
+                    .setHintJurisdiction(request.getIssuer())
+                    .build();
+        }
+        return failure;
+    }
+
+    private long readClock() {
+        long nowNanos = clock.getMonotonicNanos();
+        router.setTime(nowNanos);
+        return nowNanos;
+    }
+
+    private static void requireWellFormed(Response response) {
+        if (response.getResultCase() == Response.ResultCase.RESULT_NOT_SET
+                || response.getFailure().getCode() == FailureCode.UNRECOGNIZED
+                || !isRegionIndex(response.getHome())
+                || !isRegionIndex(response.getRedirect().getHome())
+                || !isRegionIndex(response.getRedirect().getLeaderRegion())) {
+            throw new IllegalArgumentException(
+                    "response " + response.getCallId() + " has no known result or an invalid region index");
+        }
+    }
+
+    private static boolean isRegionIndex(int index) {
+        return index >= 0 && index < Topology.REGION_COUNT;
+    }
+}

@@ -1,0 +1,18 @@
+package io.domicile.client.internal;
+
+import io.domicile.protocol.wire.RequestFrame;
+
+/** The connections of one {@link ClientCore}, at most one per address. No method blocks or calls back into the core. */
+public interface ClientNetwork {
+    /** Starts to connect. {@link ClientCore#handleConnect} or {@link ClientCore#handleDisconnect} follows eventually. */
+    void connect(ShardAddress address);
+
+    /** Closes an open connection and discards its unsent frames. The core gets no further event of that connection. */
+    void disconnect(ShardAddress address);
+
+    /** Returns whether a frame would go to the socket now. When this turns true, call {@link ClientCore#flush}. */
+    boolean isWritable(ShardAddress address);
+
+    /** Writes a frame to an open connection at once. */
+    void sendFrame(ShardAddress address, RequestFrame frame);
+}

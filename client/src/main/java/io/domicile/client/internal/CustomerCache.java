@@ -1,0 +1,100 @@
+package io.domicile.client.internal;
+
+/**
+ * The last known home and residence confirmation of recently used customers, by digest. It is a set-associative cache
+ * in one array, so a lookup allocates nothing and costs about one cache miss. It holds no customer ids.
+ */
+final class CustomerCache {
+    static final int ABSENT = -1;
+
+    private static final int WAY_COUNT = 8;
+    private static final int INITIAL_CAPACITY = 256;
+
+    // The fields of an entry. HOME holds the region index plus one, so that 0 marks a free entry.
+    private static final int DIGEST_LOW = 0;
+    private static final int DIGEST_HIGH = 1;
+    private static final int HOME = 2;
+    private static final int EXPIRY_NANOS = 3;
+    private static final int ENTRY_LENGTH = 4;
+    private static final int SET_LENGTH = WAY_COUNT * ENTRY_LENGTH;
+
+    private final int maxCapacity;
+    private long[] entries;
+
+    CustomerCache(int maxCustomers) {
+        maxCapacity = Math.max(WAY_COUNT, Integer.highestOneBit(maxCustomers));
+        entries = new long[Math.min(INITIAL_CAPACITY, maxCapacity) * ENTRY_LENGTH];
+    }
+
+    /** Returns the index of the customer's entry, valid until the next {@link #putEntry}, or {@link #ABSENT}. */
+    int findEntry(long digestHigh, long digestLow) {
+        int first = getSetIndex(digestLow);
+        for (int index = first; index < first + SET_LENGTH && entries[index + HOME] != 0; index += ENTRY_LENGTH) {
+            if (entries[index + DIGEST_LOW] == digestLow && entries[index + DIGEST_HIGH] == digestHigh) {
+                return index;
+            }
+        }
+        return ABSENT;
+    }
+
+    int getHome(int index) {
+        return (int) entries[index + HOME] - 1;
+    }
+
+    /** Returns when the confirmation of residence expires or expired. */
+    long getExpiryNanos(int index) {
+        return entries[index + EXPIRY_NANOS];
+    }
+
+    void setExpiryNanos(int index, long expiryNanos) {
+        entries[index + EXPIRY_NANOS] = expiryNanos;
+    }
+
+    /** Sets the home, and extends the confirmation of residence if {@code expiryNanos} is later. */
+    void putEntry(long digestHigh, long digestLow, int home, long expiryNanos) {
+        int index = findEntry(digestHigh, digestLow);
+        if (index == ABSENT) {
+            index = allocateEntry(digestLow);
+            entries[index + DIGEST_LOW] = digestLow;
+            entries[index + DIGEST_HIGH] = digestHigh;
+            setExpiryNanos(index, expiryNanos);
+        } else if (expiryNanos - getExpiryNanos(index) > 0) {
+            setExpiryNanos(index, expiryNanos);
+        }
+        entries[index + HOME] = home + 1L;
+    }
+
+    /** Returns a free entry of the set. If it is full and the cache cannot grow, the oldest confirmation is evicted. */
+    private int allocateEntry(long digestLow) {
+        int first = getSetIndex(digestLow);
+        int oldest = first;
+        for (int index = first; index < first + SET_LENGTH; index += ENTRY_LENGTH) {
+            if (entries[index + HOME] == 0) {
+                return index;
+            }
+            if (getExpiryNanos(index) - getExpiryNanos(oldest) < 0) {
+                oldest = index;
+            }
+        }
+        if (entries.length / ENTRY_LENGTH == maxCapacity) {
+            return oldest;
+        }
+        doubleCapacity();
+        return allocateEntry(digestLow);
+    }
+
+    private void doubleCapacity() {
+        long[] oldEntries = entries;
+        entries = new long[oldEntries.length * 2];
+        for (int index = 0; index < oldEntries.length; index += ENTRY_LENGTH) {
+            if (oldEntries[index + HOME] != 0) {
+                int newIndex = allocateEntry(oldEntries[index + DIGEST_LOW]);
+                System.arraycopy(oldEntries, index, entries, newIndex, ENTRY_LENGTH);
+            }
+        }
+    }
+
+    private int getSetIndex(long digestLow) {
+        return ((int) digestLow * SET_LENGTH) & (entries.length - 1);
+    }
+}

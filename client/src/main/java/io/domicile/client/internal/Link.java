@@ -1,0 +1,267 @@
+package io.domicile.client.internal;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.domicile.protocol.wire.RequestFrame;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connection to one shard: batching, attempts in flight, failure detection and reconnection.
+ *
+ * <p>A link is <em>reachable</em> until a ping or a connect takes too long, and again as soon as anything arrives. An
+ * unreachable link holds no calls. It is also <em>down</em> once its connection has failed or was given up.
+ */
+final class Link {
+    static final int LARGE_REQUEST_BYTES = 64 << 10;
+    private static final int TARGET_FRAME_BYTES = 64 << 10;
+    private static final long PING_AFTER_NANOS = MILLISECONDS.toNanos(100);
+    private static final long PING_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
+    private static final long SLOW_CONNECT_NANOS = MILLISECONDS.toNanos(400);
+    private static final long ATTEMPT_TIMEOUT_NANOS = MILLISECONDS.toNanos(2_500);
+
+    /** TCP's retransmission backoff grows without limit, so a new connection notices a healed network sooner. */
+    private static final long DISCONNECT_AFTER_NANOS = MILLISECONDS.toNanos(1_500);
+
+    private static final long MIN_RECONNECT_NANOS = MILLISECONDS.toNanos(20);
+    private static final long MAX_RECONNECT_NANOS = MILLISECONDS.toNanos(200);
+    private static final long UNUSED_AFTER_NANOS = MILLISECONDS.toNanos(30_000);
+
+    /** A ping waits behind large requests, which get this long (10 MB/s) to upload. */
+    private static final long UPLOAD_NANOS_PER_BYTE = 100;
+
+    private static final long MAX_UPLOAD_NANOS = MILLISECONDS.toNanos(1_000);
+
+    private enum State {
+        /** Connects on first use. */
+        UNUSED,
+        CONNECTING,
+        CONNECTED,
+        AWAITING_RECONNECT
+    }
+
+    final ShardAddress address;
+    final int region;
+    private final ClientNetwork network;
+    private final RandomGenerator random;
+    private final Consumer<Call> rerouter;
+    private final ArrayDeque<Call> smallCalls = new ArrayDeque<>();
+    private final ArrayDeque<Call> largeCalls = new ArrayDeque<>();
+
+    /** By call id, in order of sending. */
+    private final Map<Long, Call> attempts = new LinkedHashMap<>();
+
+    private State state = State.UNUSED;
+    private boolean isReachable = true;
+    private boolean isDown;
+    private boolean isPingPending;
+    private long nextCallId = 1;
+    private long unreachableSinceNanos;
+    private long quietSinceNanos;
+    private long pingDeadlineNanos;
+    private long uploadEndNanos;
+    private long reconnectNanos;
+    private long reconnectDelayNanos = MIN_RECONNECT_NANOS;
+    private long lastNeededNanos;
+    private long minRoundTripNanos;
+
+    /** Creates a link that gives the calls that it cannot deliver to {@code rerouter}. */
+    Link(ShardAddress address, int region, ClientNetwork network, RandomGenerator random, Consumer<Call> rerouter) {
+        this.address = address;
+        this.region = region;
+        this.network = network;
+        this.random = random;
+        this.rerouter = rerouter;
+    }
+
+    /** Returns whether calls may be queued. Asking keeps an unreachable link reconnecting. */
+    boolean checkReachable(long nowNanos) {
+        lastNeededNanos = nowNanos;
+        return isReachable;
+    }
+
+    boolean isDown() {
+        return isDown;
+    }
+
+    long getUnreachableNanos(long nowNanos) {
+        return isReachable ? 0 : nowNanos - unreachableSinceNanos;
+    }
+
+    /** Returns the shortest round trip seen, or 0 before the first response. */
+    long getMinRoundTripNanos() {
+        return minRoundTripNanos;
+    }
+
+    boolean hasQueuedCalls() {
+        return !smallCalls.isEmpty() || !largeCalls.isEmpty();
+    }
+
+    void enqueueCall(Call call, long nowNanos) {
+        if (state == State.UNUSED) {
+            startConnecting(nowNanos);
+        } else if (state == State.CONNECTED && attempts.isEmpty() && !hasQueuedCalls()) {
+            quietSinceNanos = nowNanos;
+        }
+        (call.request.getSerializedSize() < LARGE_REQUEST_BYTES ? smallCalls : largeCalls).add(call);
+    }
+
+    boolean canSendFrame() {
+        return state == State.CONNECTED && hasQueuedCalls() && network.isWritable(address);
+    }
+
+    /**
+     * Sends a batch of small requests or, if there is none, one large request. {@code nowNanos} must have been read just
+     * now: this is the last check of residence, and the send time from which a confirmation counts.
+     */
+    void sendFrame(long nowNanos) {
+        ArrayDeque<Call> queue = smallCalls.isEmpty() ? largeCalls : smallCalls;
+        RequestFrame.Builder frame = RequestFrame.newBuilder();
+        int byteCount = 0;
+        for (int remaining = queue.size(); remaining > 0 && byteCount < TARGET_FRAME_BYTES; remaining--) {
+            Call call = queue.remove();
+            if (call.isDone || !call.maySendAt(nowNanos)) {
+                rerouter.accept(call);
+            } else {
+                long callId = nextCallId++;
+                frame.addRequests(call.startAttempt(callId, nowNanos));
+                attempts.put(callId, call);
+                byteCount += call.request.getSerializedSize();
+            }
+        }
+        if (frame.getRequestsCount() > 0) {
+            long backlogNanos = Math.max(0, uploadEndNanos - nowNanos);
+            if (byteCount >= LARGE_REQUEST_BYTES) {
+                uploadEndNanos =
+                        nowNanos + Math.min(MAX_UPLOAD_NANOS, backlogNanos + byteCount * UPLOAD_NANOS_PER_BYTE);
+            }
+            network.sendFrame(address, frame.build());
+        }
+    }
+
+    /** Returns the call that {@code callId} answers, or null if that attempt was given up. */
+    @Nullable
+    Call finishAttempt(long callId, long nowNanos) {
+        Call call = attempts.remove(callId);
+        if (call != null) {
+            call.isInFlight = false;
+            long roundTripNanos = Math.max(1, nowNanos - call.sentNanos);
+            if (minRoundTripNanos == 0 || roundTripNanos < minRoundTripNanos) {
+                minRoundTripNanos = roundTripNanos;
+            }
+        }
+        return call;
+    }
+
+    void handleConnect(long nowNanos) {
+        state = State.CONNECTED;
+        isDown = false;
+        uploadEndNanos = nowNanos;
+        markReachable(nowNanos);
+    }
+
+    void handleReceivedBytes(long nowNanos) {
+        // Not reset on connect, so that a node that accepts and then closes connections is retried with backoff.
+        reconnectDelayNanos = MIN_RECONNECT_NANOS;
+        markReachable(nowNanos);
+    }
+
+    void handleDisconnect(long nowNanos) {
+        state = State.AWAITING_RECONNECT;
+        isDown = true;
+        reconnectNanos = nowNanos + random.nextLong(reconnectDelayNanos / 2, reconnectDelayNanos);
+        reconnectDelayNanos = Math.min(MAX_RECONNECT_NANOS, reconnectDelayNanos * 2);
+        markUnreachable(nowNanos);
+    }
+
+    /** Runs the timers. During {@code stalledNanos} this thread did not run, which is not the node's fault. */
+    void tick(long nowNanos, long stalledNanos) {
+        switch (state) {
+            case UNUSED -> {}
+            case CONNECTING -> {
+                quietSinceNanos += stalledNanos;
+                if (nowNanos - quietSinceNanos >= SLOW_CONNECT_NANOS) {
+                    markUnreachable(nowNanos);
+                }
+            }
+            case CONNECTED -> {
+                pingDeadlineNanos += stalledNanos;
+                detectSilence(nowNanos);
+                expireAttempts(nowNanos);
+            }
+            case AWAITING_RECONNECT -> {
+                if (nowNanos - lastNeededNanos >= UNUSED_AFTER_NANOS) {
+                    state = State.UNUSED;
+                    isReachable = true;
+                    isDown = false;
+                } else if (nowNanos - reconnectNanos >= 0) {
+                    startConnecting(nowNanos);
+                }
+            }
+        }
+    }
+
+    private void startConnecting(long nowNanos) {
+        state = State.CONNECTING;
+        quietSinceNanos = nowNanos;
+        network.connect(address);
+    }
+
+    private void detectSilence(long nowNanos) {
+        if (!isPingPending) {
+            if ((!attempts.isEmpty() || hasQueuedCalls()) && nowNanos - quietSinceNanos >= PING_AFTER_NANOS) {
+                isPingPending = true;
+                pingDeadlineNanos = nowNanos + Math.max(0, uploadEndNanos - nowNanos) + PING_TIMEOUT_NANOS;
+                network.sendFrame(address, RequestFrame.getDefaultInstance());
+            }
+        } else if (nowNanos - pingDeadlineNanos >= DISCONNECT_AFTER_NANOS) {
+            network.disconnect(address);
+            handleDisconnect(nowNanos);
+        } else if (nowNanos - pingDeadlineNanos >= 0) {
+            markUnreachable(nowNanos);
+        }
+    }
+
+    private void expireAttempts(long nowNanos) {
+        // Rerouting only queues calls, so it does not modify the map.
+        for (Iterator<Call> iterator = attempts.values().iterator(); iterator.hasNext(); ) {
+            Call call = iterator.next();
+            if (nowNanos - call.sentNanos < ATTEMPT_TIMEOUT_NANOS) {
+                break;
+            }
+            iterator.remove();
+            call.abandonAttempt();
+            call.triedRegions |= 1 << region;
+            rerouter.accept(call);
+        }
+    }
+
+    private void markReachable(long nowNanos) {
+        isReachable = true;
+        isPingPending = false;
+        quietSinceNanos = nowNanos;
+    }
+
+    private void markUnreachable(long nowNanos) {
+        if (!isReachable) {
+            return;
+        }
+        isReachable = false;
+        unreachableSinceNanos = nowNanos;
+        List<Call> calls = new ArrayList<>(attempts.values());
+        calls.forEach(Call::abandonAttempt);
+        calls.addAll(smallCalls);
+        calls.addAll(largeCalls);
+        attempts.clear();
+        smallCalls.clear();
+        largeCalls.clear();
+        calls.forEach(rerouter);
+    }
+}

@@ -1,0 +1,120 @@
+package io.domicile.client.internal;
+
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Holds back contents until this jurisdiction has recently confirmed that the customer resides in it. */
+final class ResidenceChecker {
+    /** Covers clock drift, and the time from the last check to the socket write. */
+    private static final long MARGIN_MILLIS = 100;
+
+    static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.RESIDENCE_WINDOW_MILLIS - MARGIN_MILLIS);
+
+    private final CustomerCache cache;
+    private final CallTable calls;
+    private final Consumer<Call> router;
+    private final Map<Digest, Probe> probes = new HashMap<>();
+    private final BiConsumer<Probe, Response> probeListener = this::releaseWaiters;
+
+    ResidenceChecker(CustomerCache cache, CallTable calls, Consumer<Call> router) {
+        this.cache = cache;
+        this.calls = calls;
+        this.router = router;
+    }
+
+    /** Copies what the cache knows into {@code call}, whose own knowledge survives an eviction. */
+    void loadCachedPlacement(Call call) {
+        int index = cache.findEntry(call.request.getDigestHigh(), call.request.getDigestLow());
+        if (index != CustomerCache.ABSENT) {
+            if (call.home == Call.NONE) {
+                call.home = cache.getHome(index);
+            }
+            call.extendResidence(cache.getExpiryNanos(index));
+        }
+    }
+
+    /** Updates the cache from the response to the last attempt of {@code call}. */
+    void recordResponse(Call call, Response response) {
+        Request request = call.request;
+        if (response.getResident()) {
+            // Counted from the send time: the node may have confirmed at any moment after it.
+            cache.putEntry(
+                    request.getDigestHigh(), request.getDigestLow(), response.getHome(), call.sentNanos + WINDOW_NANOS);
+        } else if (response.hasRedirect()) {
+            cache.putEntry(request.getDigestHigh(), request.getDigestLow(), call.home, call.sentNanos);
+        } else if (isDenial(response)) {
+            int index = cache.findEntry(request.getDigestHigh(), request.getDigestLow());
+            if (index != CustomerCache.ABSENT) {
+                cache.setExpiryNanos(index, call.sentNanos);
+            }
+        }
+    }
+
+    /** Makes {@code call} wait for the customer's probe. Returns the probe if it is new and must be routed. */
+    @Nullable
+    Probe awaitProbe(Call call, long nowNanos) {
+        Digest digest = Requests.getDigest(call.request);
+        Probe probe = probes.get(digest);
+        boolean isNew = probe == null;
+        if (probe == null) {
+            probe = new Probe(call, nowNanos, probeListener);
+            probes.put(digest, probe);
+        }
+        call.awaitedProbe = probe;
+        call.probeAttemptsAtJoin = probe.attemptCount;
+        call.probeCount++;
+        probe.waiters.add(call);
+        return isNew ? probe : null;
+    }
+
+    void discardProbe(Probe probe) {
+        probes.remove(Requests.getDigest(probe.request));
+    }
+
+    private void releaseWaiters(Probe probe, Response response) {
+        discardProbe(probe);
+        for (Call waiter : probe.waiters) {
+            if (waiter.isDone) {
+                continue;
+            }
+            waiter.awaitedProbe = null;
+            probe.getRedirectRegions().forEach(waiter::recordRedirect);
+            if (!response.hasFailure()) {
+                waiter.home = response.getHome();
+                waiter.extendResidence(probe.sentNanos + WINDOW_NANOS);
+                router.accept(waiter);
+            } else if (needsNewProbe(waiter, probe, response)) {
+                router.accept(waiter);
+            } else {
+                waiter.servedRegion = probe.servedRegion;
+                calls.failCall(waiter, response.getFailure());
+            }
+        }
+    }
+
+    private static boolean needsNewProbe(Call waiter, Probe probe, Response failedResponse) {
+        if (!isDenial(failedResponse)) {
+            return waiter.hasUnknownOutcome
+                    && failedResponse.getFailure().getCode() == FailureCode.FAILURE_CODE_UNAVAILABLE;
+        }
+        // A denial is a read. It may predate a call that began after the probe was sent, such as one after a create.
+        return waiter.probeAttemptsAtJoin == probe.attemptCount
+                || (waiter.request.getQuorumRead() && !probe.request.getQuorumRead());
+    }
+
+    private static boolean isDenial(Response response) {
+        FailureCode code = response.getFailure().getCode();
+        return code == FailureCode.FAILURE_CODE_WRONG_JURISDICTION
+                || code == FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND;
+    }
+}

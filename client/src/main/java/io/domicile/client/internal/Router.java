@@ -1,0 +1,371 @@
+package io.domicile.client.internal;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Redirect;
+import io.domicile.protocol.wire.Response;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Decides where and when each attempt of a call is sent, and which response ends the call. */
+final class Router {
+    private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(5);
+    private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(40);
+    private static final long MAX_AGED_BACKOFF_NANOS = MILLISECONDS.toNanos(200);
+    private static final long MIN_OVERLOAD_BACKOFF_NANOS = MILLISECONDS.toNanos(40);
+    private static final long MAX_OVERLOAD_BACKOFF_NANOS = MILLISECONDS.toNanos(1_000);
+    private static final long TRIAL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
+    /**
+     * A dead leader is replaced within this time. Relaying sooner would leave requests waiting at a replica that
+     * forwards them to the dead node.
+     */
+    private static final long RELAY_AFTER_NANOS = MILLISECONDS.toNanos(800);
+
+    /** Longer than the reconnect interval, so that a call never fails on evidence that is older than the call. */
+    private static final long FAIL_FAST_AFTER_NANOS = MILLISECONDS.toNanos(300);
+
+    private static final Failure NO_QUORUM = Requests.createFailure(
+            FailureCode.FAILURE_CODE_UNAVAILABLE, "every replica of the customer is unreachable or isolated");
+    private static final Failure NO_LEADER = Requests.createFailure(
+            FailureCode.FAILURE_CODE_UNAVAILABLE, "no reachable replica of the customer has a leader");
+    private static final Failure NODE_DOWN =
+            Requests.createFailure(FailureCode.FAILURE_CODE_UNAVAILABLE, "the node is unreachable");
+
+    private final CallTable calls;
+    private final LinkTable links;
+    private final ResidenceChecker residence;
+    private final RandomGenerator random;
+    private final @Nullable Group[] groups;
+    private final ArrayDeque<Group> blockedGroups = new ArrayDeque<>();
+    private final PriorityQueue<Call> backoffQueue =
+            new PriorityQueue<>((first, second) -> Long.signum(first.retryNanos - second.retryNanos));
+
+    /** The time of the event that is being handled. */
+    private long nowNanos;
+
+    Router(
+            Topology topology,
+            Topology.Location location,
+            ClientSettings settings,
+            RandomGenerator random,
+            ClientNetwork network,
+            CallTable calls) {
+        this.calls = calls;
+        this.random = random;
+        this.groups = new Group[topology.partitionCount() * Topology.REGION_COUNT];
+        this.links = new LinkTable(
+                topology, location, (address, region) -> new Link(address, region, network, random, this::routeCall));
+        this.residence = new ResidenceChecker(new CustomerCache(settings.maxCachedCustomers()), calls, this::routeCall);
+    }
+
+    LinkTable getLinks() {
+        return links;
+    }
+
+    void setTime(long nowNanos) {
+        this.nowNanos = nowNanos;
+    }
+
+    /** Queues the next attempt of {@code call} on a link, or makes the call wait. */
+    void routeCall(Call call) {
+        if (discardIfAbandoned(call)) {
+            return;
+        }
+        if (call.target != null) {
+            routeToShard(call, links.getLink(call.target));
+            return;
+        }
+        boolean isProbe = call instanceof Probe;
+        if (!isProbe && (call.home == Call.NONE || !call.maySendAt(nowNanos))) {
+            residence.loadCachedPlacement(call);
+        }
+        if (!call.maySendAt(nowNanos)) {
+            Probe newProbe = residence.awaitProbe(call, nowNanos);
+            if (newProbe != null) {
+                routeCall(newProbe);
+            }
+            return;
+        }
+        // A probe has no home until it is redirected, so it starts at the nearest replica.
+        Link[] replicas = links.getReplicaLinks(call.partition);
+        if (call.home != Call.NONE) {
+            Group group = getGroup(call);
+            if (group.isBlocked && !call.isTrial) {
+                blockCall(call);
+                return;
+            }
+            Link leader = replicas[group.leaderRegion];
+            if (!hasTried(call, leader.region) && leader.checkReachable(nowNanos)) {
+                call.isRelayed = false;
+                leader.enqueueCall(call, nowNanos);
+                return;
+            }
+        }
+        int region = links.findNearestRegion(call.partition, call.triedRegions, nowNanos);
+        if (region == Call.NONE) {
+            blockCall(call);
+        } else {
+            replicas[region].enqueueCall(call, nowNanos);
+        }
+    }
+
+    /** Handles the response to the last attempt of {@code call}. */
+    void handleResponse(Call call, Link link, Response response) {
+        if (response.hasRedirect()) {
+            handleRedirect(call, link, response.getRedirect());
+            residence.recordResponse(call, response);
+            return;
+        }
+        boolean isUnavailable = response.hasFailure() && isUnavailable(response.getFailure());
+        if (call.target == null) {
+            residence.recordResponse(call, response);
+            if (!isUnavailable) {
+                recordLeader(call, link, response);
+            }
+        }
+        if (discardIfAbandoned(call)) {
+            return;
+        }
+        Failure failure = response.getFailure();
+        if (!response.hasFailure() || failure.getFenced()) {
+            finishCall(call, link, response);
+        } else if (isUnavailable) {
+            retryUnavailable(call, link, failure);
+        } else if (failure.getCode() == FailureCode.FAILURE_CODE_MOVING) {
+            call.lastFailure = failure;
+            backOff(call, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+        } else if (failure.getCode() == FailureCode.FAILURE_CODE_OVERLOADED) {
+            call.lastFailure = failure;
+            backOff(call, MIN_OVERLOAD_BACKOFF_NANOS, MAX_OVERLOAD_BACKOFF_NANOS);
+        } else if (call.hasUnknownOutcome && call.requestId != null) {
+            calls.failCall(call, failure);
+        } else {
+            finishCall(call, link, response);
+        }
+    }
+
+    void tick() {
+        while (!backoffQueue.isEmpty() && nowNanos - backoffQueue.element().retryNanos >= 0) {
+            routeCall(backoffQueue.remove());
+        }
+        for (int remaining = blockedGroups.size(); remaining > 0; remaining--) {
+            Group group = blockedGroups.remove();
+            if (group.isBlocked && nowNanos - group.nextTrialNanos >= 0) {
+                startTrial(group);
+            }
+            group.isScheduled = group.isBlocked;
+            if (group.isBlocked) {
+                blockedGroups.add(group);
+            }
+        }
+    }
+
+    private void routeToShard(Call call, Link link) {
+        if (link.checkReachable(nowNanos)) {
+            link.enqueueCall(call, nowNanos);
+        } else if (link.isDown() && nowNanos - call.startNanos >= FAIL_FAST_AFTER_NANOS) {
+            calls.failCall(call, NODE_DOWN);
+        } else {
+            backOff(call, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+        }
+    }
+
+    private void handleRedirect(Call call, Link link, Redirect redirect) {
+        call.recordRedirect(link.region);
+        boolean wasRelayed = call.isRelayed;
+        call.isRelayed = false;
+        if (call.home == Call.NONE || redirect.getSequence() >= call.minSequence) {
+            call.isTrial &= call.home == Call.NONE || call.home == redirect.getHome();
+            call.home = redirect.getHome();
+            call.minSequence = Math.max(call.minSequence, redirect.getSequence());
+        }
+        Group group = getGroup(call.partition, redirect.getHome());
+        int regionBit = 1 << link.region;
+        group.isolatedRegions =
+                redirect.getIsolated() ? group.isolatedRegions | regionBit : group.isolatedRegions & ~regionBit;
+        call.triedRegions |= regionBit;
+        if (!redirect.hasLeaderRegion()) {
+            routeCall(call);
+            return;
+        }
+        group.leaderRegion = redirect.getLeaderRegion();
+        Link leader = links.getReplicaLinks(call.partition)[group.leaderRegion];
+        if (!leader.checkReachable(nowNanos)) {
+            if (!wasRelayed && leader.getUnreachableNanos(nowNanos) >= RELAY_AFTER_NANOS) {
+                call.isRelayed = true;
+                call.triedRegions &= ~regionBit;
+            }
+            routeCall(call);
+        } else if (hasTried(call, leader.region)) {
+            // The replicas disagree, as during a handover.
+            backOff(call, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+        } else {
+            routeCall(call);
+        }
+    }
+
+    /** Learns from a response that is neither a redirect nor {@code unavailable}. */
+    private void recordLeader(Call call, Link link, Response response) {
+        if (call instanceof Probe && !call.isTrial) {
+            // Any replica can confirm residence, so this says nothing about the leader.
+            return;
+        }
+        Group group = getGroup(call);
+        boolean isFromLeader = !call.isRelayed && (response.hasTransaction() || response.hasScan());
+        if (isFromLeader && response.getResident() && response.getHome() == call.home) {
+            group.leaderRegion = link.region;
+        }
+        group.isolatedRegions = 0;
+        if (group.isBlocked) {
+            group.isBlocked = false;
+            for (int remaining = group.blockedCalls.size(); remaining > 0; remaining--) {
+                routeCall(group.blockedCalls.remove());
+            }
+        }
+    }
+
+    private void retryUnavailable(Call call, Link link, Failure failure) {
+        call.lastFailure = failure;
+        if (failure.getCode() == FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN) {
+            call.abandonAttempt();
+        }
+        call.triedRegions |= 1 << link.region;
+        // The cause may be this one customer, so it must not block the group.
+        if (call.target == null && links.findNearestRegion(call.partition, call.triedRegions, nowNanos) != Call.NONE) {
+            routeCall(call);
+        } else {
+            backOff(call, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+        }
+    }
+
+    /** Waits with exponential backoff and jitter. An old call may exceed {@code maxNanos}, up to an eighth of its age. */
+    private void backOff(Call call, long minNanos, long maxNanos) {
+        long limitNanos = Math.max(maxNanos, Math.min(MAX_AGED_BACKOFF_NANOS, (nowNanos - call.startNanos) / 8));
+        long delayNanos = Math.min(limitNanos, minNanos << Math.min(call.backoffCount++, 16));
+        call.retryNanos = nowNanos + random.nextLong(delayNanos / 2, delayNanos);
+        resetRouting(call);
+        backoffQueue.add(call);
+    }
+
+    private void blockCall(Call call) {
+        Group group = getGroup(call);
+        resetRouting(call);
+        if (call.lastFailure == null) {
+            call.lastFailure = NO_LEADER;
+        }
+        group.blockedCalls.add(call);
+        if (!group.isBlocked) {
+            group.isBlocked = true;
+            group.nextTrialNanos = nowNanos;
+        }
+        if (!group.isScheduled) {
+            group.isScheduled = true;
+            blockedGroups.add(group);
+        }
+    }
+
+    private void startTrial(Group group) {
+        group.nextTrialNanos = nowNanos + random.nextLong(TRIAL_INTERVAL_NANOS / 2, TRIAL_INTERVAL_NANOS);
+        if (lacksQuorum(group)) {
+            failBlockedCalls(group);
+        }
+        while (!group.blockedCalls.isEmpty()) {
+            Call call = group.blockedCalls.remove();
+            if (!discardIfAbandoned(call)) {
+                call.isTrial = true;
+                routeCall(call);
+                return;
+            }
+        }
+        group.isBlocked = false;
+    }
+
+    /** A slow connect or a short silence alone is no proof: it needs an isolated replica, or three failed links. */
+    private boolean lacksQuorum(Group group) {
+        boolean areAllDown = true;
+        for (Link link : links.getReplicaLinks(group.partition)) {
+            if (link.checkReachable(nowNanos) && (group.isolatedRegions & (1 << link.region)) == 0) {
+                return false;
+            }
+            areAllDown &= link.isDown();
+        }
+        return areAllDown || group.isolatedRegions != 0;
+    }
+
+    /** A call with an unknown outcome keeps trying until its timeout, since it may still get a definite result. */
+    private void failBlockedCalls(Group group) {
+        List<Call> blockedCalls = new ArrayList<>(group.blockedCalls);
+        group.blockedCalls.clear();
+        for (Call call : blockedCalls) {
+            if (discardIfAbandoned(call)) {
+                continue;
+            }
+            if (call.hasUnknownOutcome || nowNanos - call.startNanos < FAIL_FAST_AFTER_NANOS) {
+                group.blockedCalls.add(call);
+            } else if (call instanceof Probe) {
+                call.reject(NO_QUORUM);
+            } else {
+                calls.failCall(call, NO_QUORUM);
+            }
+        }
+    }
+
+    private void finishCall(Call call, Link link, Response response) {
+        call.servedRegion = link.region;
+        if (!(call instanceof Probe)) {
+            calls.completeCall(call, response);
+        } else if (response.hasFailure() || response.getResident()) {
+            call.complete(response);
+        } else {
+            backOff(call, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+        }
+    }
+
+    private boolean discardIfAbandoned(Call call) {
+        boolean isAbandoned = call.isAbandoned();
+        if (isAbandoned && call instanceof Probe probe) {
+            residence.discardProbe(probe);
+        }
+        return isAbandoned;
+    }
+
+    /** Returns the group that owns the call's customer, or the initial owner if that is not known. */
+    private Group getGroup(Call call) {
+        int home = call.home == Call.NONE ? Requests.getDigest(call.request).getInitialHome() : call.home;
+        return getGroup(call.partition, home);
+    }
+
+    private Group getGroup(int partition, int home) {
+        int index = partition * Topology.REGION_COUNT + home;
+        Group group = groups[index];
+        if (group == null) {
+            group = new Group(partition, home);
+            groups[index] = group;
+        }
+        return group;
+    }
+
+    private static void resetRouting(Call call) {
+        call.triedRegions = 0;
+        call.isTrial = false;
+        call.isRelayed = false;
+    }
+
+    private static boolean hasTried(Call call, int region) {
+        return (call.triedRegions & (1 << region)) != 0;
+    }
+
+    private static boolean isUnavailable(Failure failure) {
+        return failure.getCode() == FailureCode.FAILURE_CODE_UNAVAILABLE
+                || failure.getCode() == FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN;
+    }
+}
