@@ -23,6 +23,10 @@
       <artifactId>rocksdbjni</artifactId>
       <classifier>linux64</classifier>
     </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,0 +1,91 @@
+package io.domicile.storage.segment;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out a checkpoint or a purge: flushes the changed customers, commits, and for a purge erases. */
+final class Checkpointer implements Job {
+    /**
+     * One call.
+     *
+     * @param customerCount the changed customers at the time of the call
+     * @param spillCount the spill requests up to the call
+     * @param headId {@link SegmentLog#getHeadId} at the time of the call
+     * @param eraser null for a checkpoint
+     * @param afterCommit runs in the background once the changes are durable
+     */
+    record Request(
+            int customerCount,
+            long spillCount,
+            long headId,
+            @Nullable Eraser eraser,
+            Runnable afterCommit,
+            Runnable onCompleted) {}
+
+    private final Storage storage;
+    private final Flusher flusher;
+    private final Spiller spiller;
+    private final Cleaner cleaner;
+    private @Nullable Request current;
+    private int flushedCount;
+    private boolean committed;
+
+    Checkpointer(Storage storage, Flusher flusher, Spiller spiller, Cleaner cleaner) {
+        this.storage = storage;
+        this.flusher = flusher;
+        this.spiller = spiller;
+        this.cleaner = cleaner;
+    }
+
+    boolean isInProgress() {
+        return current != null;
+    }
+
+    void startRequest(Request request) {
+        current = request;
+        flushedCount = 0;
+    }
+
+    /** Another job could retire extents that the last commit still needs, and the eraser would overwrite them. */
+    @Override
+    public boolean isExclusive() {
+        return committed;
+    }
+
+    @Override
+    public @Nullable Step planStep() {
+        Request request = current;
+        if (request == null) {
+            return null;
+        }
+        if (flushedCount < request.customerCount) {
+            List<Changes> batch = flusher.freezeChanges(request.customerCount - flushedCount);
+            flushedCount += batch.size();
+            return () -> flusher.writeChanges(batch);
+        }
+        boolean awaitsCleaner = request.eraser == null ? cleaner.hasDamagedSegments() : cleaner.hasUntrackedExtents();
+        if (awaitsCleaner || spiller.getServedCount() < request.spillCount) {
+            return null;
+        }
+        return () -> commitAndErase(request);
+    }
+
+    private Runnable commitAndErase(Request request) {
+        if (!committed) {
+            storage.log().commit();
+            request.afterCommit.run();
+            committed = true;
+        }
+        if (request.eraser != null) {
+            if (!request.eraser.eraseExtents()) {
+                return () -> {};
+            }
+            storage.log().setPurgedSegmentId(request.headId);
+        }
+        return () -> {
+            current = null;
+            committed = false;
+            request.onCompleted.run();
+        };
+    }
+}

@@ -1,0 +1,80 @@
+package io.domicile.storage.segment;
+
+import io.domicile.protocol.Digest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The index entry of one customer. Its records are in three layers, from newest to oldest: {@link #pending},
+ * {@link #flushing} and {@link #extents}.
+ */
+final class Customer {
+    final long digestHigh;
+    final long digestLow;
+
+    /** False if the customer has no header: the entry then only tracks extents. */
+    boolean present;
+
+    long sequence;
+    int generation;
+
+    @Nullable
+    Changes pending;
+
+    /** The changes that the running step writes. */
+    @Nullable
+    Changes flushing;
+
+    /** The address of the newest descriptor, which lists {@link #extents}. */
+    long descriptor = Address.NONE;
+
+    long[] extents = Runs.EMPTY;
+
+    /** Superseded extents whose bytes may still be on disk. Only steps use it. */
+    long[] deadExtents = Runs.EMPTY;
+
+    /** The size of the records of the oldest run that are known to be shadowed. Only steps use it. */
+    long shadowedBytes;
+
+    boolean erasureQueued;
+    boolean mergeQueued;
+
+    Customer(long digestHigh, long digestLow) {
+        this.digestHigh = digestHigh;
+        this.digestLow = digestLow;
+    }
+
+    Digest getDigest() {
+        return new Digest(digestHigh, digestLow);
+    }
+
+    /** Returns the newest record or deletion of {@code key}. */
+    @Nullable
+    EncodedRecord findRecord(ExtentReader reader, byte[] key) {
+        for (Changes layer = getNewestLayer(); layer != null; layer = getOlderLayer(layer)) {
+            EncodedRecord record = layer.findRecord(reader, key);
+            if (record != null || layer.cleared) {
+                return record;
+            }
+        }
+        return reader.findRecord(extents, 0, extents.length, key);
+    }
+
+    void addSourcesTo(MergingCursor cursor) {
+        for (Changes layer = getNewestLayer(); layer != null; layer = getOlderLayer(layer)) {
+            layer.addSourcesTo(cursor);
+            if (layer.cleared) {
+                return;
+            }
+        }
+        cursor.addRuns(extents, 0, extents.length);
+    }
+
+    @Nullable
+    Changes getNewestLayer() {
+        return pending != null ? pending : flushing;
+    }
+
+    private @Nullable Changes getOlderLayer(Changes layer) {
+        return layer.equals(pending) ? flushing : null;
+    }
+}

@@ -1,0 +1,124 @@
+package io.domicile.storage.segment;
+
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.wire.StoredRecord;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * A record or a deletion in its on-disk encoding, as a slice of an immutable array: key length (2 bytes), flags (1),
+ * key, version (8), expiry time (8, only if flagged), value.
+ */
+final class EncodedRecord {
+    private static final int MAX_KEY_BYTES = 0xFFFF;
+    /** Leaves room in an extent for its metadata. */
+    private static final int MAX_VALUE_BYTES = 15 << 20;
+
+    private static final int FLAGS_OFFSET = 2;
+    private static final int KEY_OFFSET = 3;
+    private static final int DELETED = 1;
+    private static final int EXPIRING = 2;
+
+    private final byte[] bytes;
+    private final int offset;
+    private final int lengthBytes;
+
+    EncodedRecord(byte[] bytes, int offset, int lengthBytes) {
+        this.bytes = bytes;
+        this.offset = offset;
+        this.lengthBytes = lengthBytes;
+    }
+
+    /** Throws if the format cannot hold {@code mutation}. */
+    static void checkSize(StoredRecord mutation) {
+        if (mutation.getKey().size() > MAX_KEY_BYTES || mutation.getValue().size() > MAX_VALUE_BYTES) {
+            throw new IllegalArgumentException("A key of " + mutation.getKey().size() + " bytes with a value of "
+                    + mutation.getValue().size() + " bytes exceeds the limits of " + MAX_KEY_BYTES + " and "
+                    + MAX_VALUE_BYTES);
+        }
+    }
+
+    static EncodedRecord encode(StoredRecord mutation) {
+        ByteString key = mutation.getKey();
+        if (mutation.getDeleted()) {
+            return encodeDeletion(key.toByteArray());
+        }
+        boolean expiring = mutation.getExpiresAtMillis() != 0;
+        ByteBuffer buffer = ByteBuffer.allocate(KEY_OFFSET
+                + key.size()
+                + (expiring ? 2 : 1) * Long.BYTES
+                + mutation.getValue().size());
+        buffer.putShort((short) key.size()).put((byte) (expiring ? EXPIRING : 0));
+        key.copyTo(buffer);
+        buffer.putLong(mutation.getVersion());
+        if (expiring) {
+            buffer.putLong(mutation.getExpiresAtMillis());
+        }
+        mutation.getValue().copyTo(buffer);
+        return new EncodedRecord(buffer.array(), 0, buffer.capacity());
+    }
+
+    static EncodedRecord encodeDeletion(byte[] key) {
+        ByteBuffer buffer = ByteBuffer.allocate(KEY_OFFSET + key.length);
+        buffer.putShort((short) key.length).put((byte) DELETED).put(key);
+        return new EncodedRecord(buffer.array(), 0, buffer.capacity());
+    }
+
+    /** Copies a record that is not a deletion, so that the result does not retain the block. */
+    StoredRecord decode() {
+        int keyEnd = getKeyEnd();
+        int valueOffset = keyEnd + (isExpiring() ? 2 : 1) * Long.BYTES;
+        return StoredRecord.newBuilder()
+                .setKey(ByteString.copyFrom(bytes, offset + KEY_OFFSET, getKeyLength()))
+                .setVersion(Bytes.getLong(bytes, keyEnd))
+                .setExpiresAtMillis(isExpiring() ? Bytes.getLong(bytes, keyEnd + Long.BYTES) : 0)
+                .setValue(ByteString.copyFrom(bytes, valueOffset, offset + lengthBytes - valueOffset))
+                .build();
+    }
+
+    int getLengthBytes() {
+        return lengthBytes;
+    }
+
+    boolean isDeleted() {
+        return (bytes[offset + FLAGS_OFFSET] & DELETED) != 0;
+    }
+
+    boolean isExpiring() {
+        return (bytes[offset + FLAGS_OFFSET] & EXPIRING) != 0;
+    }
+
+    boolean isExpired(long watermarkMillis) {
+        return isExpiring()
+                && Long.compareUnsigned(Bytes.getLong(bytes, getKeyEnd() + Long.BYTES), watermarkMillis) <= 0;
+    }
+
+    int getKeyLength() {
+        return (bytes[offset] & 0xFF) << Byte.SIZE | (bytes[offset + 1] & 0xFF);
+    }
+
+    byte[] copyKey() {
+        return Arrays.copyOfRange(bytes, offset + KEY_OFFSET, getKeyEnd());
+    }
+
+    int hashKey() {
+        return Bytes.computeChecksum(bytes, offset + KEY_OFFSET, getKeyEnd());
+    }
+
+    int compareKey(byte[] key) {
+        return Arrays.compareUnsigned(bytes, offset + KEY_OFFSET, getKeyEnd(), key, 0, key.length);
+    }
+
+    int compareKey(EncodedRecord other) {
+        return Arrays.compareUnsigned(
+                bytes, offset + KEY_OFFSET, getKeyEnd(), other.bytes, other.offset + KEY_OFFSET, other.getKeyEnd());
+    }
+
+    void writeTo(ByteBuffer target) {
+        target.put(bytes, offset, lengthBytes);
+    }
+
+    private int getKeyEnd() {
+        return offset + KEY_OFFSET + getKeyLength();
+    }
+}

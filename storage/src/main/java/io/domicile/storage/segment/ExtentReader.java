@@ -1,0 +1,126 @@
+package io.domicile.storage.segment;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and verifies extents for one thread, with an LRU cache of their metadata.
+ *
+ * <p>Blocks are cached only as part of an extent of at most one block's size. Other blocks are left to the page cache,
+ * so that they die young and cost the garbage collector nothing.
+ */
+final class ExtentReader {
+    /** The first read of a large extent, which covers the metadata of an ordinary customer. */
+    private static final int METADATA_PREFETCH_BYTES = 512;
+
+    private static final int CACHE_ENTRY_OVERHEAD_BYTES = 80;
+
+    private final SegmentFiles files;
+    private final SegmentStoreSettings settings;
+    private final Long2ObjectLinkedOpenHashMap<Extent> cache = new Long2ObjectLinkedOpenHashMap<>();
+    private long cachedBytes;
+
+    ExtentReader(SegmentFiles files, SegmentStoreSettings settings) {
+        this.files = files;
+        this.settings = settings;
+    }
+
+    /** Returns the newest record or deletion of {@code key} in the whole runs from {@code fromIndex} to {@code toIndex}. */
+    @Nullable
+    EncodedRecord findRecord(long[] extents, int fromIndex, int toIndex, byte[] key) {
+        int keyHash = Bytes.computeChecksum(key, 0, key.length);
+        for (int runEnd = toIndex; runEnd > fromIndex; ) {
+            int runStart = Runs.findRunStart(extents, runEnd);
+            long address = extents[findExtent(extents, runStart, runEnd, key)];
+            Extent extent = getExtent(address);
+            if (extent.mayContainKey(keyHash)) {
+                Block block = readBlock(address, extent, extent.findBlock(key));
+                int index = block.findLowerBound(key);
+                if (index < block.getRecordCount() && block.getRecord(index).compareKey(key) == 0) {
+                    return block.getRecord(index);
+                }
+            }
+            runEnd = runStart;
+        }
+        return null;
+    }
+
+    /** Returns the index of the run's last extent that does not start after {@code key}, or else {@code runStart}. */
+    int findExtent(long[] extents, int runStart, int runEnd, byte[] key) {
+        int low = runStart;
+        int high = runEnd - 1;
+        while (low < high) {
+            int middle = (low + high + 1) >>> 1;
+            if (getExtent(extents[middle]).startsAfter(0, key)) {
+                high = middle - 1;
+            } else {
+                low = middle;
+            }
+        }
+        return low;
+    }
+
+    Extent getExtent(long address) {
+        Extent extent = cache.getAndMoveToLast(address);
+        if (extent == null) {
+            extent = loadExtent(address);
+            cache.put(address, extent);
+            cachedBytes += getWeightBytes(extent);
+            while (cachedBytes > settings.cacheBytes()) {
+                cachedBytes -= getWeightBytes(cache.removeFirst());
+            }
+        }
+        return extent;
+    }
+
+    Block readBlock(long address, Extent extent, int blockIndex) {
+        int startOffset = extent.getBlockStart(blockIndex);
+        int endOffset = extent.getBlockEnd(blockIndex);
+        if (endOffset <= extent.getLoadedBytes().length) {
+            return new Block(extent.getLoadedBytes(), startOffset, endOffset);
+        }
+        byte[] bytes = files.readBytes(address, startOffset, endOffset - startOffset);
+        if (!extent.isBlockIntact(blockIndex, bytes, 0)) {
+            throw files.reportCorruption("block", address);
+        }
+        return new Block(bytes, 0, bytes.length);
+    }
+
+    /** Forgets extents, which must happen before their bytes are erased or their addresses reused. */
+    void evictExtents(long[] addresses) {
+        for (long address : addresses) {
+            Extent extent = cache.remove(address);
+            if (extent != null) {
+                cachedBytes -= getWeightBytes(extent);
+            }
+        }
+    }
+
+    private Extent loadExtent(long address) {
+        int lengthBytes = Address.getLength(address);
+        boolean loadsBlocks = lengthBytes <= settings.blockBytes();
+        byte[] bytes =
+                files.readBytes(address, 0, loadsBlocks ? lengthBytes : Math.min(lengthBytes, METADATA_PREFETCH_BYTES));
+        if (!loadsBlocks) {
+            int metadataBytes = Math.clamp(Extent.peekMetadataLength(bytes, 0), 0, lengthBytes);
+            bytes = metadataBytes <= bytes.length
+                    ? Arrays.copyOf(bytes, metadataBytes)
+                    : files.readBytes(address, 0, metadataBytes);
+        }
+        Extent extent = new Extent(bytes);
+        if (!Extent.hasValidMetadata(bytes, 0) || extent.getLengthBytes() != lengthBytes) {
+            throw files.reportCorruption("extent", address);
+        }
+        for (int blockIndex = 0; loadsBlocks && blockIndex < extent.getBlockCount(); blockIndex++) {
+            if (!extent.isBlockIntact(blockIndex, bytes, extent.getBlockStart(blockIndex))) {
+                throw files.reportCorruption("block", address);
+            }
+        }
+        return extent;
+    }
+
+    private static int getWeightBytes(Extent extent) {
+        return extent.getLoadedBytes().length + CACHE_ENTRY_OVERHEAD_BYTES;
+    }
+}

@@ -1,0 +1,123 @@
+package io.domicile.storage.segment;
+
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/** Turns the pending changes of customers into one new run and descriptor each, merging small older runs into it. */
+final class Flusher {
+    /** Below this many blocks, the size ratio alone bounds what overwrites leave in a customer's oldest run. */
+    private static final int LARGE_RUN_BLOCKS = 8;
+
+    private final Storage storage;
+    private final ChangeBuffer buffer;
+    private final Merger merger;
+
+    Flusher(Storage storage, ChangeBuffer buffer, Merger merger) {
+        this.storage = storage;
+        this.buffer = buffer;
+        this.merger = merger;
+    }
+
+    /** Takes the changes for one step, of at most {@code maxCount} customers. Later changes form a new layer. */
+    List<Changes> freezeChanges(int maxCount) {
+        SegmentStoreSettings settings = storage.settings();
+        List<Changes> batch = new ArrayList<>();
+        long estimatedBytes = 0;
+        while (batch.size() < Math.min(maxCount, settings.stepCustomers()) && estimatedBytes < settings.stepBytes()) {
+            Customer customer = buffer.takeChangedCustomer();
+            Changes changes = Objects.requireNonNull(customer.pending);
+            customer.flushing = changes;
+            customer.pending = null;
+            batch.add(changes);
+            estimatedBytes += changes.memtable.getEncodedBytes()
+                    + Math.min(settings.extentBytes(), Runs.sumBytes(customer.extents));
+        }
+        return batch;
+    }
+
+    /** Writes frozen changes, in a step. */
+    Runnable writeChanges(List<Changes> batch) {
+        ExtentReader reader = storage.createStepReader();
+        List<Runnable> publications = new ArrayList<>(batch.size());
+        long memoryBytes = 0;
+        for (Changes changes : batch) {
+            publications.add(writeCustomer(changes, reader));
+            memoryBytes += ChangeBuffer.CHANGES_OVERHEAD_BYTES + changes.memtable.getMemoryBytes();
+        }
+        long releasedBytes = memoryBytes;
+        return () -> {
+            publications.forEach(Runnable::run);
+            for (Changes changes : batch) {
+                changes.customer.flushing = null;
+                merger.considerCustomer(changes.customer);
+            }
+            buffer.releaseBytes(releasedBytes);
+        };
+    }
+
+    private Runnable writeCustomer(Changes changes, ExtentReader reader) {
+        Customer customer = changes.customer;
+        SegmentStoreSettings settings = storage.settings();
+        long[] extents = customer.extents;
+        long[] replaced = Runs.EMPTY;
+        long shadowedBytes = customer.shadowedBytes;
+        if (changes.cleared) {
+            merger.cancelMerge(customer);
+            storage.log().changePins(changes.spilledExtents, -1);
+            replaced = extents;
+            extents = changes.spilledExtents;
+            shadowedBytes = 0;
+        }
+        Digest digest = customer.getDigest();
+        CustomerHeader header = changes.header;
+        if (header != null && !changes.memtable.isEmpty()) {
+            shadowedBytes += measureShadowedBytes(changes.memtable, extents, reader);
+            int firstIndex = MergePolicy.selectFirstExtent(
+                    settings,
+                    extents,
+                    shadowedBytes,
+                    merger.getLockedExtentCount(customer),
+                    changes.memtable.getEncodedBytes(),
+                    settings.extentBytes());
+            MergingCursor cursor = new MergingCursor(reader, MergingCursor.MIN_KEY, false);
+            cursor.addMemtable(changes.memtable);
+            cursor.addRuns(extents, firstIndex, extents.length);
+            RunWriter.Target target = new RunWriter.Target(
+                    digest, header.getGeneration(), header.getWatermarkMillis(), firstIndex == 0, false);
+            long[] written = new RunWriter(storage.log(), settings, target).writeRecords(cursor);
+            replaced = Runs.concatenate(replaced, Arrays.copyOfRange(extents, firstIndex, extents.length));
+            extents = Runs.replaceRange(extents, firstIndex, extents.length, written);
+            shadowedBytes = firstIndex == 0 ? 0 : shadowedBytes;
+        }
+        storage.log().retireExtents(customer, replaced);
+        return storage.writeDescriptor(customer, new Descriptor(digest, header, extents, shadowedBytes), replaced);
+    }
+
+    /**
+     * Returns the size of the records in the oldest run that the memtable is the first to shadow. Run sizes alone would
+     * never reveal that a small deletion or overwrite has made a large record garbage.
+     */
+    private long measureShadowedBytes(Memtable memtable, long[] extents, ExtentReader reader) {
+        int oldestRunEnd = Math.min(1, extents.length);
+        while (oldestRunEnd < extents.length && !Address.startsRun(extents[oldestRunEnd])) {
+            oldestRunEnd++;
+        }
+        boolean large = Runs.sumBytes(extents, 0, oldestRunEnd)
+                > (long) LARGE_RUN_BLOCKS * storage.settings().blockBytes();
+        long shadowedBytes = 0;
+        for (EncodedRecord record : memtable.getRecords()) {
+            if (record.isDeleted() || (large && !record.isExpiring())) {
+                byte[] key = record.copyKey();
+                EncodedRecord shadowed = reader.findRecord(extents, 0, oldestRunEnd, key);
+                if (shadowed != null && reader.findRecord(extents, oldestRunEnd, extents.length, key) == null) {
+                    shadowedBytes += shadowed.getLengthBytes();
+                }
+            }
+        }
+        return shadowedBytes;
+    }
+}

@@ -1,0 +1,109 @@
+package io.domicile.storage.segment;
+
+import io.domicile.storage.disk.Disk;
+import io.domicile.storage.disk.DiskFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The two copies of the manifest. A commit writes and syncs one after the other, so a torn or corrupt copy never loses
+ * a completed commit.
+ */
+final class ManifestFiles {
+    static final List<String> NAMES = List.of("manifest-a", "manifest-b");
+
+    private static final int GROWTH_FACTOR = 2;
+
+    private final Disk disk;
+    /** The size of both files; 0 until they hold a valid manifest. */
+    private int capacityBytes;
+
+    ManifestFiles(Disk disk) {
+        this.disk = disk;
+    }
+
+    /** Returns an upper bound of the space that {@link #reserveSpace} takes. */
+    static long computeReservedBytes(int segmentCount) {
+        return (long) NAMES.size() * GROWTH_FACTOR * Manifest.computeSizeBytes(segmentCount);
+    }
+
+    /** Returns the newest valid manifest, after making it durable in both copies. */
+    @Nullable
+    Manifest recoverManifest(List<String> fileNames) {
+        Manifest newest = null;
+        String newestName = null;
+        for (String name : NAMES) {
+            Manifest manifest = fileNames.contains(name) ? readCopy(name) : null;
+            if (manifest != null && (newest == null || manifest.commitNumber() > newest.commitNumber())) {
+                newest = manifest;
+                newestName = name;
+            }
+        }
+        if (newest == null) {
+            return null;
+        }
+        byte[] bytes = newest.encode();
+        if (!allocateCopies(bytes.length)) {
+            throw new UncheckedIOException(new IOException("No space left to restore a copy of the manifest"));
+        }
+        capacityBytes = bytes.length;
+        writeCopy(NAMES.get(1 - NAMES.indexOf(newestName)), bytes);
+        return newest;
+    }
+
+    /**
+     * Makes room for a manifest of {@code segmentCount} segments, so that a commit needs no free space. The first call
+     * writes an empty manifest, so that segment files without a manifest always mean damage.
+     *
+     * @return false if the disk is full
+     */
+    boolean reserveSpace(int segmentCount) {
+        int requiredBytes = Manifest.computeSizeBytes(segmentCount);
+        if (requiredBytes <= capacityBytes) {
+            return true;
+        }
+        if (!allocateCopies(GROWTH_FACTOR * requiredBytes)) {
+            return false;
+        }
+        if (capacityBytes == 0) {
+            writeManifest(Manifest.EMPTY);
+        }
+        capacityBytes = GROWTH_FACTOR * requiredBytes;
+        return true;
+    }
+
+    void writeManifest(Manifest manifest) {
+        byte[] bytes = manifest.encode();
+        NAMES.forEach(name -> writeCopy(name, bytes));
+    }
+
+    private boolean allocateCopies(int sizeBytes) {
+        for (String name : NAMES) {
+            if (!disk.allocateFile(name, sizeBytes)) {
+                return false;
+            }
+        }
+        disk.syncDirectory();
+        return true;
+    }
+
+    private @Nullable Manifest readCopy(String name) {
+        try (DiskFile file = disk.openFile(name)) {
+            // A killed process may have left the copy in the page cache only.
+            file.sync();
+            ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));
+            file.read(0, buffer);
+            return Manifest.decode(buffer.array());
+        }
+    }
+
+    private void writeCopy(String name, byte[] bytes) {
+        try (DiskFile file = disk.openFile(name)) {
+            file.write(0, ByteBuffer.wrap(bytes));
+            file.sync();
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package io.domicile.storage.segment;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The layout and usage of one segment file: a header, extents that grow forward, zeros, and a footer that grows
+ * backward from the end.
+ */
+final class Segment {
+    static final int HEADER_BYTES = 16;
+    static final int MAGIC = 0xD05E6001;
+
+    /** Numbers the file. It is reused after the file has been overwritten with zeros. */
+    final int slot;
+    /** Orders the segments by age. It is never reused. */
+    final long id;
+
+    final int sizeBytes;
+    int dataEnd;
+    int footerStart;
+
+    long liveBytes;
+    int entryCount;
+    int liveEntryCount;
+    /** Extents of imports and merges that no descriptor lists yet, which the cleaner therefore cannot move. */
+    int pinCount;
+
+    Segment(int slot, long id, int sizeBytes, int dataEnd, int footerStart) {
+        this.slot = slot;
+        this.id = id;
+        this.sizeBytes = sizeBytes;
+        this.dataEnd = dataEnd;
+        this.footerStart = footerStart;
+    }
+
+    byte[] encodeHeader() {
+        return ByteBuffer.allocate(HEADER_BYTES)
+                .putInt(MAGIC)
+                .putInt(Manifest.FORMAT_VERSION)
+                .putLong(id)
+                .array();
+    }
+
+    long getDeadBytes() {
+        return dataEnd - HEADER_BYTES + (long) (sizeBytes - footerStart) - liveBytes;
+    }
+
+    int getDeadEntryCount() {
+        return entryCount - liveEntryCount;
+    }
+
+    /** Counts an extent as live if {@code delta} is 1, and no longer if it is -1. */
+    void countExtent(long address, int delta) {
+        liveBytes += (long) delta * (Address.alignUp(Address.getLength(address)) + FooterEntry.EXTENT_ENTRY_BYTES);
+        liveEntryCount += delta;
+    }
+
+    /** Counts a descriptor as live if {@code delta} is 1, and no longer if it is -1. */
+    void countDescriptor(long address, int delta) {
+        liveBytes += (long) delta * Address.getLength(address);
+        liveEntryCount += delta;
+    }
+}

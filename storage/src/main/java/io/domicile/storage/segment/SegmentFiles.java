@@ -1,0 +1,195 @@
+package io.domicile.storage.segment;
+
+import io.domicile.storage.disk.Disk;
+import io.domicile.storage.disk.DiskFile;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+
+/**
+ * The segment files by slot: reading, allocation, overwriting and reuse. A file is deleted or reused only after it is
+ * durably zero. Any thread may read; only steps call the other methods.
+ */
+final class SegmentFiles implements AutoCloseable {
+    private static final String PREFIX = "segment-";
+    private static final Pattern NAME_PATTERN = Pattern.compile(PREFIX + "(0|[1-9][0-9]{0,4})");
+    private static final int MAX_SPARE_COUNT = 2;
+    private static final int TRANSFER_BYTES = 256 << 10;
+
+    /** An open file and the id of the segment in it. */
+    private record Handle(DiskFile file, long segmentId) {}
+
+    private final Disk disk;
+    private final DamageMarker damageMarker;
+    private final Map<Integer, Handle> handles = new ConcurrentHashMap<>();
+    /** Slots that have a segment or a spare file. */
+    private final BitSet occupiedSlots = new BitSet();
+    /** Slots whose file is all zeros. */
+    private final BitSet spareSlots = new BitSet();
+
+    SegmentFiles(Disk disk, DamageMarker damageMarker) {
+        this.disk = disk;
+        this.damageMarker = damageMarker;
+    }
+
+    static String getFileName(int slot) {
+        return PREFIX + slot;
+    }
+
+    /** Returns -1 if {@code fileName} is not the name of a segment file. */
+    static int parseSlot(String fileName) {
+        int slot =
+                NAME_PATTERN.matcher(fileName).matches() ? Integer.parseInt(fileName.substring(PREFIX.length())) : -1;
+        return slot < Address.SLOT_COUNT ? slot : -1;
+    }
+
+    DiskFile getFile(int slot) {
+        return getHandle(slot).file;
+    }
+
+    byte[] readBytes(long address, int offset, int lengthBytes) {
+        byte[] bytes = new byte[lengthBytes];
+        getFile(Address.getSlot(address)).read(Address.getOffset(address) + (long) offset, ByteBuffer.wrap(bytes));
+        return bytes;
+    }
+
+    byte[] readFooter(Segment segment) {
+        byte[] footer = new byte[segment.sizeBytes - segment.footerStart];
+        getFile(segment.slot).read(segment.footerStart, ByteBuffer.wrap(footer));
+        return footer;
+    }
+
+    Descriptor readDescriptor(long address) {
+        byte[] bytes = readBytes(address, 0, Address.getLength(address));
+        FooterEntry entry = FooterEntry.parseAt(bytes, 0, getHandle(Address.getSlot(address)).segmentId);
+        if (entry == null) {
+            throw reportCorruption("footer entry", address);
+        }
+        return Descriptor.decode(entry);
+    }
+
+    /** Records the damage durably, and returns the exception to throw. */
+    CorruptDataException reportCorruption(String structureName, long address) {
+        damageMarker.create();
+        return new CorruptDataException("Corrupt " + structureName + " near offset " + Address.getOffset(address)
+                + " of " + getFileName(Address.getSlot(address)));
+    }
+
+    DiskFile openFile(int slot, long segmentId) {
+        DiskFile file = disk.openFile(getFileName(slot));
+        handles.put(slot, new Handle(file, segmentId));
+        occupiedSlots.set(slot);
+        return file;
+    }
+
+    /** Reserves a slot, preferably one with a spare file. It needs no free space. */
+    int reserveSlot() {
+        int slot = spareSlots.isEmpty() ? findFreeSlot() : spareSlots.nextSetBit(0);
+        spareSlots.clear(slot);
+        occupiedSlots.set(slot);
+        return slot;
+    }
+
+    /** Opens the zero-filled file of a new segment unless it is open. Returns false if the disk is full. */
+    boolean allocateFile(Segment segment) {
+        if (!handles.containsKey(segment.slot)) {
+            if (!allocateDurably(segment.slot, segment.sizeBytes)) {
+                return false;
+            }
+            openFile(segment.slot, segment.id);
+        }
+        return true;
+    }
+
+    /** Adds a spare file if the disk has room. */
+    void allocateSpare(int sizeBytes) {
+        int slot = findFreeSlot();
+        if (allocateDurably(slot, sizeBytes)) {
+            occupiedSlots.set(slot);
+            spareSlots.set(slot);
+        }
+    }
+
+    int getSpareCount() {
+        return spareSlots.cardinality();
+    }
+
+    /** Closes a file that is durably zero, and keeps it as a spare or deletes it. */
+    void releaseFile(int slot) {
+        getFile(slot).close();
+        handles.remove(slot);
+        if (getSpareCount() < MAX_SPARE_COUNT) {
+            spareSlots.set(slot);
+        } else {
+            disk.deleteFile(getFileName(slot));
+            occupiedSlots.clear(slot);
+        }
+    }
+
+    /** Makes a range durably zero. It writes only where the range is not zero yet. */
+    void clearRange(int slot, long fromOffset, long toOffset) {
+        DiskFile file = getFile(slot);
+        long offset = findNonzeroChunk(file, fromOffset, toOffset);
+        boolean overwritten = offset < toOffset;
+        while (offset < toOffset) {
+            long endOffset = Math.min(toOffset, offset + TRANSFER_BYTES);
+            file.writeZeros(offset, endOffset - offset);
+            offset = findNonzeroChunk(file, endOffset, toOffset);
+        }
+        // Zeros that a killed process wrote may be in the page cache only.
+        file.sync();
+        if (overwritten) {
+            verifyZeros(slot, fromOffset, toOffset);
+        }
+    }
+
+    void verifyZeros(int slot, long fromOffset, long toOffset) {
+        long offset = findNonzeroChunk(getFile(slot), fromOffset, toOffset);
+        if (offset < toOffset) {
+            throw new IllegalStateException(
+                    getFileName(slot) + " is not zero near offset " + offset + " after it was overwritten");
+        }
+    }
+
+    @Override
+    public void close() {
+        handles.values().forEach(handle -> handle.file.close());
+        handles.clear();
+    }
+
+    /** Returns the offset of the first chunk that has a nonzero byte, or {@code toOffset}. */
+    private static long findNonzeroChunk(DiskFile file, long fromOffset, long toOffset) {
+        byte[] chunk = new byte[(int) Math.min(TRANSFER_BYTES, toOffset - fromOffset)];
+        for (long offset = fromOffset; offset < toOffset; offset += chunk.length) {
+            int lengthBytes = (int) Math.min(chunk.length, toOffset - offset);
+            file.read(offset, ByteBuffer.wrap(chunk, 0, lengthBytes));
+            if (!Bytes.isZero(chunk, 0, lengthBytes)) {
+                return offset;
+            }
+        }
+        return toOffset;
+    }
+
+    private boolean allocateDurably(int slot, int sizeBytes) {
+        if (!disk.allocateFile(getFileName(slot), sizeBytes)) {
+            return false;
+        }
+        disk.syncDirectory();
+        return true;
+    }
+
+    private int findFreeSlot() {
+        int slot = occupiedSlots.nextClearBit(0);
+        if (slot == Address.SLOT_COUNT) {
+            throw new IllegalStateException("The record store has reached its limit of " + slot + " segments");
+        }
+        return slot;
+    }
+
+    private Handle getHandle(int slot) {
+        return Objects.requireNonNull(handles.get(slot), "segment file");
+    }
+}

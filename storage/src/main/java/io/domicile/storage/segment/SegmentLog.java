@@ -1,0 +1,231 @@
+package io.domicile.storage.segment;
+
+import io.domicile.protocol.Digest;
+import io.domicile.storage.disk.DiskFile;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sequence of segments: appends extents and descriptors to the newest, and commits them. Only steps modify it.
+ *
+ * <p>An append never fails. It assigns an address and buffers the bytes, which wait there while the disk is full.
+ */
+final class SegmentLog {
+    private static final int BATCH_BYTES = 256 << 10;
+
+    /** Consecutive appends to one segment that have not been written. */
+    private static final class Batch {
+        final Segment segment;
+        final int dataOffset;
+        final int footerEnd;
+        final List<byte[]> data = new ArrayList<>();
+        final List<byte[]> entries = new ArrayList<>();
+        int dataBytes;
+        int footerBytes;
+
+        Batch(Segment segment) {
+            this.segment = segment;
+            this.dataOffset = segment.dataEnd;
+            this.footerEnd = segment.footerStart;
+        }
+
+        void addData(byte[] bytes) {
+            data.add(bytes);
+            dataBytes += Address.alignUp(bytes.length);
+            segment.dataEnd = dataOffset + dataBytes;
+        }
+
+        void addEntry(byte[] entry) {
+            FooterEntry.setChecksum(entry, segment.id);
+            entries.add(entry);
+            footerBytes += entry.length;
+            segment.footerStart = footerEnd - footerBytes;
+            segment.entryCount++;
+        }
+    }
+
+    private final SegmentFiles files;
+    private final ManifestFiles manifestFiles;
+    private final int segmentBytes;
+    /** By slot, in ascending order of id. */
+    private final Int2ObjectLinkedOpenHashMap<Segment> segments = new Int2ObjectLinkedOpenHashMap<>();
+
+    private final Deque<Batch> batches = new ArrayDeque<>();
+    private final BitSet unsyncedSlots = new BitSet();
+    private @Nullable Segment head;
+    private volatile long nextSegmentId;
+    private long commitNumber;
+    private long purgedSegmentId;
+    private boolean changed;
+
+    SegmentLog(SegmentFiles files, ManifestFiles manifestFiles, Manifest manifest, int segmentBytes) {
+        this.files = files;
+        this.manifestFiles = manifestFiles;
+        this.segmentBytes = segmentBytes;
+        this.nextSegmentId = manifest.nextSegmentId();
+        this.commitNumber = manifest.commitNumber();
+        this.purgedSegmentId = manifest.purgedSegmentId();
+        manifest.segments().forEach(segment -> segments.put(segment.slot, segment));
+    }
+
+    Collection<Segment> getSegments() {
+        return segments.values();
+    }
+
+    @Nullable
+    Segment findSegment(long address) {
+        return segments.get(Address.getSlot(address));
+    }
+
+    Segment getSegment(long address) {
+        return Objects.requireNonNull(findSegment(address), "segment");
+    }
+
+    /** Returns a lower bound of the segment id of every later append. Any thread may call it. */
+    long getHeadId() {
+        return nextSegmentId - 1;
+    }
+
+    /** Continues to append to the newest segment, whose unused range must be zero. */
+    void resumeHead(Segment segment) {
+        head = segment;
+    }
+
+    /** Sets {@link Manifest#purgedSegmentId} for the next commit that has other changes. */
+    void setPurgedSegmentId(long segmentId) {
+        purgedSegmentId = segmentId;
+    }
+
+    long appendExtent(Digest digest, int generation, byte[] extent, boolean startsRun) {
+        Batch batch = prepareBatch(Address.alignUp(extent.length) + FooterEntry.EXTENT_ENTRY_BYTES);
+        long address = Address.pack(startsRun, batch.segment.slot, batch.segment.dataEnd, extent.length);
+        batch.addData(extent);
+        batch.addEntry(FooterEntry.allocateEntry(FooterEntry.KIND_EXTENT, digest, generation, Long.BYTES)
+                .putLong(address)
+                .array());
+        batch.segment.countExtent(address, 1);
+        return address;
+    }
+
+    /** Appends the descriptor that supersedes the one at {@code previousAddress}, and returns its address. */
+    long appendDescriptor(Descriptor descriptor, long previousAddress) {
+        byte[] entry = descriptor.encode();
+        Batch batch = prepareBatch(entry.length);
+        batch.addEntry(entry);
+        long address = Address.pack(false, batch.segment.slot, batch.segment.footerStart, entry.length);
+        batch.segment.countDescriptor(address, 1);
+        if (previousAddress != Address.NONE) {
+            getSegment(previousAddress).countDescriptor(previousAddress, -1);
+        }
+        return address;
+    }
+
+    /** Moves extents from the live data to the customer's dead extents. */
+    void retireExtents(Customer customer, long[] extents) {
+        for (long extent : extents) {
+            getSegment(extent).countExtent(extent, -1);
+        }
+        customer.deadExtents = Runs.concatenate(customer.deadExtents, extents);
+    }
+
+    /** Pins the segments of {@code extents} if {@code delta} is 1, and unpins them if it is -1. */
+    void changePins(long[] extents, int delta) {
+        for (long extent : extents) {
+            getSegment(extent).pinCount += delta;
+        }
+    }
+
+    /** Omits a segment from the next commit. */
+    void removeSegment(Segment segment) {
+        segments.remove(segment.slot);
+        changed = true;
+    }
+
+    /** Writes the buffered appends. Returns false if some remain because the disk is full. */
+    boolean writeBatches() {
+        for (Batch batch = batches.peekFirst(); batch != null; batch = batches.peekFirst()) {
+            if (!manifestFiles.reserveSpace(segments.size()) || !files.allocateFile(batch.segment)) {
+                return false;
+            }
+            if (!unsyncedSlots.get(batch.segment.slot)) {
+                // Syncing each full segment at once keeps the final sync of a checkpoint short.
+                syncSegments();
+                unsyncedSlots.set(batch.segment.slot);
+            }
+            DiskFile file = files.getFile(batch.segment.slot);
+            writeItems(file, batch.dataOffset, batch.data, batch.dataBytes);
+            writeItems(file, batch.footerEnd - batch.footerBytes, batch.entries.reversed(), batch.footerBytes);
+            batches.removeFirst();
+        }
+        return true;
+    }
+
+    /** Returns the free space with which {@link #writeBatches} makes progress after it has returned false. */
+    long getRequiredSpaceBytes() {
+        return batches.getFirst().segment.sizeBytes + ManifestFiles.computeReservedBytes(segments.size());
+    }
+
+    /** Makes all appends of earlier steps durable. It needs no free space. */
+    void commit() {
+        if (!batches.isEmpty()) {
+            throw new IllegalStateException(batches.size() + " batches are unwritten at a commit");
+        }
+        if (changed) {
+            syncSegments();
+            manifestFiles.writeManifest(
+                    new Manifest(++commitNumber, nextSegmentId, purgedSegmentId, List.copyOf(segments.values())));
+            changed = false;
+        }
+    }
+
+    private void syncSegments() {
+        unsyncedSlots.stream().forEach(slot -> files.getFile(slot).sync());
+        unsyncedSlots.clear();
+    }
+
+    private Batch prepareBatch(int requiredBytes) {
+        changed = true;
+        Batch batch = batches.peekLast();
+        Segment segment = head;
+        boolean fitsHead = segment != null && segment.footerStart - segment.dataEnd >= requiredBytes;
+        if (fitsHead && batch != null && batch.dataBytes + batch.footerBytes + requiredBytes <= BATCH_BYTES) {
+            return batch;
+        }
+        writeBatches();
+        batch = segment != null && fitsHead ? new Batch(segment) : startSegment(requiredBytes);
+        batches.addLast(batch);
+        return batch;
+    }
+
+    private Batch startSegment(int requiredBytes) {
+        int sizeBytes = Math.max(segmentBytes, Segment.HEADER_BYTES + requiredBytes);
+        Segment segment = new Segment(files.reserveSlot(), nextSegmentId, sizeBytes, 0, sizeBytes);
+        nextSegmentId = segment.id + 1;
+        segments.put(segment.slot, segment);
+        head = segment;
+        Batch batch = new Batch(segment);
+        batch.addData(segment.encodeHeader());
+        return batch;
+    }
+
+    /** Writes aligned items with one call. The buffer is not reused, so no contents outlive the step. */
+    private static void writeItems(DiskFile file, int offset, List<byte[]> items, int totalBytes) {
+        if (items.size() == 1) {
+            file.write(offset, ByteBuffer.wrap(items.getFirst()));
+        } else if (!items.isEmpty()) {
+            ByteBuffer buffer = ByteBuffer.allocate(totalBytes);
+            for (byte[] item : items) {
+                buffer.put(item).position(Address.alignUp(buffer.position()));
+            }
+            file.write(offset, buffer.flip());
+        }
+    }
+}

@@ -1,0 +1,297 @@
+package io.domicile.storage.segment;
+
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.RecordStore;
+import io.domicile.storage.disk.Disk;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A record store that clusters data by customer, so that erasing a customer costs as much as its own bytes.
+ *
+ * <p>A scan's visitor may read the store but must not change it. While the disk is full a checkpoint waits, and calls
+ * of {@link #hasCapacity} and {@link #getDirtyBytes} resume it once there is space.
+ */
+public final class SegmentStore implements RecordStore {
+    /** Bounds the bytes that a checkpoint writes per dirty byte, merges included, in all but rare cases. */
+    private static final int CHECKPOINT_SPACE_FACTOR = 2;
+
+    private final Storage storage;
+    private final DamageMarker damageMarker;
+    private final CustomerIndex index;
+    private final ChangeBuffer buffer;
+    private final NavigableSet<Digest> unfinishedMoves;
+    private final Set<Changes> openImports = new LinkedHashSet<>();
+    private final Spiller spiller;
+    private final CleaningPolicy cleaningPolicy;
+    private final Checkpointer checkpointer;
+    private final Pipeline pipeline;
+    private boolean damaged;
+    private boolean damageCleared;
+
+    private SegmentStore(Disk disk, DamageMarker damageMarker, Recovery.Result recovered) {
+        this.damageMarker = damageMarker;
+        damaged = damageMarker.isPresent();
+        storage = recovered.storage();
+        index = recovered.index();
+        buffer = recovered.buffer();
+        unfinishedMoves = recovered.unfinishedMoves();
+        spiller = new Spiller(storage, buffer);
+        cleaningPolicy = new CleaningPolicy(storage.log(), storage.settings());
+        Merger merger = new Merger(storage, cleaningPolicy);
+        Cleaner cleaner = new Cleaner(storage, index, cleaningPolicy, recovered.damagedVictims());
+        checkpointer = new Checkpointer(storage, new Flusher(storage, buffer, merger), spiller, cleaner);
+        pipeline = new Pipeline(
+                disk.openQueue("store"),
+                storage.log(),
+                storage.space(),
+                List.of(cleaner, spiller, checkpointer, merger, new SpareAllocator(storage)));
+        index.visitFrom(Digest.MIN, customer -> {
+            merger.considerCustomer(customer);
+            return true;
+        });
+    }
+
+    /**
+     * Opens the store in a directory of its own, which may be empty. It blocks during recovery. It may be called on any
+     * thread, since background work starts only with the first checkpoint or large import.
+     */
+    public static SegmentStore open(Disk disk, SegmentStoreSettings settings) {
+        DamageMarker damageMarker = new DamageMarker(disk, disk.listFiles().contains(DamageMarker.NAME));
+        SegmentFiles files = new SegmentFiles(disk, damageMarker);
+        try {
+            return new SegmentStore(disk, damageMarker, Recovery.recoverStore(disk, settings, files, damageMarker));
+        } catch (RuntimeException e) {
+            files.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public @Nullable CustomerHeader getHeader(Digest digest) {
+        Customer customer = index.find(digest);
+        if (customer == null || !customer.present) {
+            return null;
+        }
+        Changes changes = customer.getNewestLayer();
+        return changes != null
+                ? changes.header
+                : storage.files().readDescriptor(customer.descriptor).header();
+    }
+
+    @Override
+    public @Nullable StoredRecord getRecord(Digest digest, ByteString key) {
+        Customer customer = index.find(digest);
+        EncodedRecord record = customer == null ? null : customer.findRecord(storage.shardReader(), key.toByteArray());
+        return record == null || record.isDeleted() ? null : record.decode();
+    }
+
+    @Override
+    public void scanRecords(
+            Digest digest,
+            ByteString fromKey,
+            @Nullable ByteString toKey,
+            boolean reverse,
+            Predicate<StoredRecord> visitor) {
+        Customer customer = index.find(digest);
+        if (customer == null) {
+            return;
+        }
+        byte[] lowerBound = fromKey.toByteArray();
+        byte[] upperBound = toKey == null ? null : toKey.toByteArray();
+        MergingCursor cursor = new MergingCursor(storage.shardReader(), reverse ? upperBound : lowerBound, reverse);
+        customer.addSourcesTo(cursor);
+        for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
+            boolean pastEnd = reverse
+                    ? record.compareKey(lowerBound) < 0
+                    : upperBound != null && record.compareKey(upperBound) >= 0;
+            if (pastEnd || (!record.isDeleted() && !visitor.test(record.decode()))) {
+                return;
+            }
+        }
+    }
+
+    @Override
+    public void apply(Digest digest, CustomerHeader header, boolean clear, List<StoredRecord> mutations) {
+        mutations.forEach(EncodedRecord::checkSize);
+        Customer customer = index.findOrAdd(digest);
+        Changes changes = customer.pending;
+        if (changes == null || clear) {
+            changes = new Changes(customer, header.getGeneration(), clear);
+            replacePending(changes);
+        }
+        setHeader(changes, header);
+        buffer.addMutations(changes, mutations);
+    }
+
+    @Override
+    public Import beginImport(Digest digest, int generation) {
+        Changes changes = new Changes(index.findOrAdd(digest), generation, true);
+        openImports.add(changes);
+        return new OpenImport(changes);
+    }
+
+    @Override
+    public List<IndexEntry> listCustomers(Digest first, Digest last, int limit) {
+        List<IndexEntry> entries = new ArrayList<>();
+        index.visitFrom(first, customer -> {
+            if (entries.size() >= limit || customer.getDigest().compareTo(last) > 0) {
+                return false;
+            }
+            if (customer.present) {
+                entries.add(new IndexEntry(customer.getDigest(), customer.sequence));
+            }
+            return true;
+        });
+        return entries;
+    }
+
+    @Override
+    public List<Digest> listCustomersWithUnfinishedMoves() {
+        return List.copyOf(unfinishedMoves);
+    }
+
+    @Override
+    public void checkpoint(Runnable onDurable) {
+        startCheckpoint(false, onDurable);
+    }
+
+    @Override
+    public void purge(Runnable onErased) {
+        startCheckpoint(true, onErased);
+    }
+
+    @Override
+    public long getDirtyBytes() {
+        pipeline.resumeIfStalled();
+        return buffer.getDirtyBytes();
+    }
+
+    @Override
+    public boolean hasCapacity() {
+        return !pipeline.resumeIfStalled()
+                && storage.space().hasRoomFor(CHECKPOINT_SPACE_FACTOR * buffer.getDirtyBytes());
+    }
+
+    @Override
+    public boolean isDamaged() {
+        return damaged;
+    }
+
+    @Override
+    public void clearDamage() {
+        damageCleared = damaged;
+    }
+
+    @Override
+    public void close() {
+        pipeline.close();
+        storage.files().close();
+    }
+
+    private void replacePending(Changes changes) {
+        Changes replaced = changes.customer.pending;
+        if (replaced != null) {
+            spiller.abandonChanges(replaced);
+        }
+        buffer.setPending(changes);
+    }
+
+    private void setHeader(Changes changes, CustomerHeader header) {
+        Customer customer = changes.customer;
+        // A customer without a header can have older extents only from imports, which queue their own erasure.
+        if (customer.present && Integer.compareUnsigned(header.getGeneration(), customer.generation) > 0) {
+            buffer.queueErasure(customer);
+        }
+        changes.header = header;
+        customer.present = true;
+        customer.sequence = header.getSequence();
+        customer.generation = header.getGeneration();
+        if (header.getHasUnfinishedMoves()) {
+            unfinishedMoves.add(customer.getDigest());
+        } else if (!unfinishedMoves.isEmpty()) {
+            unfinishedMoves.remove(customer.getDigest());
+        }
+    }
+
+    private void startCheckpoint(boolean erases, Runnable onCompleted) {
+        if (checkpointer.isInProgress()) {
+            throw new IllegalStateException("A checkpoint or purge is already in progress");
+        }
+        openImports.stream().filter(changes -> !changes.memtable.isEmpty()).forEach(spiller::queueSpill);
+        boolean clearsDamage = damageCleared;
+        checkpointer.startRequest(new Checkpointer.Request(
+                buffer.getChangedCustomerCount(),
+                spiller.getQueuedCount(),
+                storage.log().getHeadId(),
+                erases ? new Eraser(storage, buffer.takeCustomersToErase()) : null,
+                clearsDamage ? damageMarker::remove : () -> {},
+                () -> {
+                    if (clearsDamage) {
+                        damaged = false;
+                        damageCleared = false;
+                    }
+                    cleaningPolicy.advanceHorizon();
+                    onCompleted.run();
+                }));
+        pipeline.startNextStep();
+    }
+
+    private final class OpenImport implements Import {
+        /** Null once the import has ended, so that a caller's reference retains no contents. */
+        private @Nullable Changes changes;
+
+        OpenImport(Changes changes) {
+            this.changes = changes;
+        }
+
+        @Override
+        public void add(List<StoredRecord> mutations) {
+            Changes open = getOpenChanges();
+            mutations.forEach(EncodedRecord::checkSize);
+            buffer.addMutations(open, mutations);
+            if (open.memtable.getMemoryBytes() >= storage.settings().stepBytes()) {
+                spiller.queueSpill(open);
+                pipeline.startNextStep();
+            }
+        }
+
+        @Override
+        public void install(CustomerHeader header) {
+            Changes installed = endImport();
+            replacePending(installed);
+            setHeader(installed, header);
+        }
+
+        @Override
+        public void discard() {
+            if (changes != null) {
+                Changes discarded = endImport();
+                spiller.abandonChanges(discarded);
+                buffer.queueErasure(discarded.customer);
+            }
+        }
+
+        private Changes endImport() {
+            Changes open = getOpenChanges();
+            openImports.remove(open);
+            changes = null;
+            return open;
+        }
+
+        private Changes getOpenChanges() {
+            if (changes == null) {
+                throw new IllegalStateException("The import has been installed or discarded");
+            }
+            return changes;
+        }
+    }
+}
