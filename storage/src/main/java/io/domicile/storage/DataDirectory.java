@@ -21,6 +21,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -41,6 +42,10 @@ public final class DataDirectory implements AutoCloseable {
 
     private static final String LABEL_NAME = "label";
     private static final String LOCK_NAME = "lock";
+
+    /** An empty store is valid for a new node, so only this file's absence shows that a store was deleted. */
+    private static final String STORE_MARKER_NAME = "present";
+
     private static final String TEMPORARY_SUFFIX = ".tmp";
 
     /** What a new file system or an interrupted first start leaves in a directory that is otherwise empty. */
@@ -157,14 +162,14 @@ public final class DataDirectory implements AutoCloseable {
             try {
                 DiskLabel label = readMatchingLabel(path, stamp)
                         .orElseGet(() -> new DiskLabel(stamp, generateDiskId(), List.of()));
-                createLayout(lock.directory, label);
                 TrustMarker marker = new TrustMarker(lock.directory);
-                boolean untrusted = restored || !marker.isValid();
+                boolean untrusted = restored || !marker.isValid() || !hasAllStores(lock.directory, stamp);
                 if (untrusted) {
                     marker.removeMarker();
                 } else {
                     marker.renewMarker();
                 }
+                createLayout(lock.directory, label);
                 return new DataDirectory(lock, label, untrusted);
             } catch (IOException | RuntimeException e) {
                 lock.close();
@@ -219,7 +224,11 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     public Path getStoreDirectory(int shardIndex) {
-        return getLogDirectory(shardIndex).resolveSibling("store");
+        return getStoreDirectory(lock.directory, shardIndex);
+    }
+
+    private static Path getStoreDirectory(Path directory, int shardIndex) {
+        return directory.resolve("shard-" + shardIndex, "store");
     }
 
     @Override
@@ -246,10 +255,18 @@ public final class DataDirectory implements AutoCloseable {
         }
         for (int shardIndex = 0; shardIndex < label.stamp().shardCount(); shardIndex++) {
             Path logDirectory = Files.createDirectories(getLogDirectory(directory, shardIndex));
-            Files.createDirectories(logDirectory.resolveSibling("store"));
+            Path storeDirectory = Files.createDirectories(getStoreDirectory(directory, shardIndex));
+            Files.write(storeDirectory.resolve(STORE_MARKER_NAME), new byte[0]);
+            FileDisk.syncDirectory(storeDirectory);
             FileDisk.syncDirectory(logDirectory.resolve(".."));
         }
         FileDisk.syncDirectory(directory);
+    }
+
+    private static boolean hasAllStores(Path directory, Stamp stamp) {
+        return IntStream.range(0, stamp.shardCount())
+                .allMatch(index ->
+                        Files.exists(getStoreDirectory(directory, index).resolve(STORE_MARKER_NAME)));
     }
 
     private static Optional<DiskLabel> readLabel(Path path) throws IOException {

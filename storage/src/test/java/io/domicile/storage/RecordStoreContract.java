@@ -134,7 +134,7 @@ public abstract class RecordStoreContract {
         assertThat(containsBytes("secret".getBytes(UTF_8))).isFalse();
     }
 
-    private void awaitCallback(Consumer<Runnable> operation) {
+    protected void awaitCallback(Consumer<Runnable> operation) {
         AtomicBoolean completed = new AtomicBoolean();
         operation.accept(() -> completed.set(true));
         assertThat(completed).as("callback ran inside the call").isFalse();
@@ -148,7 +148,7 @@ public abstract class RecordStoreContract {
                 .build();
     }
 
-    private static StoredRecord createRecord(String key, String value) {
+    protected static StoredRecord createRecord(String key, String value) {
         return StoredRecord.newBuilder()
                 .setKey(ByteString.copyFromUtf8(key))
                 .setValue(ByteString.copyFromUtf8(value))

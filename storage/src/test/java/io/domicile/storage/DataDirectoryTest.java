@@ -1,0 +1,177 @@
+package io.domicile.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.domicile.storage.DataDirectory.Stamp;
+import io.domicile.storage.disk.ShardThread;
+import io.domicile.storage.wal.LogSettings;
+import io.domicile.storage.wal.SegmentedLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+    private static final Stamp STAMP = new Stamp("cluster-1", "eu", "eu-1-a", 2);
+
+    @TempDir
+    Path root;
+
+    private Path path;
+
+    @BeforeEach
+    void formatDirectory() {
+        path = root.resolve("data");
+        DataDirectory.format(path, STAMP);
+    }
+
+    @Test
+    void formattedDirectoryStaysTrustedAndHasUndamagedLogs() throws IOException {
+        assertThat(isUntrusted(path)).isFalse();
+        Path renamedPath = Files.move(path, root.resolve("renamed"));
+
+        try (DataDirectory directory = DataDirectory.open(renamedPath, STAMP, false);
+                SegmentedLog log = SegmentedLog.open(
+                        new ShardThread().openDisk(directory.getLogDirectory(1)), LogSettings.DEFAULT)) {
+            assertThat(directory.isUntrusted()).isFalse();
+            assertThat(directory.getDiskId()).isEqualTo(DataDirectory.INITIAL_DISK_ID);
+            assertThat(directory.getStoreDirectory(1)).isDirectory();
+            assertThat(log.isDamaged()).isFalse();
+        }
+    }
+
+    @Test
+    void missingDirectoryGetsStableRandomIdAndIsUntrustedUntilMarked() {
+        Path newPath = root.resolve("new");
+        assertThat(DataDirectory.readDiskId(newPath)).isEmpty();
+        assertThat(isUntrusted(newPath)).isTrue();
+        long diskId = DataDirectory.readDiskId(newPath).orElseThrow();
+
+        try (DataDirectory directory = DataDirectory.open(newPath, STAMP, false)) {
+            assertThat(directory.getDiskId()).isEqualTo(diskId).isNotEqualTo(DataDirectory.INITIAL_DISK_ID);
+            assertThat(directory.isUntrusted()).isTrue();
+            directory.markTrusted();
+        }
+        assertThat(isUntrusted(newPath)).isFalse();
+    }
+
+    @Test
+    void copyIsUntrusted() throws IOException {
+        copyTree(path, root.resolve("copy"));
+
+        assertThat(isUntrusted(root.resolve("copy"))).isTrue();
+        assertThat(isUntrusted(root.resolve("copy"))).isTrue();
+        assertThat(isUntrusted(path)).isFalse();
+    }
+
+    @Test
+    void oldCopyWrittenOverTheDirectoryIsUntrusted() throws IOException {
+        copyTree(path, root.resolve("backup"));
+        assertThat(isUntrusted(path)).isFalse();
+
+        copyTree(root.resolve("backup"), path);
+
+        assertThat(isUntrusted(path)).isTrue();
+    }
+
+    @Test
+    void restoredFlagLastsUntilMarked() {
+        try (DataDirectory directory = DataDirectory.open(path, STAMP, true)) {
+            assertThat(directory.isUntrusted()).isTrue();
+        }
+        assertThat(isUntrusted(path)).isTrue();
+    }
+
+    @Test
+    void emptiedStoreIsUntrusted() throws IOException {
+        Files.delete(path.resolve("shard-1/store/present"));
+
+        assertThat(isUntrusted(path)).isTrue();
+        assertThat(isUntrusted(path)).isTrue();
+    }
+
+    @Test
+    void replacementRecordsRetiredDisks() {
+        Path newPath = root.resolve("replacement");
+        DataDirectory.formatReplacement(newPath, STAMP, List.of(1L, -7L));
+
+        assertThat(DataDirectory.readRetiredDiskIds(newPath)).containsExactly(1L, -7L);
+        try (DataDirectory directory = DataDirectory.open(newPath, STAMP, false)) {
+            assertThat(directory.isUntrusted()).isTrue();
+            assertThat(directory.getRetiredDiskIds()).containsExactly(1L, -7L);
+            assertThat(directory.getDiskId()).isNotIn(1L, -7L);
+        }
+    }
+
+    @Test
+    void secondOpenIsRefusedUntilClose() {
+        try (DataDirectory _ = DataDirectory.open(path, STAMP, false)) {
+            assertThatThrownBy(() -> DataDirectory.open(path, STAMP, true)).hasMessageContaining("is locked");
+        }
+        assertThat(isUntrusted(path)).isFalse();
+    }
+
+    @Test
+    void otherStampIsRefusedWithoutChanges() throws IOException {
+        List<Path> files = listTree(path);
+        for (Stamp otherStamp : List.of(
+                new Stamp("cluster-2", "eu", "eu-1-a", 2),
+                new Stamp("cluster-1", "us", "eu-1-a", 2),
+                new Stamp("cluster-1", "eu", "eu-2-a", 2),
+                new Stamp("cluster-1", "eu", "eu-1-a", 3))) {
+            assertThatThrownBy(() -> DataDirectory.open(path, otherStamp, true))
+                    .isInstanceOf(DataDirectoryException.class)
+                    .hasMessageContaining("belongs to " + STAMP + ", not to " + otherStamp);
+        }
+        assertThatThrownBy(() -> DataDirectory.format(path, STAMP)).hasMessageContaining("not empty");
+        assertThat(listTree(path)).isEqualTo(files);
+        assertThat(isUntrusted(path)).isFalse();
+    }
+
+    @Test
+    void newerOrCorruptLabelIsRefused() throws IOException {
+        Path label = path.resolve("label");
+        Files.writeString(label, Files.readString(label).replace("disk_id=0", "disk_id=1"));
+        assertThatThrownBy(() -> isUntrusted(path)).hasMessageContaining("checksum does not match");
+
+        Files.writeString(label, DiskLabel.appendChecksum("format_version=2\n"));
+        assertThatThrownBy(() -> isUntrusted(path)).hasMessageContaining("has format version 2");
+    }
+
+    @Test
+    void unrelatedDirectoryIsRefusedWithoutChanges() throws IOException {
+        List<Path> files = listTree(root);
+
+        assertThatThrownBy(() -> isUntrusted(root)).hasMessageContaining("has no label file and is not empty");
+        assertThat(listTree(root)).isEqualTo(files);
+    }
+
+    private static boolean isUntrusted(Path directoryPath) {
+        try (DataDirectory directory = DataDirectory.open(directoryPath, STAMP, false)) {
+            return directory.isUntrusted();
+        }
+    }
+
+    private static void copyTree(Path source, Path target) throws IOException {
+        for (Path file : listTree(source)) {
+            Path copy = target.resolve(source.relativize(file));
+            if (Files.isDirectory(file)) {
+                Files.createDirectories(copy);
+            } else {
+                Files.copy(file, copy, StandardCopyOption.REPLACE_EXISTING, StandardCopyOption.COPY_ATTRIBUTES);
+            }
+        }
+    }
+
+    private static List<Path> listTree(Path directory) throws IOException {
+        try (Stream<Path> files = Files.walk(directory)) {
+            return files.sorted().toList();
+        }
+    }
+}

@@ -1,0 +1,303 @@
+package io.domicile.storage.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.domicile.storage.ByteSearch;
+import io.domicile.storage.disk.Disk;
+import io.domicile.storage.disk.DiskFile;
+import io.domicile.storage.disk.ManualScheduler;
+import io.domicile.storage.disk.ShardThread;
+import io.domicile.storage.disk.SimulatedDisk;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SegmentedLogTest {
+    private static final LogSettings SETTINGS = new LogSettings(64, 128, 1024, 1024, 1024, 4096);
+
+    private final ManualScheduler scheduler = new ManualScheduler();
+    private final SimulatedDisk device = new SimulatedDisk(1, scheduler, SimulatedDisk.Settings.DEFAULT);
+    private final List<Throwable> fatalErrors = new ArrayList<>();
+    private SegmentedLog log;
+
+    @BeforeEach
+    void formatLog() {
+        SegmentedLog.format(openDirectory(), SETTINGS);
+        reopenLog();
+        flushUntilIdle();
+    }
+
+    @Test
+    void recordsAppendedDuringCommitShareOneWriteAndOneSync() {
+        commitRecords(1);
+        long mutationCount = device.getMutationCount();
+        log.append(createRecord(0));
+        log.flush();
+        for (int index = 0; index < 5; index++) {
+            log.append(createRecord(index));
+            log.flush();
+        }
+        assertThat(log.getPendingBytes()).isEqualTo(6L * createRecord(0).size());
+
+        flushUntilIdle();
+
+        assertThat(device.getMutationCount() - mutationCount).isEqualTo(4);
+        assertThat(log.getDurablePosition()).isEqualTo(7);
+        assertThat(log.getPendingBytes()).isZero();
+    }
+
+    @Test
+    void everyFlippedBitIsHarmlessOrReportedAsDamage() {
+        List<ByteString> records = commitRecords(12);
+        SimulatedDisk.Snapshot snapshot = device.takeSnapshot();
+        int lossCount = 0;
+        for (String path : device.listPaths()) {
+            for (int offset = 0; offset < device.getFileSizeBytes(path); offset++) {
+                device.corruptBit(path, offset);
+                List<ByteString> replayed = reopenLog();
+                assertThat(replayed).isEqualTo(records.subList(0, replayed.size()));
+                if (replayed.size() < records.size()) {
+                    lossCount++;
+                    assertThat(log.isDamaged()).as("%s at %d", path, offset).isTrue();
+                }
+                device.restoreSnapshot(snapshot);
+            }
+        }
+        assertThat(lossCount).isGreaterThanOrEqualTo(12 * SETTINGS.sectorBytes());
+    }
+
+    @Test
+    void lostWriteBeforeLaterBatchIsDamage() {
+        List<ByteString> records = commitRecords(3);
+        try (DiskFile file = openDirectory().openFile("segment-0000000000000000")) {
+            file.writeZeros(SETTINGS.blockBytes(), SETTINGS.blockBytes());
+            file.sync();
+        }
+
+        assertThat(reopenLog()).containsExactly(records.getFirst());
+        assertThat(log.isDamaged()).isTrue();
+    }
+
+    @Test
+    void missingSegmentIsDamageAndOneMissingManifestIsNot() {
+        List<ByteString> records = commitRecords(12);
+        SimulatedDisk.Snapshot snapshot = device.takeSnapshot();
+        for (String name : openDirectory().listFiles()) {
+            openDirectory().deleteFile(name);
+            openDirectory().syncDirectory();
+
+            List<ByteString> replayed = reopenLog();
+
+            assertThat(log.isDamaged()).as(name).isEqualTo(name.startsWith("segment-"));
+            assertThat(replayed).isEqualTo(log.isDamaged() ? records.subList(0, replayed.size()) : records);
+            device.restoreSnapshot(snapshot);
+        }
+    }
+
+    @Test
+    void crashDuringRepairDoesNotHideDamage() {
+        commitRecords(12);
+        device.corruptBit("log/segment-0000000000000000", 20);
+        SimulatedDisk.Snapshot snapshot = device.takeSnapshot();
+        long startCount = device.getMutationCount();
+        reopenLog();
+        for (long index = device.getMutationCount() - startCount - 1; index >= 0; index--) {
+            device.restoreSnapshot(snapshot);
+            device.armCrashPointIncludingForeground(index, () -> {});
+            assertThatThrownBy(() -> SegmentedLog.open(openDirectory(), SETTINGS))
+                    .isInstanceOf(SimulatedDisk.CrashPoint.class);
+
+            assertThat(reopenLog()).isEmpty();
+            assertThat(log.isDamaged()).isTrue();
+        }
+    }
+
+    @Test
+    void lossOfBothManifestsErasesTheSegments() {
+        List<ByteString> records = commitRecords(3);
+        openDirectory().deleteFile("manifest-0");
+        openDirectory().deleteFile("manifest-1");
+        openDirectory().syncDirectory();
+
+        assertThat(reopenLog()).isEmpty();
+        assertThat(log.isDamaged()).isTrue();
+        assertThat(device.containsBytes(records.getFirst().toByteArray())).isFalse();
+    }
+
+    @Test
+    void unformattedLogIsDamagedUntilTruncated() {
+        device.wipe();
+        assertThat(reopenLog()).isEmpty();
+        commitRecords(2);
+        assertThat(reopenLog()).hasSize(2);
+        assertThat(log.isDamaged()).isTrue();
+
+        truncateAll();
+
+        assertThat(log.isDamaged()).isFalse();
+        assertThat(reopenLog()).isEmpty();
+        assertThat(log.isDamaged()).isFalse();
+        assertThat(log.append(createRecord(0))).isEqualTo(3);
+    }
+
+    @Test
+    void fullDiskLeavesReserveForCheckpointAndTruncationRestoresCapacity() {
+        device.setCapacityBytes(0);
+        while (log.hasCapacity()) {
+            commitRecords(1);
+        }
+        long position = log.roll();
+        log.append(ByteString.copyFrom(new byte[700]));
+        AtomicBoolean erased = new AtomicBoolean();
+        log.truncate(position, () -> erased.set(true));
+        flushUntilIdle();
+
+        assertThat(erased).isTrue();
+        assertThat(log.hasCapacity()).isTrue();
+        assertThat(fatalErrors).isEmpty();
+    }
+
+    @Test
+    void recordThatDoesNotFitCommitsOnceSpaceReturns() {
+        device.setCapacityBytes(0);
+        ByteString record = ByteString.copyFromUtf8("x".repeat(10_000));
+        log.append(record);
+        flushUntilIdle();
+        assertThat(log.getDurablePosition()).isZero();
+        assertThat(log.hasCapacity()).isFalse();
+
+        device.setCapacityBytes(1 << 20);
+        for (int tick = 0; tick < 100; tick++) {
+            flushUntilIdle();
+        }
+
+        assertThat(log.hasCapacity()).isTrue();
+        assertThat(reopenLog()).containsExactly(record);
+    }
+
+    @Test
+    void truncationReturnsSpaceBeyondTheSpareLimit() {
+        commitRecords(200);
+        assertThat(log.getSizeBytes()).isEqualTo(200L * SETTINGS.blockBytes());
+
+        truncateAll();
+
+        assertThat(log.getSizeBytes()).isZero();
+        assertThat(device.getUsedBytes()).isLessThan(SETTINGS.maxSpareBytes() + 2L * SETTINGS.segmentBytes());
+    }
+
+    @Test
+    void failedSyncIsFatalAndAcknowledgesNothing() {
+        device.failNextSync();
+        log.append(createRecord(0));
+        log.flush();
+        scheduler.runUntilIdle();
+
+        assertThat(fatalErrors).hasSize(1);
+        assertThat(log.getDurablePosition()).isZero();
+    }
+
+    @Test
+    void invalidCallsAreRefused() {
+        assertThatThrownBy(() -> log.truncate(5, () -> {})).hasMessageContaining("Position 5 is not a result of roll");
+        assertThatThrownBy(() -> log.append(ByteString.copyFrom(new byte[SegmentedLog.MAX_RECORD_BYTES + 1])))
+                .hasMessageContaining("exceeds the limit");
+        assertThatThrownBy(() -> SegmentedLog.format(openDirectory(), SETTINGS)).hasMessageContaining("Cannot format");
+        assertThatThrownBy(() -> SegmentedLog.open(openDirectory(), LogSettings.SIMULATION))
+                .hasMessageContaining("[64, 128, 1024]");
+    }
+
+    @Test
+    void newerFormatVersionIsRefusedWithoutChanges() {
+        try (DiskFile file = openDirectory().openFile("manifest-1")) {
+            ByteBuffer buffer = ByteBuffer.allocate(64);
+            file.read(0, buffer);
+            CRC32C checksum = new CRC32C();
+            checksum.update(buffer.putInt(4, ManifestFiles.FORMAT_VERSION + 1).array(), 0, 60);
+            file.write(0, buffer.putInt(60, (int) checksum.getValue()).flip());
+        }
+        long mutationCount = device.getMutationCount();
+
+        assertThatThrownBy(() -> SegmentedLog.open(openDirectory(), SETTINGS)).hasMessageContaining("format version 2");
+        assertThat(device.getMutationCount()).isEqualTo(mutationCount);
+    }
+
+    @Test
+    void realFilesKeepLargestRecordAndEraseIt(@TempDir Path directory) {
+        ShardThread shardThread = new ShardThread();
+        ByteString largestRecord = ByteString.copyFromUtf8("<marker>".repeat(SegmentedLog.MAX_RECORD_BYTES / 8));
+        List<ByteString> records = List.of(ByteString.EMPTY, largestRecord, createRecord(1));
+        byte[] marker = largestRecord.substring(0, 8).toByteArray();
+        SegmentedLog.format(shardThread.openDisk(directory), LogSettings.DEFAULT);
+        try (SegmentedLog realLog = SegmentedLog.open(shardThread.openDisk(directory), LogSettings.DEFAULT)) {
+            records.forEach(realLog::append);
+            shardThread.runUntil(() -> {
+                realLog.flush();
+                return realLog.getDurablePosition() == records.size();
+            });
+        }
+        assertThat(ByteSearch.containsBytes(directory, marker)).isTrue();
+
+        try (SegmentedLog realLog = SegmentedLog.open(shardThread.openDisk(directory), LogSettings.DEFAULT)) {
+            List<ByteString> replayed = new ArrayList<>();
+            realLog.replay(replayed::add);
+            assertThat(replayed.equals(records)).isTrue();
+            AtomicBoolean erased = new AtomicBoolean();
+            realLog.truncate(realLog.roll(), () -> erased.set(true));
+            shardThread.runUntil(() -> {
+                realLog.flush();
+                return erased.get();
+            });
+        }
+        assertThat(ByteSearch.containsBytes(directory, marker)).isFalse();
+    }
+
+    /** Commits each record in a batch of its own. */
+    private List<ByteString> commitRecords(int recordCount) {
+        List<ByteString> records = new ArrayList<>();
+        for (int index = 0; index < recordCount; index++) {
+            records.add(createRecord(index));
+            log.append(records.getLast());
+            flushUntilIdle();
+        }
+        assertThat(log.getDurablePosition()).isEqualTo(log.getLastPosition());
+        return records;
+    }
+
+    private void truncateAll() {
+        AtomicBoolean erased = new AtomicBoolean();
+        log.truncate(log.roll(), () -> erased.set(true));
+        flushUntilIdle();
+        assertThat(erased).isTrue();
+    }
+
+    private void flushUntilIdle() {
+        do {
+            log.flush();
+        } while (scheduler.runNextEvent());
+    }
+
+    private List<ByteString> reopenLog() {
+        device.crash();
+        log = SegmentedLog.open(openDirectory(), SETTINGS);
+        List<ByteString> replayed = new ArrayList<>();
+        log.replay(replayed::add);
+        return replayed;
+    }
+
+    private Disk openDirectory() {
+        return device.openDirectory("log", Runnable::run, fatalErrors::add);
+    }
+
+    private static ByteString createRecord(int index) {
+        return ByteString.copyFromUtf8("record-%03d".formatted(index));
+    }
+}
