@@ -94,7 +94,6 @@ final class Checkpointer {
     private void removeObsoleteFiles() {
         List<String> fileNames = new ArrayList<>(disk.listFiles());
         fileNames.removeIf(name -> !name.endsWith(".sst") && !name.startsWith("MANIFEST-"));
-        database.writeBatch(batch -> batch.put(Keys.FLUSH_TRIGGER, new byte[0]));
         database.flushMemtables();
         waitUntil(() -> {
             database.runOperation(rocks -> {

@@ -1,9 +1,11 @@
 package io.domicile.storage.rocksdb;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.domicile.storage.disk.DiskFile;
 import io.domicile.storage.disk.FileDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +25,15 @@ import org.rocksdb.WriteOptions;
  */
 final class Database implements AutoCloseable {
     private static final String FORMAT_PREFIX = "rocksdb-format-";
-    /** Also proves that a database was created here. */
-    private static final String FORMAT_MARKER = FORMAT_PREFIX + 1;
+    /** Names the format version, and holds the number of the last completed flush. */
+    private static final String FLUSH_FILE = FORMAT_PREFIX + 1;
     /** The files must be dropped at the next open. */
     private static final String CORRUPT_MARKER = "corrupt";
     /** The files were dropped, and the shard has not yet repaired that. */
     private static final String DAMAGED_MARKER = "damaged";
 
-    private static final Pattern DATABASE_FILE_PATTERN = Pattern.compile("CURRENT|MANIFEST-\\d+|\\d+\\.(sst|log)");
+    private static final Pattern DATABASE_FILE_PATTERN =
+            Pattern.compile(FLUSH_FILE + "|CURRENT|MANIFEST-\\d+|\\d+\\.(sst|log)");
 
     interface Operation<T> {
         T run(RocksDB rocks) throws RocksDBException, InvalidProtocolBufferException;
@@ -49,8 +52,10 @@ final class Database implements AutoCloseable {
     private final DatabaseOptions options;
     private final RocksDB rocks;
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+    private long flushNumber;
 
-    private Database(FileDisk disk, DatabaseOptions options, RocksDB rocks) {
+    private Database(FileDisk disk, DatabaseOptions options, RocksDB rocks, long flushNumber) {
+        this.flushNumber = flushNumber;
         this.disk = disk;
         this.options = options;
         this.rocks = rocks;
@@ -59,42 +64,61 @@ final class Database implements AutoCloseable {
     static Database open(FileDisk disk, long memtableBytes, long blockCacheBytes) {
         List<String> fileNames = disk.listFiles();
         for (String name : fileNames) {
-            if (name.startsWith(FORMAT_PREFIX) && !name.equals(FORMAT_MARKER)) {
+            if (name.startsWith(FORMAT_PREFIX) && !name.equals(FLUSH_FILE)) {
                 throw new IllegalStateException("The record store in " + disk.getDirectory() + " has format " + name
-                        + ", but this release reads only " + FORMAT_MARKER);
+                        + ", but this release reads only " + FLUSH_FILE);
             }
         }
-        if (fileNames.contains(CORRUPT_MARKER)
-                || (fileNames.contains(FORMAT_MARKER) && !fileNames.contains("CURRENT"))) {
+        if (fileNames.contains(CORRUPT_MARKER)) {
             dropFiles(disk);
         }
         RocksDB.loadLibrary();
         DatabaseOptions options = new DatabaseOptions(memtableBytes, blockCacheBytes);
         try {
-            Database database = new Database(disk, options, openOrRecreate(disk, options));
-            createMarker(disk, FORMAT_MARKER);
-            return database;
+            return openOrRecreate(disk, options);
         } catch (RocksDBException e) {
             options.close();
             throw describeFailure(disk, e);
         }
     }
 
-    private static RocksDB openOrRecreate(FileDisk disk, DatabaseOptions options) throws RocksDBException {
-        String path = disk.getDirectory().toString();
+    private static Database openOrRecreate(FileDisk disk, DatabaseOptions options) throws RocksDBException {
         try {
-            return RocksDB.open(options.getOptions(), path);
+            return openIntact(disk, options);
         } catch (RocksDBException e) {
             if (!isDataLoss(e)) {
                 throw e;
             }
             dropFiles(disk);
-            return RocksDB.open(options.getOptions(), path);
+            return openIntact(disk, options);
+        }
+    }
+
+    /** RocksDB takes a truncated MANIFEST for a torn write, and opens an older state. The flush number exposes that. */
+    private static Database openIntact(FileDisk disk, DatabaseOptions options) throws RocksDBException {
+        createFile(disk, FLUSH_FILE, Long.BYTES);
+        ByteBuffer expectedNumber = ByteBuffer.allocate(Long.BYTES);
+        try (DiskFile file = disk.openFile(FLUSH_FILE)) {
+            file.read(0, expectedNumber);
+        }
+        RocksDB rocks = RocksDB.open(options.getOptions(), disk.getDirectory().toString());
+        try {
+            byte[] value = rocks.get(Keys.FLUSH_NUMBER);
+            long flushNumber = value == null ? 0 : ByteBuffer.wrap(value).getLong();
+            if (flushNumber < expectedNumber.getLong(0)) {
+                throw new RocksDBException(
+                        "flush " + expectedNumber.getLong(0) + " is missing",
+                        new Status(Status.Code.Corruption, Status.SubCode.None, null));
+            }
+            return new Database(disk, options, rocks, flushNumber);
+        } catch (RocksDBException e) {
+            rocks.close();
+            throw e;
         }
     }
 
     private static void dropFiles(FileDisk disk) {
-        createMarker(disk, CORRUPT_MARKER);
+        createFile(disk, CORRUPT_MARKER, 0);
         disk.listFiles().stream()
                 .filter(DATABASE_FILE_PATTERN.asMatchPredicate())
                 .forEach(disk::deleteFile);
@@ -103,8 +127,8 @@ final class Database implements AutoCloseable {
         disk.syncDirectory();
     }
 
-    private static void createMarker(FileDisk disk, String name) {
-        if (!disk.allocateFile(name, 0)) {
+    private static void createFile(FileDisk disk, String name, long sizeBytes) {
+        if (!disk.allocateFile(name, sizeBytes)) {
             throw new UncheckedIOException(new IOException(
                     "No space is left for " + disk.getDirectory().resolve(name)));
         }
@@ -126,7 +150,7 @@ final class Database implements AutoCloseable {
             return operation.run(rocks);
         } catch (RocksDBException | InvalidProtocolBufferException e) {
             if (!(e instanceof RocksDBException rocksFailure) || isDataLoss(rocksFailure)) {
-                createMarker(disk, CORRUPT_MARKER);
+                createFile(disk, CORRUPT_MARKER, 0);
             }
             throw describeFailure(disk, e);
         }
@@ -171,14 +195,20 @@ final class Database implements AutoCloseable {
         scanRange(new byte[] {table}, Keys.getPrefixEnd(table), false, visitor);
     }
 
-    /** Makes every earlier write durable, blocking. */
+    /** Makes every earlier write durable, blocking, and always edits the MANIFEST. Only one thread calls it. */
     void flushMemtables() {
+        byte[] number = ByteBuffer.allocate(Long.BYTES).putLong(++flushNumber).array();
+        writeBatch(batch -> batch.put(Keys.FLUSH_NUMBER, number));
         runOperation(_ -> {
             try (FlushOptions flushOptions = new FlushOptions()) {
                 rocks.flush(flushOptions.setWaitForFlush(true).setAllowWriteStall(true));
                 return true;
             }
         });
+        try (DiskFile file = disk.openFile(FLUSH_FILE)) {
+            file.write(0, ByteBuffer.wrap(number));
+            file.sync();
+        }
     }
 
     /** Makes a flush or compaction that is in progress fail soon. */

@@ -28,8 +28,8 @@ final class Keys {
     /** The generation below which a customer's records await a purge. */
     static final byte PENDING_PURGES = 'p';
 
-    /** Written only to give a flush something to do. */
-    static final byte[] FLUSH_TRIGGER = {'t'};
+    /** The number of the latest flush. */
+    static final byte[] FLUSH_NUMBER = {'t'};
 
     private static final int CUSTOMER_KEY_BYTES = 1 + 2 * Long.BYTES;
     static final int RECORD_PREFIX_BYTES = CUSTOMER_KEY_BYTES + Integer.BYTES + 1;

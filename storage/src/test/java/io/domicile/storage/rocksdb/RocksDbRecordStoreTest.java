@@ -157,15 +157,23 @@ class RocksDbRecordStoreTest extends RecordStoreContract {
     }
 
     @Test
-    void truncatedManifestIsDamage() throws IOException {
-        writeOneRecord();
-        Path manifest = findFile("MANIFEST-*");
-        byte[] bytes = Files.readAllBytes(manifest);
-        Files.write(manifest, Arrays.copyOf(bytes, bytes.length - 5));
+    void truncatedManifestNeverLosesCheckpointSilently() throws IOException {
+        int lossCount = 0;
+        for (int removedBytes = 1; removedBytes < 250; removedBytes += 30) {
+            writeOneRecord();
+            Path manifest = findFile("MANIFEST-*");
+            byte[] bytes = Files.readAllBytes(manifest);
+            Files.write(manifest, Arrays.copyOf(bytes, bytes.length - removedBytes));
 
-        try (RecordStore store = openStore()) {
-            assertThat(store.isDamaged()).isTrue();
+            try (RecordStore store = openStore()) {
+                boolean lost = store.getHeader(CUSTOMER) == null;
+                lossCount += lost ? 1 : 0;
+                assertThat(store.isDamaged())
+                        .as("%d bytes removed", removedBytes)
+                        .isEqualTo(lost);
+            }
         }
+        assertThat(lossCount).isPositive();
     }
 
     @Test

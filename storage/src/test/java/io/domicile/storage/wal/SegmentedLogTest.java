@@ -196,13 +196,15 @@ class SegmentedLogTest {
 
     @Test
     void failedSyncIsFatalAndAcknowledgesNothing() {
+        // After this commit the next one triggers no allocation, so the sync that fails is the commit's.
+        commitRecords(1);
         device.failNextSync();
         log.append(createRecord(0));
         log.flush();
         scheduler.runUntilIdle();
 
         assertThat(fatalErrors).hasSize(1);
-        assertThat(log.getDurablePosition()).isZero();
+        assertThat(log.getDurablePosition()).isEqualTo(1);
     }
 
     @Test
