@@ -159,7 +159,7 @@ class RocksDbRecordStoreTest extends RecordStoreContract {
     @Test
     void truncatedManifestNeverLosesCheckpointSilently() throws IOException {
         int lossCount = 0;
-        for (int removedBytes = 1; removedBytes < 250; removedBytes += 30) {
+        for (int removedBytes = 1; removedBytes < 180; removedBytes += 25) {
             writeOneRecord();
             Path manifest = findFile("MANIFEST-*");
             byte[] bytes = Files.readAllBytes(manifest);

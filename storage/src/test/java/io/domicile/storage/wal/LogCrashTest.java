@@ -92,7 +92,9 @@ class LogCrashTest {
 
         private void appendRecord() {
             int repeatCount = 2 + random.nextInt(random.nextInt(8) == 0 ? 300 : 20);
-            ByteString record = ByteString.copyFromUtf8(("<<<<" + nextRecordId++ + ">").repeat(repeatCount));
+            // The id appears twice, or another record's prefix and the next sector's checksum could spell the marker.
+            String marker = "<<<<%1$d:%1$d>".formatted(nextRecordId++);
+            ByteString record = ByteString.copyFromUtf8(marker.repeat(repeatCount));
             records.add(record);
             assertThat(log.append(record)).isEqualTo(records.size());
         }
