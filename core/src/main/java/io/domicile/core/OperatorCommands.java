@@ -1,0 +1,76 @@
+package io.domicile.core;
+
+import io.domicile.core.move.MoveDriver;
+import io.domicile.core.partition.HolderRegistry;
+import io.domicile.core.partition.Partition;
+import io.domicile.core.partition.Partitions;
+import io.domicile.core.peer.Peer;
+import io.domicile.core.raft.Leader;
+import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.ShardStatus;
+
+/** Answers the requests that address the shard instead of a customer. */
+final class OperatorCommands {
+    private final ShardContext context;
+    private final Partitions partitions;
+    private final HolderRegistry holders;
+    private final MoveDriver driver;
+
+    OperatorCommands(ShardContext context, Partitions partitions, HolderRegistry holders, MoveDriver driver) {
+        this.context = context;
+        this.partitions = partitions;
+        this.holders = holders;
+        this.driver = driver;
+    }
+
+    Response.Builder execute(Request request) {
+        if (request.hasRetireDisk()) {
+            Holder disk = request.getRetireDisk();
+            if (holders.isInUse(disk.getNodeId(), disk.getDiskId())) {
+                return Response.newBuilder()
+                        .setFailure(Requests.createFailure(
+                                FailureCode.FAILURE_CODE_INVALID_ARGUMENT,
+                                "disk " + Long.toHexString(disk.getDiskId()) + " is in use by a running node"));
+            }
+            holders.attestRetirement(disk.getNodeId(), disk.getDiskId());
+        }
+        return Response.newBuilder().setShardStatus(getStatus());
+    }
+
+    ShardStatus getStatus() {
+        ShardStatus.Builder status = ShardStatus.newBuilder()
+                .setDiskId(context.getIdentity().diskId())
+                .addAllHolders(holders.listHolders())
+                .addAllMoves(driver.listUnfinishedMoves())
+                .putAllCounters(context.getCounts());
+        for (Partition partition : partitions.getAll()) {
+            partition.getGroups().forEach(group -> status.addGroups(describe(partition, group)));
+        }
+        return status.build();
+    }
+
+    private GroupStatus.Builder describe(Partition partition, RaftGroup group) {
+        GroupStatus.Builder status = GroupStatus.newBuilder()
+                .setPartition(group.getPartition())
+                .setHome(group.getHome())
+                .setTerm(group.getState().getTerm())
+                .setRecovering(group.isRecovering())
+                .setAppliedIndex(partition.getAppliedIndex(group));
+        Leader leadership = group.getLeader();
+        Peer leader = group.getFollower().getLeader();
+        if (leadership != null) {
+            status.setLeaderRegion(context.getRegion()).setCaughtUp(leadership.isServing());
+        } else if (leader != null) {
+            status.setLeaderRegion(leader.getRegion())
+                    .setCaughtUp(group.getFollower().isCaughtUp());
+        }
+        return status;
+    }
+}

@@ -1,0 +1,275 @@
+package io.domicile.core;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.host.Host;
+import io.domicile.core.host.Responder;
+import io.domicile.core.host.ShardIdentity;
+import io.domicile.core.host.ShardSettings;
+import io.domicile.core.lease.Heartbeats;
+import io.domicile.core.merge.CatchUp;
+import io.domicile.core.move.Border;
+import io.domicile.core.move.BorderInbox;
+import io.domicile.core.move.Locator;
+import io.domicile.core.move.MoveDriver;
+import io.domicile.core.partition.Checkpointer;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.HolderRegistry;
+import io.domicile.core.partition.Partition;
+import io.domicile.core.partition.PartitionListener;
+import io.domicile.core.partition.Partitions;
+import io.domicile.core.partition.Router;
+import io.domicile.core.partition.WaitList;
+import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.Session;
+import io.domicile.core.raft.Leader;
+import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.request.RequestHandler;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.PeerFrame;
+import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.protocol.wire.RelayedBorderMessage;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.ShardStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One single-threaded slice of a node: some partitions, a write-ahead log and a record store. The host passes in events
+ * and calls {@link #flush} after each batch of them, so that a batch costs one frame per peer and one sync. Every
+ * method must be called on the same thread. Any exception except {@link MalformedFrameException} is fatal.
+ */
+public final class Shard {
+    public static final long TICK_MILLIS = 10;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
+    private static final int TICKS_PER_SWEEP = 5;
+
+    private final ShardContext context;
+    private final Session session;
+    private final WaitList waitList = new WaitList();
+    private final Partitions partitions;
+    private final Heartbeats heartbeats;
+    private final HolderRegistry holders;
+    private final Checkpointer checkpointer;
+    private final CatchUp catchUp;
+    private final MoveDriver moveDriver;
+    private final Locator locator;
+    private final BorderInbox borderInbox;
+    private final OperatorCommands operatorCommands;
+    private final RequestHandler requests;
+    private final FrameDecoder decoder;
+    private long tickCount;
+
+    /** Builds the shard and replays its write-ahead log. */
+    public Shard(ShardIdentity identity, ShardSettings settings, Host host) {
+        Wiring wiring = new Wiring();
+        context = new ShardContext(identity, settings, host);
+        session = new Session(context);
+        Customers customers = new Customers(context);
+        partitions = new Partitions(context, session, customers, waitList, wiring);
+        heartbeats = new Heartbeats(context, session, wiring);
+        holders = new HolderRegistry(context, partitions);
+        checkpointer = new Checkpointer(context, partitions);
+        catchUp = new CatchUp(context, customers, checkpointer);
+        Router router = new Router(context, partitions, customers, waitList, heartbeats);
+        Border border = new Border(context);
+        moveDriver = new MoveDriver(context, partitions, customers, router, border, holders, checkpointer);
+        locator = new Locator(context, border);
+        borderInbox = new BorderInbox(context, router, border, moveDriver, locator);
+        operatorCommands = new OperatorCommands(context, partitions, holders, moveDriver);
+        requests = new RequestHandler(
+                context, session, partitions, customers, router, moveDriver, locator, operatorCommands::execute);
+        decoder = new FrameDecoder(partitions, borderInbox);
+        for (Partition partition : partitions.getAll()) {
+            for (Peer peer : partition.getPeers()) {
+                partition.getGroups().forEach(group -> heartbeats.addGroup(peer, group));
+            }
+        }
+        host.log().replay(record -> LogReplay.replay(partitions, record));
+    }
+
+    /** Starts the shard. After {@code onStartDurable}, it remembers by itself that its disk is untrusted. */
+    public void start(Runnable onStartDurable) {
+        Host host = context.getHost();
+        boolean storeDamaged = host.store().isDamaged();
+        boolean damaged = storeDamaged || host.log().isDamaged();
+        boolean untrusted = damaged || context.getIdentity().untrusted();
+        if (untrusted) {
+            LOG.warn("{}: the disk is empty, copied or damaged, so the shard recovers before it votes", context);
+        }
+        context.count(Counter.DAMAGED_DISKS, damaged ? 1 : 0);
+        partitions.getGroups().forEach(group -> group.start(untrusted, storeDamaged));
+        for (long diskId : context.getIdentity().retiredDiskIds()) {
+            holders.attestRetirement(context.getIdentity().nodeId(), diskId);
+        }
+        session.begin(untrusted, () -> {
+            host.store().clearDamage();
+            // A crash may have interrupted a purge.
+            checkpointer.requestPurge();
+            onStartDurable.run();
+        });
+    }
+
+    /** Answers {@code request} exactly once, during this call or later. */
+    public void receiveRequest(Request request, Role role, Responder responder) {
+        requests.receive(request, role, responder);
+    }
+
+    public void receivePeerFrame(int fromNodeId, ByteString encoded) {
+        Peer from = partitions.findPeer(fromNodeId);
+        if (from == null) {
+            throw new MalformedFrameException("node id " + fromNodeId + " shares no partition with shard " + context);
+        }
+        FrameDecoder.Frame frame = decoder.decodePeerFrame(from, encoded);
+        PeerFrame envelope = frame.envelope();
+        if (!session.isOpen()) {
+            return;
+        }
+        if (envelope.hasHeartbeat()) {
+            heartbeats.receiveHeartbeat(from, envelope);
+        } else if (envelope.hasHeartbeatReply()) {
+            heartbeats.receiveReply(from, envelope);
+        } else if (from.acceptFrame(envelope) && session.isSettled()) {
+            frame.messages().forEach(message -> dispatch(from, message));
+        }
+    }
+
+    public void receiveBorderFrame(int fromNodeId, ByteString encoded) {
+        borderInbox.receive(RelayedBorderMessage.newBuilder()
+                .setMessage(decoder.decodeBorderFrame(fromNodeId, encoded))
+                .build());
+    }
+
+    /** Runs the timers. The host calls it every {@link #TICK_MILLIS}. */
+    public void tick() {
+        context.getDurability().checkProgress(context.getNowMillis());
+        if (session.isSettled()) {
+            partitions.getGroups().forEach(RaftGroup::tick);
+            catchUp.tick();
+            moveDriver.tick();
+        }
+        if (session.isOpen()) {
+            checkpointer.tick();
+        }
+        if (++tickCount % TICKS_PER_SWEEP == 0) {
+            sweep();
+        }
+    }
+
+    /** Finishes a batch of events: runs what they enabled, sends the frames, and starts the sync. */
+    public void flush() {
+        do {
+            waitList.runReady();
+            moveDriver.runReady();
+            for (RaftGroup group : partitions.getGroups()) {
+                group.flush();
+                Leader leader = group.getLeader();
+                if (leader != null && leader.isUnclaimed()) {
+                    heartbeats.requestRound();
+                }
+            }
+        } while (context.getDurability().runDueActions() | waitList.runReady());
+        context.getHost().log().flush();
+        heartbeats.flush();
+        partitions.getPeers().forEach(Peer::flush);
+    }
+
+    /** Stops campaigning and hands every leadership over. */
+    public void beginShutdown() {
+        context.beginShutdown();
+    }
+
+    public boolean isLeading() {
+        return partitions.getGroups().stream().anyMatch(group -> group.getLeader() != null);
+    }
+
+    public ShardStatus getStatus() {
+        return operatorCommands.getStatus();
+    }
+
+    private void sweep() {
+        waitList.wakeAll();
+        holders.tick();
+        locator.tick();
+        requests.tick();
+        partitions.getAll().forEach(Partition::fillGaps);
+        for (RaftGroup group : partitions.getGroups()) {
+            group.compactLog(context.getSettings().retainedLogBytes()
+                    / partitions.getGroups().size());
+        }
+    }
+
+    private void dispatch(Peer from, FrameDecoder.Message message) {
+        Partition partition = message.partition();
+        PeerMessage body = message.body();
+        switch (body.getBodyCase()) {
+            case LIST_REQUEST, LIST_REPLY, COPY_REQUEST, COPY_REPLY -> catchUp.receive(partition, from, body);
+            case ERASURE_REQUEST -> moveDriver.receiveErasureRequest(from, body.getErasureRequest());
+            case ERASURE_REPLY ->
+                moveDriver.receiveStatement(from.getNodeId(), from.getDiskId(), body.getErasureReply());
+            case RELAYED_REQUEST -> requests.receiveRelayedRequest(partition, from, body.getRelayedRequest());
+            case RELAYED_RESPONSE -> requests.receiveRelayedResponse(body.getRelayedResponse());
+            case RELAYED_BORDER_MESSAGE -> borderInbox.receive(body.getRelayedBorderMessage());
+            default -> partition.getGroups().get(body.getHome()).receive(from, body, message.entries());
+        }
+    }
+
+    /** Connects the lower layers to the ones that are built on them. */
+    private final class Wiring implements PartitionListener, Heartbeats.Listener {
+        @Override
+        public void requestCopy(Partition partition, Digest digest, long minSequence) {
+            catchUp.requestCopy(partition, digest, minSequence);
+        }
+
+        @Override
+        public void requestMerge(Partition partition, Peer leader) {
+            catchUp.requestMerge(partition, leader);
+        }
+
+        @Override
+        public boolean isMerging(Partition partition) {
+            return catchUp.isMerging(partition);
+        }
+
+        @Override
+        public void requestPurge() {
+            checkpointer.requestPurge();
+        }
+
+        @Override
+        public void notifyMoveChange(Digest digest) {
+            moveDriver.wake(digest);
+        }
+
+        @Override
+        public void notifyLeadership(Partition partition) {
+            moveDriver.resume(partition);
+        }
+
+        @Override
+        public void distrustDisk() {
+            LOG.warn("{}: a peer has seen a newer state of this disk, so the shard recovers before it votes", context);
+            partitions.getGroups().forEach(RaftGroup::distrust);
+            session.begin(true, () -> {});
+        }
+
+        @Override
+        public boolean isRetired(int nodeId, long diskId) {
+            return holders.isRetiredAnywhere(nodeId, diskId);
+        }
+
+        @Override
+        public Iterable<Holder> getPendingRetirements() {
+            return holders.getPendingRetirements();
+        }
+
+        @Override
+        public void attestRetirement(Holder disk) {
+            holders.attestRetirement(disk.getNodeId(), disk.getDiskId());
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.domicile.core.merge;
+
+import io.domicile.core.partition.Checkpointer;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.Partition;
+import io.domicile.core.peer.Peer;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.PeerMessage;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A shard's copies of single customers and its merges. It merges one partition at a time, so that each merge ends while
+ * the leaders still retain the entries that follow it.
+ */
+public final class CatchUp {
+    private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
+
+    private record SenderKey(int partition, int nodeId) {}
+
+    private final ShardContext context;
+    private final Customers customers;
+    private final Checkpointer checkpointer;
+    private final Map<Partition, CopyReceiver> receivers = new LinkedHashMap<>();
+    private final Map<SenderKey, CopySender> senders = new LinkedHashMap<>();
+    private final LinkedHashMap<Partition, Peer> queuedMerges = new LinkedHashMap<>();
+    private final Set<Partition> awaitingCheckpoint = new HashSet<>();
+    private @Nullable Merge merge;
+
+    public CatchUp(ShardContext context, Customers customers, Checkpointer checkpointer) {
+        this.context = context;
+        this.customers = customers;
+        this.checkpointer = checkpointer;
+    }
+
+    /** Asks a random reachable peer, since either may be the one that has the customer. */
+    public void requestCopy(Partition partition, Digest digest, long minSequence) {
+        List<Peer> peers =
+                partition.getPeers().stream().filter(Peer::isReachable).toList();
+        if (!peers.isEmpty() && context.hasCapacity()) {
+            Peer peer = peers.get(context.getHost().random().nextInt(peers.size()));
+            getReceiver(partition).request(digest, minSequence, peer);
+        }
+    }
+
+    public void requestMerge(Partition partition, Peer leader) {
+        if (!isMerging(partition)) {
+            queuedMerges.put(partition, leader);
+        }
+    }
+
+    public boolean isMerging(Partition partition) {
+        return queuedMerges.containsKey(partition)
+                || awaitingCheckpoint.contains(partition)
+                || (merge != null && merge.getPartition().equals(partition));
+    }
+
+    public void receive(Partition partition, Peer from, PeerMessage message) {
+        switch (message.getBodyCase()) {
+            case LIST_REQUEST -> getSender(partition, from).receiveListRequest(message.getListRequest());
+            case COPY_REQUEST -> getSender(partition, from).receiveCopyRequest(message.getCopyRequest());
+            case COPY_REPLY -> getReceiver(partition).receiveReply(from, message.getCopyReply());
+            case LIST_REPLY -> {
+                if (merge != null) {
+                    merge.receivePage(message.getListReply());
+                }
+            }
+            default -> throw new IllegalArgumentException(message.getBodyCase() + " is not a catch-up message");
+        }
+    }
+
+    public void tick() {
+        senders.values().forEach(CopySender::tick);
+        receivers.values().forEach(CopyReceiver::tick);
+        if (merge == null && !queuedMerges.isEmpty()) {
+            Map.Entry<Partition, Peer> next = queuedMerges.pollFirstEntry();
+            LOG.info("{}: merges partition {}", context, next.getKey().getIndex());
+            context.count(Counter.MERGES_STARTED);
+            merge = new Merge(context, next.getKey(), customers, getReceiver(next.getKey()), next.getValue());
+        }
+        if (merge != null) {
+            advanceMerge(merge);
+        }
+        receivers.values().forEach(CopyReceiver::flush);
+    }
+
+    private void advanceMerge(Merge current) {
+        current.advance();
+        if (current.isCopied()) {
+            merge = null;
+            awaitingCheckpoint.add(current.getPartition());
+            checkpointer.requestCheckpoint(() -> {
+                LOG.info("{}: has merged partition {}", context, current.getPartition().getIndex());
+                context.count(Counter.MERGES_FINISHED);
+                awaitingCheckpoint.remove(current.getPartition());
+                current.raiseBases();
+            });
+        } else if (current.isAbandoned()) {
+            merge = null;
+        }
+    }
+
+    private CopyReceiver getReceiver(Partition partition) {
+        return receivers.computeIfAbsent(partition, unused -> new CopyReceiver(context, partition, customers));
+    }
+
+    private CopySender getSender(Partition partition, Peer peer) {
+        return senders.computeIfAbsent(
+                new SenderKey(partition.getIndex(), peer.getNodeId()),
+                unused -> new CopySender(context, partition, customers, peer));
+    }
+}

@@ -1,0 +1,144 @@
+package io.domicile.core.merge;
+
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.Partition;
+import io.domicile.core.peer.Peer;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CopyReply;
+import io.domicile.protocol.wire.CopyRequest;
+import io.domicile.protocol.wire.CustomerChunk;
+import io.domicile.protocol.wire.PeerMessage;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies customers of one partition from peers, with one request in flight, which also paces the sender. A customer is
+ * asked for once; whoever still needs it afterwards asks again.
+ */
+final class CopyReceiver {
+    private static final long TIMEOUT_MILLIS = 1_000;
+    private static final int MAX_QUEUED_CUSTOMERS = 10_000;
+    private static final int MAX_REQUESTED_CUSTOMERS = 256;
+
+    private record Need(Peer peer, long minSequence) {}
+
+    private record Flight(Peer peer, long session, List<Digest> digests, long deadlineMillis) {}
+
+    private final ShardContext context;
+    private final Partition partition;
+    private final Customers customers;
+    private final LinkedHashMap<Digest, Need> needs = new LinkedHashMap<>();
+    private long requestId;
+    private @Nullable Flight flight;
+
+    /** The customer that the last reply left incomplete. */
+    private @Nullable Digest importing;
+
+    CopyReceiver(ShardContext context, Partition partition, Customers customers) {
+        this.context = context;
+        this.partition = partition;
+        this.customers = customers;
+    }
+
+    boolean isQueued(Digest digest) {
+        return needs.containsKey(digest);
+    }
+
+    void request(Digest digest, long minSequence, Peer peer) {
+        if (needs.size() < MAX_QUEUED_CUSTOMERS) {
+            needs.putIfAbsent(digest, new Need(peer, minSequence));
+        }
+    }
+
+    void receiveReply(Peer from, CopyReply reply) {
+        Flight answered = flight;
+        if (answered == null || reply.getRequestId() != requestId || !isAnswerTo(answered, from, reply)) {
+            return;
+        }
+        flight = null;
+        context.count(Counter.COPY_BYTES_RECEIVED, reply.getSerializedSize());
+        for (int index = 0; index < reply.getChunksCount(); index++) {
+            receiveChunk(answered.digests().get(index), reply.getChunks(index));
+        }
+        flush();
+    }
+
+    void tick() {
+        if (flight != null
+                && (context.getNowMillis() > flight.deadlineMillis()
+                        || flight.session() != flight.peer().getSession())) {
+            flight.digests().forEach(needs::remove);
+            flight = null;
+            discardImport();
+        }
+    }
+
+    void flush() {
+        if (flight != null || needs.isEmpty()) {
+            return;
+        }
+        CopyRequest.Builder request = CopyRequest.newBuilder();
+        List<Digest> digests = new ArrayList<>();
+        Peer peer = null;
+        Iterator<Map.Entry<Digest, Need>> iterator = needs.entrySet().iterator();
+        while (iterator.hasNext() && digests.size() < MAX_REQUESTED_CUSTOMERS) {
+            Map.Entry<Digest, Need> entry = iterator.next();
+            Digest digest = entry.getKey();
+            Need need = entry.getValue();
+            long sequence = customers.getHeader(digest).getSequence();
+            if (sequence >= need.minSequence() || !need.peer().isReachable()) {
+                iterator.remove();
+            } else if (peer == null || peer.equals(need.peer())) {
+                peer = need.peer();
+                digests.add(digest);
+                request.addCustomers(Positions.create(digest, sequence));
+            }
+        }
+        if (!digests.isEmpty() && digests.getFirst().equals(importing)) {
+            request.setContinuedRequestId(requestId);
+        } else {
+            discardImport();
+        }
+        if (peer != null) {
+            flight = new Flight(peer, peer.getSession(), digests, context.getNowMillis() + TIMEOUT_MILLIS);
+            peer.sendBulk(PeerMessage.newBuilder()
+                    .setPartition(partition.getIndex())
+                    .setCopyRequest(request.setRequestId(++requestId)));
+        }
+    }
+
+    private static boolean isAnswerTo(Flight flight, Peer from, CopyReply reply) {
+        return from.equals(flight.peer())
+                && from.getSession() == flight.session()
+                && reply.getChunksCount() <= flight.digests().size();
+    }
+
+    private void receiveChunk(Digest digest, CustomerChunk chunk) {
+        Need need = needs.remove(digest);
+        boolean accepted = !chunk.getUnavailable()
+                && (digest.equals(importing) || customers.beginImport(digest, chunk.getGeneration()))
+                && customers.addToImport(digest, chunk.getMutationsList());
+        importing = null;
+        if (!accepted || need == null) {
+            customers.discardImport(digest);
+        } else if (chunk.hasHeader()) {
+            partition.installImport(digest, chunk.getHeader());
+        } else {
+            importing = digest;
+            needs.putFirst(digest, need);
+        }
+    }
+
+    private void discardImport() {
+        if (importing != null) {
+            customers.discardImport(importing);
+            importing = null;
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package io.domicile.core.merge;
+
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.Export;
+import io.domicile.core.partition.Partition;
+import io.domicile.core.peer.Peer;
+import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CopyReply;
+import io.domicile.protocol.wire.CopyRequest;
+import io.domicile.protocol.wire.CustomerChunk;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.CustomerPosition;
+import io.domicile.protocol.wire.ListReply;
+import io.domicile.protocol.wire.ListRequest;
+import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.storage.RecordStore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one peer's list and copy requests for one partition, if the peer's disk is a holder. */
+final class CopySender {
+    private static final int LISTED_CUSTOMER_BYTES = 128;
+    private static final long EXPORT_TIMEOUT_MILLIS = 3_000;
+
+    /** Changed keys are sent in larger chunks than the scan, so that the copy overtakes a busy writer. */
+    private static final int DELTA_CHUNKS = 8;
+
+    private final ShardContext context;
+    private final Partition partition;
+    private final Customers customers;
+    private final Peer peer;
+    private long session;
+    private long lastRequestId;
+    private long lastRequestMillis;
+
+    /** The customer that the last reply left incomplete. */
+    private @Nullable Export openExport;
+
+    CopySender(ShardContext context, Partition partition, Customers customers, Peer peer) {
+        this.context = context;
+        this.partition = partition;
+        this.customers = customers;
+        this.peer = peer;
+    }
+
+    void receiveListRequest(ListRequest request) {
+        if (!partition.isHolder(peer)) {
+            return;
+        }
+        ListReply.Builder reply = ListReply.newBuilder().setRequestId(request.getRequestId());
+        for (RaftGroup group : partition.getGroups()) {
+            reply.addApplied(group.getState().describeBase(partition.getAppliedIndex(group)));
+            reply.addTerms(group.getState().getTerm());
+        }
+        int limit = Math.max(2, context.getSettings().chunkBytes() / LISTED_CUSTOMER_BYTES);
+        List<RecordStore.IndexEntry> page = customers
+                .getStore()
+                .listCustomers(
+                        new Digest(request.getFirstDigestHigh(), request.getFirstDigestLow()),
+                        context.getTopology().getLastDigest(partition.getIndex()),
+                        limit);
+        page.forEach(entry -> reply.addCustomers(Positions.create(entry.digest(), entry.sequence())));
+        peer.sendBulk(createMessage().setListReply(reply.setHasMore(page.size() == limit)));
+    }
+
+    void receiveCopyRequest(CopyRequest request) {
+        if (session != peer.getSession()) {
+            session = peer.getSession();
+            lastRequestId = 0;
+            closeExport();
+        }
+        if (request.getRequestId() <= lastRequestId || !partition.isHolder(peer)) {
+            return;
+        }
+        boolean continues = request.getContinuedRequestId() != 0;
+        if (request.getContinuedRequestId() != lastRequestId) {
+            closeExport();
+        }
+        lastRequestId = request.getRequestId();
+        lastRequestMillis = context.getNowMillis();
+        CopyReply.Builder reply = CopyReply.newBuilder().setRequestId(lastRequestId);
+        long remainingBytes = context.getSettings().chunkBytes();
+        for (CustomerPosition position : request.getCustomersList()) {
+            CustomerChunk chunk = readChunk(position, continues, remainingBytes);
+            reply.addChunks(chunk);
+            continues = false;
+            remainingBytes -= chunk.getSerializedSize();
+            if (openExport != null || remainingBytes <= 0) {
+                break;
+            }
+        }
+        peer.sendBulk(createMessage().setCopyReply(reply));
+    }
+
+    void tick() {
+        if (openExport != null && context.getNowMillis() - lastRequestMillis > EXPORT_TIMEOUT_MILLIS) {
+            closeExport();
+        }
+    }
+
+    private CustomerChunk readChunk(CustomerPosition position, boolean continues, long remainingBytes) {
+        Digest digest = Positions.getDigest(position);
+        CustomerHeader header = customers.getHeader(digest);
+        if (!continues && header.getSequence() > position.getSequence()) {
+            openExport = customers.openExport(digest);
+        }
+        Export export = openExport;
+        if (export == null || !export.isOpen()) {
+            closeExport();
+            return CustomerChunk.newBuilder().setUnavailable(true).build();
+        }
+        context.count(Counter.COPIES_CONTINUED, continues ? 1 : 0);
+        CustomerChunk.Builder chunk = CustomerChunk.newBuilder()
+                .setGeneration(header.getGeneration())
+                .addAllMutations(export.readChunk(remainingBytes * (export.isScanned() ? DELTA_CHUNKS : 1)));
+        if (export.isComplete()) {
+            chunk.setHeader(header);
+            closeExport();
+        }
+        return chunk.build();
+    }
+
+    private void closeExport() {
+        if (openExport != null) {
+            openExport.close();
+            openExport = null;
+        }
+    }
+
+    private PeerMessage.Builder createMessage() {
+        return PeerMessage.newBuilder().setPartition(partition.getIndex());
+    }
+}

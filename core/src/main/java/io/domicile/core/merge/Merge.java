@@ -1,0 +1,118 @@
+package io.domicile.core.merge;
+
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.Partition;
+import io.domicile.core.peer.Peer;
+import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerPosition;
+import io.domicile.protocol.wire.ListReply;
+import io.domicile.protocol.wire.ListRequest;
+import io.domicile.protocol.wire.PeerMessage;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings one partition up to a peer's applied indexes, by copying each customer for which the peer has the higher
+ * sequence number. It never replaces a customer by an older state, because this replica may be ahead in another log.
+ */
+final class Merge {
+    private static final long LIST_TIMEOUT_MILLIS = 500;
+
+    private final ShardContext context;
+    private final Partition partition;
+    private final Customers customers;
+    private final CopyReceiver receiver;
+    private final Peer peer;
+    private final long session;
+
+    /** The listed customers that this replica may still lack. */
+    private final ArrayDeque<CustomerPosition> missing = new ArrayDeque<>();
+
+    /** The start of the next page, or null after the last. */
+    private @Nullable Digest nextDigest;
+
+    private @Nullable ListReply firstPage;
+    private long requestId;
+    private long nextListMillis;
+
+    Merge(ShardContext context, Partition partition, Customers customers, CopyReceiver receiver, Peer peer) {
+        this.context = context;
+        this.partition = partition;
+        this.customers = customers;
+        this.receiver = receiver;
+        this.peer = peer;
+        session = peer.getSession();
+        nextDigest = context.getTopology().getFirstDigest(partition.getIndex());
+    }
+
+    Partition getPartition() {
+        return partition;
+    }
+
+    /** Returns whether the peer is gone or has restarted, and so may no longer have what it listed. */
+    boolean isAbandoned() {
+        return peer.getSession() != session || !peer.isReachable();
+    }
+
+    boolean isCopied() {
+        return nextDigest == null && missing.isEmpty();
+    }
+
+    void receivePage(ListReply page) {
+        if (page.getRequestId() != requestId || nextDigest == null || isAbandoned()) {
+            return;
+        }
+        requestId = 0;
+        nextListMillis = 0;
+        if (firstPage == null) {
+            firstPage = page.toBuilder().clearCustomers().build();
+        }
+        missing.addAll(page.getCustomersList());
+        nextDigest = page.getHasMore()
+                ? Positions.getDigest(page.getCustomersList().getLast()).getSuccessor()
+                : null;
+    }
+
+    void advance() {
+        while (!missing.isEmpty() && !isMissing(missing.peek())) {
+            missing.remove();
+        }
+        if (context.isBacklogged() || !context.hasCapacity()) {
+            return;
+        }
+        if (!missing.isEmpty()) {
+            if (!receiver.isQueued(Positions.getDigest(missing.peek()))) {
+                missing.stream()
+                        .filter(this::isMissing)
+                        .forEach(position ->
+                                receiver.request(Positions.getDigest(position), position.getSequence(), peer));
+            }
+        } else if (nextDigest != null && context.getNowMillis() >= nextListMillis) {
+            nextListMillis = context.getNowMillis() + LIST_TIMEOUT_MILLIS;
+            requestId = context.getHost().random().nextLong(1, Long.MAX_VALUE);
+            ListRequest.Builder request = ListRequest.newBuilder()
+                    .setRequestId(requestId)
+                    .setFirstDigestHigh(nextDigest.high())
+                    .setFirstDigestLow(nextDigest.low());
+            peer.sendBulk(
+                    PeerMessage.newBuilder().setPartition(partition.getIndex()).setListRequest(request));
+        }
+    }
+
+    /** Adopts the indexes that the peer had applied before its first page. The copies must be durable. */
+    void raiseBases() {
+        if (firstPage != null) {
+            for (RaftGroup group : partition.getGroups()) {
+                // A leader of an older term than the peer's may lack the entries up to the base.
+                group.observeTerm(firstPage.getTerms(group.getHome()));
+                group.raiseBase(firstPage.getApplied(group.getHome()));
+            }
+        }
+    }
+
+    private boolean isMissing(CustomerPosition position) {
+        return customers.getHeader(Positions.getDigest(position)).getSequence() < position.getSequence();
+    }
+}

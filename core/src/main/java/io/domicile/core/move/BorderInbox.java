@@ -1,0 +1,98 @@
+package io.domicile.core.move;
+
+import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.partition.Partition;
+import io.domicile.core.partition.RoutedTask;
+import io.domicile.core.partition.Router;
+import io.domicile.core.peer.Peer;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.BorderMessage;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Decision;
+import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.protocol.wire.RelayedBorderMessage;
+import org.jspecify.annotations.Nullable;
+
+/** Takes border messages to the part of the shard, or the replica of this jurisdiction, that handles them. */
+public final class BorderInbox {
+    private static final int MAX_HOPS = 4;
+
+    private final Router router;
+    private final Border border;
+    private final MoveDriver driver;
+    private final Locator locator;
+    private final Destination destination;
+
+    public BorderInbox(ShardContext context, Router router, Border border, MoveDriver driver, Locator locator) {
+        this.router = router;
+        this.border = border;
+        this.driver = driver;
+        this.locator = locator;
+        destination = new Destination(context, border);
+    }
+
+    /** Returns whether the message's fields are within their ranges. */
+    public boolean isValid(BorderMessage message) {
+        int home = message.hasDecision()
+                ? message.getDecision().getHome()
+                : message.getLocateReply().getHome();
+        boolean needsAttempt = message.hasChunk() || message.hasDecision();
+        return border.isForeign(message.getOriginNodeId())
+                && message.getBodyCase() != BorderMessage.BodyCase.BODY_NOT_SET
+                && message.getDecision().getDecision() != Decision.UNRECOGNIZED
+                && home >= 0
+                && home < Topology.REGION_COUNT
+                && (!needsAttempt || (message.getAttempt() > 0 && message.getAttempt() < Integer.MAX_VALUE));
+    }
+
+    public void receive(RelayedBorderMessage relayed) {
+        BorderMessage message = relayed.getMessage();
+        switch (message.getBodyCase()) {
+            case CHUNK_REPLY, DECISION_REPLY -> driver.receiveBorderReply(message);
+            case LOCATE_REPLY -> locator.receiveReply(message);
+            default -> router.dispatch(new BorderTask(relayed));
+        }
+    }
+
+    private final class BorderTask extends RoutedTask {
+        private final BorderMessage message;
+        private final int hopCount;
+
+        BorderTask(RelayedBorderMessage relayed) {
+            super(Border.getDigest(relayed.getMessage()), relayed.getMinSequence(), false);
+            message = relayed.getMessage();
+            hopCount = relayed.getHopCount();
+        }
+
+        @Override
+        protected boolean execute(OwnedCustomer customer) {
+            switch (message.getBodyCase()) {
+                case CHUNK -> destination.receiveChunk(customer, message);
+                case DECISION -> destination.receiveDecision(customer, message);
+                default -> locator.receiveQuery(customer, message);
+            }
+            return true;
+        }
+
+        @Override
+        protected boolean redirect(Partition partition, CustomerHeader header, @Nullable Peer leader) {
+            boolean fenced = message.hasChunk() && message.getAttempt() < header.getGeneration();
+            if (leader != null && hopCount < MAX_HOPS && !fenced) {
+                RelayedBorderMessage.Builder relayed = RelayedBorderMessage.newBuilder()
+                        .setMessage(message)
+                        .setHopCount(hopCount + 1)
+                        .setMinSequence(header.getSequence());
+                leader.sendBulk(PeerMessage.newBuilder()
+                        .setPartition(partition.getIndex())
+                        .setRelayedBorderMessage(relayed));
+            }
+            return true;
+        }
+
+        @Override
+        protected void refuse(CustomerHeader header, boolean overloaded) {
+            // The sender repeats every message until it is answered.
+        }
+    }
+}

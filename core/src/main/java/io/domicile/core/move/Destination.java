@@ -1,0 +1,162 @@
+package io.domicile.core.move;
+
+import io.domicile.core.partition.Completion;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.wire.BorderMessage;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.ChunkReply;
+import io.domicile.protocol.wire.Decision;
+import io.domicile.protocol.wire.DecisionReply;
+import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.MoveChunk;
+import io.domicile.protocol.wire.MoveDecision;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.Residence;
+
+/**
+ * The receiving side of a move. It never decides: it stages chunks and obeys the source, and answers only with what it
+ * has committed. Staged records have the attempt as their generation, so the header's generation fences late messages.
+ */
+final class Destination {
+    private final ShardContext context;
+    private final Border border;
+
+    Destination(ShardContext context, Border border) {
+        this.context = context;
+        this.border = border;
+    }
+
+    void receiveChunk(OwnedCustomer customer, BorderMessage message) {
+        MoveChunk chunk = message.getChunk();
+        Placement placement = customer.getPlacement();
+        int generation = customer.getAppliedHeader().getGeneration();
+        long stagedStream = isStaging(placement) && generation == message.getAttempt() ? placement.getStream() : 0;
+        long expectedIndex = chunk.getStream() == stagedStream ? placement.getNextChunk() : 0;
+        if (message.getAttempt() < generation
+                || Customers.isResident(customer.getAppliedHeader())
+                || placement.getErased()
+                || chunk.getStream() < stagedStream
+                || chunk.getIndex() > expectedIndex) {
+            context.count(Counter.MOVE_CHUNKS_REFUSED);
+        } else if (chunk.getIndex() < expectedIndex) {
+            acknowledgeChunk(message, expectedIndex);
+        } else if (context.hasCapacity() && !context.isBacklogged()) {
+            stage(customer, message);
+        }
+    }
+
+    void receiveDecision(OwnedCustomer customer, BorderMessage message) {
+        if (message.getDecision().getDecision() == Decision.DECISION_ABORT) {
+            abort(customer, message);
+        } else {
+            activate(customer, message);
+        }
+    }
+
+    private void stage(OwnedCustomer customer, BorderMessage message) {
+        MoveChunk chunk = message.getChunk();
+        Change.Builder change =
+                customer.createChange().setClear(chunk.getIndex() == 0).addAllMutations(chunk.getMutationsList());
+        change.getHeaderBuilder()
+                .setGeneration(message.getAttempt())
+                .setVersion(chunk.getFinalState().getVersion())
+                .setWatermarkMillis(chunk.getFinalState().getWatermarkMillis())
+                .setLatestRequestMillis(chunk.getFinalState().getLatestRequestMillis())
+                .setPlacement(customer.getPlacement().toBuilder()
+                        .setResidence(chunk.hasFinalState() ? Residence.RESIDENCE_PREPARED : Residence.RESIDENCE_STAGING)
+                        .setHintJurisdiction(border.getJurisdiction(message.getOriginNodeId()))
+                        .setEpoch(chunk.getEpoch())
+                        .setStream(chunk.getStream())
+                        .setNextChunk(chunk.getIndex() + 1));
+        customer.propose(change, committed -> {
+            if (committed) {
+                acknowledgeChunk(message, chunk.getIndex() + 1);
+            }
+        });
+    }
+
+    private void activate(OwnedCustomer customer, BorderMessage message) {
+        MoveDecision decision = message.getDecision();
+        int attempt = message.getAttempt();
+        int generation = customer.getAppliedHeader().getGeneration();
+        Placement.Builder placement = customer.getPlacement().toBuilder();
+        if (generation == attempt && placement.getResidence() == Residence.RESIDENCE_PREPARED) {
+            placement
+                    .setResidence(Residence.RESIDENCE_RESIDENT)
+                    .setHome(decision.getHome())
+                    .setEpoch(decision.getEpoch())
+                    .setAttempt(attempt)
+                    .clearHintJurisdiction()
+                    .clearStream()
+                    .clearNextChunk();
+        } else if (placement.getAttempt() < attempt) {
+            // The source commits only after this jurisdiction has prepared, so no correct source sends this.
+            return;
+        }
+        if (decision.getDecision() == Decision.DECISION_SETTLE) {
+            placement.setSettledAttempt(Math.max(attempt, placement.getSettledAttempt()));
+        }
+        Completion acknowledge = committed -> acknowledgeDecision(message, committed);
+        if (placement.build().equals(customer.getPlacement())) {
+            acknowledge.complete(true);
+        } else {
+            Change.Builder change = customer.createChange();
+            change.getHeaderBuilder().setPlacement(placement);
+            customer.propose(change, acknowledge);
+        }
+    }
+
+    /** Fences the attempt even if nothing was staged, because its chunks may still be on their way. */
+    private void abort(OwnedCustomer customer, BorderMessage message) {
+        int attempt = message.getAttempt();
+        Move recorded = Moves.find(customer.getPlacement(), attempt);
+        if (recorded != null) {
+            acknowledgeDecision(message, Moves.isFinished(recorded));
+            return;
+        }
+        Change.Builder change = customer.createChange();
+        Placement.Builder placement = customer.getPlacement().toBuilder();
+        if (customer.getAppliedHeader().getGeneration() <= attempt) {
+            if (Customers.isResident(customer.getAppliedHeader())) {
+                // The customer was at the source during the attempt, so no correct source sends this.
+                return;
+            }
+            change.setClear(true).getHeaderBuilder().setGeneration(attempt + 1);
+            placement
+                    .setResidence(Residence.RESIDENCE_ABSENT)
+                    .setHintJurisdiction(border.getJurisdiction(message.getOriginNodeId()))
+                    .setEpoch(message.getDecision().getEpoch())
+                    .clearStream()
+                    .clearNextChunk();
+        }
+        Move.Builder move = Move.newBuilder()
+                .setAttempt(attempt)
+                .setState(MoveState.MOVE_STATE_ABORTING)
+                .setInbound(true)
+                .setDecisionSequence(change.getHeader().getSequence());
+        customer.propose(Moves.putMove(change, placement, move), committed -> acknowledgeDecision(message, false));
+    }
+
+    private static boolean isStaging(Placement placement) {
+        return placement.getResidence() == Residence.RESIDENCE_STAGING
+                || placement.getResidence() == Residence.RESIDENCE_PREPARED;
+    }
+
+    private void acknowledgeChunk(BorderMessage message, long nextIndex) {
+        ChunkReply.Builder reply = ChunkReply.newBuilder()
+                .setStream(message.getChunk().getStream())
+                .setNextIndex(nextIndex);
+        border.sendReply(message, BorderMessage.newBuilder().setChunkReply(reply));
+    }
+
+    private void acknowledgeDecision(BorderMessage message, boolean complete) {
+        DecisionReply.Builder reply = DecisionReply.newBuilder()
+                .setDecision(message.getDecision().getDecision())
+                .setComplete(complete);
+        border.sendReply(message, BorderMessage.newBuilder().setDecisionReply(reply));
+    }
+}

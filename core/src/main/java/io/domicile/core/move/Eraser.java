@@ -1,0 +1,164 @@
+package io.domicile.core.move;
+
+import io.domicile.core.merge.Positions;
+import io.domicile.core.partition.Checkpointer;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.Partitions;
+import io.domicile.core.peer.Peer;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.MoveId;
+import io.domicile.protocol.wire.ErasureReply;
+import io.domicile.protocol.wire.ErasureRequest;
+import io.domicile.protocol.wire.ErasureStatement;
+import io.domicile.protocol.wire.PeerMessage;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A holder's side of erasure. Once it has applied a move's decision, it purges its files, waits until every residence
+ * confirmation that it gave has expired, and signs a statement. It keeps no durable state: after a restart the leader
+ * asks again. A purge removes only what tombstones cover, so a late request cannot harm a customer who has come back.
+ */
+final class Eraser {
+    /** The residence window, with a margin for clock drift. */
+    private static final long WAIT_MILLIS = Limits.RESIDENCE_WINDOW_MILLIS * 11 / 10;
+
+    private static final long APPLY_TIMEOUT_MILLIS = 300;
+    private static final long STATEMENT_RETENTION_MILLIS = 10_000;
+    private static final int MAX_JOBS = 20_000;
+    private static final int MAX_SIGNATURES_PER_TICK = 8;
+
+    private static final class Job {
+        final ErasureRequest request;
+
+        /** Null for this shard. */
+        @Nullable
+        Peer requester;
+
+        /** The end of the job's present stage. */
+        long deadlineMillis;
+
+        boolean purged;
+
+        @Nullable
+        ErasureReply reply;
+
+        Job(ErasureRequest request, long deadlineMillis) {
+            this.request = request;
+            this.deadlineMillis = deadlineMillis;
+        }
+
+        Digest getDigest() {
+            return Positions.getDigest(request.getCustomer());
+        }
+    }
+
+    private final ShardContext context;
+    private final Partitions partitions;
+    private final Customers customers;
+    private final Checkpointer checkpointer;
+    private final Consumer<ErasureReply> localRequester;
+    private final Map<ErasureRequest, Job> jobs = new HashMap<>();
+    private final ArrayDeque<Job> awaitingDecision = new ArrayDeque<>();
+    private final ArrayDeque<Job> purging = new ArrayDeque<>();
+    private final ArrayDeque<Job> signed = new ArrayDeque<>();
+
+    Eraser(
+            ShardContext context,
+            Partitions partitions,
+            Customers customers,
+            Checkpointer checkpointer,
+            Consumer<ErasureReply> localRequester) {
+        this.context = context;
+        this.partitions = partitions;
+        this.customers = customers;
+        this.checkpointer = checkpointer;
+        this.localRequester = localRequester;
+    }
+
+    /** Answers {@code requester}, or this shard if it is null, once the statement is signed. */
+    void receiveRequest(@Nullable Peer requester, ErasureRequest request) {
+        Job job = jobs.get(request);
+        if (job == null) {
+            if (jobs.size() >= MAX_JOBS) {
+                return;
+            }
+            job = new Job(request, context.getNowMillis() + APPLY_TIMEOUT_MILLIS);
+            jobs.put(request, job);
+            awaitingDecision.add(job);
+        }
+        job.requester = requester;
+        sendReply(job);
+    }
+
+    void tick() {
+        long nowMillis = context.getNowMillis();
+        awaitingDecision.removeIf(job -> tryStart(job, nowMillis));
+        for (int count = 0; count < MAX_SIGNATURES_PER_TICK && isDue(purging.peek(), nowMillis); count++) {
+            sign(purging.remove(), nowMillis);
+        }
+        while (isDue(signed.peek(), nowMillis)) {
+            jobs.remove(signed.remove().request);
+        }
+    }
+
+    private static boolean isDue(@Nullable Job job, long nowMillis) {
+        return job != null && job.purged && nowMillis >= job.deadlineMillis;
+    }
+
+    /** Returns false if the job must keep waiting for the decision. */
+    private boolean tryStart(Job job, long nowMillis) {
+        long sequence = job.request.getCustomer().getSequence();
+        if (customers.getHeader(job.getDigest()).getSequence() >= sequence) {
+            job.deadlineMillis = nowMillis + WAIT_MILLIS;
+            purging.add(job);
+            checkpointer.requestPurge(() -> job.purged = true);
+            return true;
+        }
+        if (nowMillis >= job.deadlineMillis) {
+            partitions.get(job.getDigest()).requestCopy(job.getDigest(), sequence);
+            jobs.remove(job.request);
+            return true;
+        }
+        return false;
+    }
+
+    private void sign(Job job, long nowMillis) {
+        ErasureStatement statement = ErasureStatement.newBuilder()
+                .setFormatVersion(Settlement.RECEIPT_FORMAT_VERSION)
+                .setClusterId(context.getTopology().clusterId())
+                .setNode(context.getNodeName())
+                .setDiskId(context.getIdentity().diskId())
+                .setMoveId(new MoveId(job.getDigest(), job.request.getAttempt()).toString())
+                .setErasedAtMillis(context.getWallMillis())
+                .build();
+        context.count(Counter.STATEMENTS_SIGNED);
+        job.reply = ErasureReply.newBuilder()
+                .setCustomer(job.request.getCustomer())
+                .setAttempt(job.request.getAttempt())
+                .setStatement(context.getHost().signer().sign(statement.toByteString()))
+                .build();
+        job.deadlineMillis = nowMillis + STATEMENT_RETENTION_MILLIS;
+        signed.add(job);
+        sendReply(job);
+    }
+
+    private void sendReply(Job job) {
+        if (job.reply == null) {
+            return;
+        }
+        if (job.requester == null) {
+            localRequester.accept(job.reply);
+        } else {
+            job.requester.send(PeerMessage.newBuilder()
+                    .setPartition(partitions.get(job.getDigest()).getIndex())
+                    .setErasureReply(job.reply));
+        }
+    }
+}

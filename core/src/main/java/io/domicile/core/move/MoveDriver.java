@@ -1,0 +1,254 @@
+package io.domicile.core.move;
+
+import io.domicile.core.merge.Positions;
+import io.domicile.core.partition.Checkpointer;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.HolderRegistry;
+import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.partition.Partition;
+import io.domicile.core.partition.Partitions;
+import io.domicile.core.partition.Router;
+import io.domicile.core.peer.Peer;
+import io.domicile.core.raft.Leader;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.MoveId;
+import io.domicile.protocol.wire.BorderMessage;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.ErasureReply;
+import io.domicile.protocol.wire.ErasureRequest;
+import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.MoveStatus;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives the unfinished moves of the customers whose groups this shard leads. What it keeps in memory belongs to one
+ * leadership; a successor starts again from the replicated state.
+ */
+public final class MoveDriver {
+    /** The result of a step that proposed a change. The change's commit triggers the next step. */
+    static final long PROPOSED = -1;
+
+    private static final long POLL_MILLIS = 50;
+    private static final long IDLE_MILLIS = 1_000;
+    private static final int MAX_STEPS_PER_TICK = 400;
+
+    /** Bounds the chunks held for one destination, so that an unavailable one cannot crowd out the others. */
+    private static final int MAX_TRANSFERS_PER_DESTINATION = 64;
+
+    private static final class Progress {
+        final Map<Integer, Settlement> settlements = new HashMap<>();
+
+        @Nullable
+        Leader leader;
+
+        @Nullable
+        Transfer transfer;
+
+        long nextStepMillis;
+    }
+
+    private final ShardContext context;
+    private final Partitions partitions;
+    private final Customers customers;
+    private final Router router;
+    private final Border border;
+    private final Eraser eraser;
+    private final Settlement.Services services;
+    private final Map<Digest, Progress> progressByCustomer = new LinkedHashMap<>();
+    private final LinkedHashSet<Digest> ready = new LinkedHashSet<>();
+    private final Map<String, Integer> transferCounts = new HashMap<>();
+    private int streamCount;
+
+    public MoveDriver(
+            ShardContext context,
+            Partitions partitions,
+            Customers customers,
+            Router router,
+            Border border,
+            HolderRegistry holders,
+            Checkpointer checkpointer) {
+        this.context = context;
+        this.partitions = partitions;
+        this.customers = customers;
+        this.router = router;
+        this.border = border;
+        eraser = new Eraser(context, partitions, customers, checkpointer, this::receiveOwnStatement);
+        services = new Settlement.Services(context, border, holders, eraser);
+    }
+
+    /** Schedules the customer's next step. */
+    public void wake(Digest digest) {
+        ready.add(digest);
+    }
+
+    /** Looks for unfinished moves in a partition in which this shard has gained a leadership. */
+    public void resume(Partition partition) {
+        for (Digest digest : customers.getStore().listCustomersWithUnfinishedMoves()) {
+            if (partitions.get(digest).equals(partition)) {
+                progressByCustomer.computeIfAbsent(digest, unused -> new Progress());
+            }
+        }
+    }
+
+    public void receiveErasureRequest(Peer from, ErasureRequest request) {
+        eraser.receiveRequest(from, request);
+    }
+
+    public void receiveStatement(int nodeId, long diskId, ErasureReply reply) {
+        Digest digest = Positions.getDigest(reply.getCustomer());
+        Settlement settlement = findSettlement(digest, reply.getAttempt());
+        if (settlement != null) {
+            settlement.receiveStatement(nodeId, diskId, reply.getStatement());
+            wake(digest);
+        }
+    }
+
+    /** Processes the destination's answer to a chunk or a decision. */
+    public void receiveBorderReply(BorderMessage reply) {
+        Digest digest = Border.getDigest(reply);
+        Progress progress = progressByCustomer.get(digest);
+        Settlement settlement = findSettlement(digest, reply.getAttempt());
+        border.recordReply(reply);
+        if (reply.hasChunkReply() && progress != null && progress.transfer != null) {
+            progress.transfer.receiveReply(reply.getAttempt(), reply.getChunkReply());
+        } else if (reply.hasDecisionReply() && settlement != null) {
+            settlement.receiveDecisionReply(reply.getDecisionReply());
+        }
+        wake(digest);
+    }
+
+    public MoveStatus describe(OwnedCustomer customer, Move move) {
+        MoveStatus.Builder status = MoveStatus.newBuilder()
+                .setMoveId(new MoveId(customer.getDigest(), move.getAttempt()).toString())
+                .setState(move.getState())
+                .setDestinationJurisdiction(move.getDestinationJurisdiction())
+                .setDestinationHome(move.getDestinationHome())
+                .setStartedAtMillis(move.getStartedAtMillis())
+                .setFinishedAtMillis(move.getFinishedAtMillis());
+        if (move.getState() == MoveState.MOVE_STATE_DONE) {
+            status.setReceipt(move.getReceipt());
+        } else if (Moves.isUndecided(move)) {
+            status.addWaitingFor(move.getDestinationJurisdiction());
+        } else if (!Moves.isFinished(move)) {
+            Settlement settlement = findSettlement(customer.getDigest(), move.getAttempt());
+            status.addAllWaitingFor(
+                    (settlement != null ? settlement : new Settlement(services)).listObstacles(customer, move));
+        }
+        return status.build();
+    }
+
+    public List<MoveStatus> listUnfinishedMoves() {
+        List<MoveStatus> moves = new ArrayList<>();
+        for (Digest digest : progressByCustomer.keySet()) {
+            OwnedCustomer customer = moves.size() < Limits.MAX_LISTED_MOVES ? router.tryAcquire(digest) : null;
+            if (customer != null) {
+                customer.getPlacement().getMovesList().stream()
+                        .filter(move -> !move.getInbound() && !Moves.isFinished(move))
+                        .forEach(move -> moves.add(describe(customer, move)));
+            }
+        }
+        return moves;
+    }
+
+    public void tick() {
+        eraser.tick();
+        long nowMillis = context.getNowMillis();
+        for (Map.Entry<Digest, Progress> entry : progressByCustomer.entrySet()) {
+            if (entry.getValue().nextStepMillis <= nowMillis && ready.size() < MAX_STEPS_PER_TICK) {
+                ready.add(entry.getKey());
+            }
+        }
+    }
+
+    /** Takes the scheduled steps, and returns whether there were any. */
+    public boolean runReady() {
+        boolean ran = !ready.isEmpty();
+        while (!ready.isEmpty()) {
+            takeStep(ready.removeFirst());
+        }
+        return ran;
+    }
+
+    private void takeStep(Digest digest) {
+        CustomerHeader header = customers.getHeader(digest);
+        Leader leader = partitions.get(digest).getOwner(header).getLeader();
+        Progress progress = progressByCustomer.computeIfAbsent(digest, unused -> new Progress());
+        if (leader == null || !header.getHasUnfinishedMoves()) {
+            closeTransfer(progress);
+            progressByCustomer.remove(digest);
+            return;
+        }
+        if (!leader.equals(progress.leader)) {
+            closeTransfer(progress);
+            progress.leader = leader;
+        }
+        OwnedCustomer customer = router.tryAcquire(digest);
+        long delayMillis = customer == null ? POLL_MILLIS : advance(customer, progress);
+        progress.nextStepMillis = context.getNowMillis() + (delayMillis == PROPOSED ? POLL_MILLIS : delayMillis);
+    }
+
+    private long advance(OwnedCustomer customer, Progress progress) {
+        if (progress.transfer != null && !progress.transfer.isFor(Moves.findUndecided(customer.getPlacement()))) {
+            closeTransfer(progress);
+        }
+        long delayMillis = IDLE_MILLIS;
+        for (Move move : customer.getPlacement().getMovesList()) {
+            if (Moves.isUndecided(move)) {
+                delayMillis = Math.min(delayMillis, advanceTransfer(customer, progress, move));
+            } else if (Moves.isFinished(move)) {
+                progress.settlements.remove(move.getAttempt());
+            } else {
+                Settlement settlement =
+                        progress.settlements.computeIfAbsent(move.getAttempt(), unused -> new Settlement(services));
+                delayMillis = Math.min(delayMillis, settlement.advance(customer, move));
+            }
+            if (delayMillis == PROPOSED) {
+                break;
+            }
+        }
+        return delayMillis;
+    }
+
+    private long advanceTransfer(OwnedCustomer customer, Progress progress, Move move) {
+        if (progress.transfer == null) {
+            boolean frozen = move.getState() == MoveState.MOVE_STATE_CUTTING_OVER;
+            String destination = move.getDestinationJurisdiction();
+            if (!frozen && transferCounts.getOrDefault(destination, 0) >= MAX_TRANSFERS_PER_DESTINATION) {
+                return context.drawDeadline(2 * POLL_MILLIS) - context.getNowMillis();
+            }
+            context.count(Counter.MOVE_STREAMS_RESTARTED, frozen ? 1 : 0);
+            transferCounts.merge(destination, 1, Integer::sum);
+            // No release happens during a move, so one group's terms order all its streams.
+            long stream = customer.getGroup().getState().getTerm() << 32 | Integer.toUnsignedLong(++streamCount);
+            progress.transfer = new Transfer(context, border, move, stream, customers.openExport(customer.getDigest()));
+        }
+        return progress.transfer.advance(customer, move);
+    }
+
+    private void closeTransfer(Progress progress) {
+        if (progress.transfer != null) {
+            transferCounts.merge(progress.transfer.getDestination(), -1, Integer::sum);
+            progress.transfer.close();
+            progress.transfer = null;
+        }
+    }
+
+    private void receiveOwnStatement(ErasureReply reply) {
+        receiveStatement(context.getIdentity().nodeId(), context.getIdentity().diskId(), reply);
+    }
+
+    private @Nullable Settlement findSettlement(Digest digest, int attempt) {
+        Progress progress = progressByCustomer.get(digest);
+        return progress == null ? null : progress.settlements.get(attempt);
+    }
+}

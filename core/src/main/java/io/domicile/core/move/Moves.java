@@ -1,0 +1,98 @@
+package io.domicile.core.move;
+
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.Residence;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated transitions of a move at its source, each as an edit of the next change:
+ *
+ * <pre>
+ * begin -> COPYING <-> CUTTING_OVER -> ERASING -> DONE
+ *             |             |
+ *             +-------------+--------> ABORTING -> ABORTED
+ * </pre>
+ */
+public final class Moves {
+    private Moves() {}
+
+    public static boolean isFinished(Move move) {
+        return move.getState() == MoveState.MOVE_STATE_DONE || move.getState() == MoveState.MOVE_STATE_ABORTED;
+    }
+
+    public static boolean isUndecided(Move move) {
+        return move.getState() == MoveState.MOVE_STATE_COPYING || move.getState() == MoveState.MOVE_STATE_CUTTING_OVER;
+    }
+
+    public static boolean isCommitted(Move move) {
+        return move.getState() == MoveState.MOVE_STATE_ERASING || move.getState() == MoveState.MOVE_STATE_DONE;
+    }
+
+    public static @Nullable Move find(Placement placement, int attempt) {
+        return placement.getMovesList().stream()
+                .filter(move -> move.getAttempt() == attempt)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns the move between its begin and its commit or abort. A customer has at most one. */
+    public static @Nullable Move findUndecided(Placement placement) {
+        return placement.getMovesList().stream()
+                .filter(Moves::isUndecided)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Makes {@code change} set {@code placement}, with {@code move} added or replaced. */
+    public static Change.Builder putMove(Change.Builder change, Placement.Builder placement, Move.Builder move) {
+        List<Move> moves = new ArrayList<>(placement.getMovesList());
+        moves.removeIf(other -> other.getAttempt() == move.getAttempt());
+        moves.add(move.build());
+        moves.sort(Comparator.comparingInt(Move::getAttempt));
+        change.getHeaderBuilder()
+                .setPlacement(placement.clearMoves().addAllMoves(moves))
+                .setHasUnfinishedMoves(!moves.stream().allMatch(Moves::isFinished));
+        return change;
+    }
+
+    /** The only decision point: the customer leaves, and the new generation fences every older content. */
+    public static Change.Builder commit(Change.Builder change, Placement placement, Move move) {
+        long epoch = placement.getEpoch() + 1;
+        change.setClear(true).clearMutations().getHeaderBuilder().setGeneration(move.getAttempt());
+        return putMove(
+                change,
+                placement.toBuilder()
+                        .setResidence(Residence.RESIDENCE_ABSENT)
+                        .setAttempt(move.getAttempt())
+                        .setEpoch(epoch)
+                        .setPinned(false)
+                        .setHintJurisdiction(move.getDestinationJurisdiction())
+                        .setErased(move.getDestinationJurisdiction().isEmpty()),
+                move.toBuilder()
+                        .setState(MoveState.MOVE_STATE_ERASING)
+                        .setEpoch(epoch)
+                        .setDecisionSequence(change.getHeader().getSequence()));
+    }
+
+    public static Change.Builder abort(Change.Builder change, Placement placement, Move move) {
+        return putMove(
+                change,
+                placement.toBuilder().setResidence(Residence.RESIDENCE_RESIDENT),
+                move.toBuilder()
+                        .setState(MoveState.MOVE_STATE_ABORTING)
+                        .setDecisionSequence(change.getHeader().getSequence()));
+    }
+
+    static Change.Builder setFrozen(Change.Builder change, Placement placement, Move move, boolean frozen) {
+        return putMove(
+                change,
+                placement.toBuilder().setResidence(frozen ? Residence.RESIDENCE_FROZEN : Residence.RESIDENCE_RESIDENT),
+                move.toBuilder().setState(frozen ? MoveState.MOVE_STATE_CUTTING_OVER : MoveState.MOVE_STATE_COPYING));
+    }
+}

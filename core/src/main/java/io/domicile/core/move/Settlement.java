@@ -1,0 +1,231 @@
+package io.domicile.core.move;
+
+import io.domicile.core.merge.Positions;
+import io.domicile.core.partition.Completion;
+import io.domicile.core.partition.HolderRegistry;
+import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.peer.Peer;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.MoveId;
+import io.domicile.protocol.wire.BorderMessage;
+import io.domicile.protocol.wire.Decision;
+import io.domicile.protocol.wire.DecisionReply;
+import io.domicile.protocol.wire.ErasureRequest;
+import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.MoveDecision;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.protocol.wire.Receipt;
+import io.domicile.protocol.wire.ReceiptHolder;
+import io.domicile.protocol.wire.Signed;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One leader's work on a decided move: it tells the destination, collects a statement from every holder, and finishes
+ * the move. An aborted move needs the statements too: at the source they show that no replica still sends chunks.
+ */
+final class Settlement {
+    static final int RECEIPT_FORMAT_VERSION = 1;
+    private static final long HOLDER_RETRY_MILLIS = 1_000;
+
+    /** The collaborators that all settlements of a shard share. */
+    record Services(ShardContext context, Border border, HolderRegistry holders, Eraser eraser) {}
+
+    private record Disk(int nodeId, long diskId) {}
+
+    private final Services services;
+    private final ShardContext context;
+    private final Map<Disk, Signed> statements = new HashMap<>();
+    private @Nullable Decision sentDecision;
+    private @Nullable Decision completedDecision;
+    private int sendCount;
+    private long nextDecisionMillis;
+    private long nextHolderRequestMillis;
+
+    Settlement(Services services) {
+        this.services = services;
+        context = services.context();
+    }
+
+    void receiveStatement(int nodeId, long diskId, Signed statement) {
+        statements.put(new Disk(nodeId, diskId), statement);
+    }
+
+    void receiveDecisionReply(DecisionReply reply) {
+        if (reply.getDecision() == sentDecision) {
+            sendCount = 0;
+            if (reply.getComplete()) {
+                completedDecision = sentDecision;
+            }
+        }
+    }
+
+    /** Takes the next step. Returns the delay until the one after it, or {@link MoveDriver#PROPOSED}. */
+    long advance(OwnedCustomer customer, Move move) {
+        long nowMillis = context.getNowMillis();
+        boolean awaitsDestination = awaitsDestination(move);
+        if (awaitsDestination && (getDecision(move) != sentDecision || nowMillis >= nextDecisionMillis)) {
+            sendDecision(customer, move);
+            nextDecisionMillis = nowMillis + Border.getRetryMillis(sendCount);
+        }
+        List<Holder> missingHolders = listMissingHolders(customer, move);
+        if (!missingHolders.isEmpty() && nowMillis >= nextHolderRequestMillis) {
+            nextHolderRequestMillis = nowMillis + HOLDER_RETRY_MILLIS;
+            missingHolders.forEach(holder -> requestStatement(customer, move, holder));
+        }
+        if (missingHolders.isEmpty()
+                && !awaitsDestination
+                && listEarlierMoves(customer, move).isEmpty()
+                && !services.holders().isChanging(customer.getGroup())) {
+            finish(customer, move);
+            return MoveDriver.PROPOSED;
+        }
+        return awaitsDestination ? nextDecisionMillis - nowMillis : HOLDER_RETRY_MILLIS;
+    }
+
+    /** Names what keeps the move from finishing. */
+    List<String> listObstacles(OwnedCustomer customer, Move move) {
+        List<String> obstacles = new ArrayList<>();
+        for (Holder holder : listMissingHolders(customer, move)) {
+            String node = context.getTopology().getNode(holder.getNodeId()).name();
+            boolean replaced = holder.getDiskId() != getCurrentDiskId(customer, holder);
+            obstacles.add(replaced ? node + " disk " + Long.toHexString(holder.getDiskId()) : node);
+        }
+        if (awaitsDestination(move)) {
+            obstacles.add(move.getDestinationJurisdiction());
+        }
+        listEarlierMoves(customer, move)
+                .forEach(attempt -> obstacles.add(new MoveId(customer.getDigest(), attempt).toString()));
+        return obstacles;
+    }
+
+    private static Decision getDecision(Move move) {
+        if (move.getState() == MoveState.MOVE_STATE_ABORTING) {
+            return Decision.DECISION_ABORT;
+        }
+        return move.hasReceipt() ? Decision.DECISION_SETTLE : Decision.DECISION_ACTIVATE;
+    }
+
+    private static boolean hasDestination(Move move) {
+        return !move.getInbound() && !move.getDestinationJurisdiction().isEmpty();
+    }
+
+    private boolean awaitsDestination(Move move) {
+        return hasDestination(move) && completedDecision != getDecision(move);
+    }
+
+    private List<Holder> listMissingHolders(OwnedCustomer customer, Move move) {
+        return move.hasReceipt()
+                ? List.of()
+                : getHolders(customer).stream()
+                        .filter(holder -> !holder.getRetired() && findStatement(holder) == null)
+                        .toList();
+    }
+
+    /** Lists the earlier attempts that may have left a copy. Each waits only for lower ones, so none deadlocks. */
+    private static List<Integer> listEarlierMoves(OwnedCustomer customer, Move move) {
+        List<Integer> attempts = new ArrayList<>();
+        if (move.getState() == MoveState.MOVE_STATE_ERASING) {
+            if (customer.getPlacement().getSettledAttempt() < move.getArrivalAttempt()) {
+                attempts.add(move.getArrivalAttempt());
+            }
+            customer.getPlacement().getMovesList().stream()
+                    .filter(other -> other.getAttempt() < move.getAttempt() && !Moves.isFinished(other))
+                    .forEach(other -> attempts.add(other.getAttempt()));
+        }
+        return attempts;
+    }
+
+    private void sendDecision(OwnedCustomer customer, Move move) {
+        sentDecision = getDecision(move);
+        BorderMessage.Builder message = BorderMessage.newBuilder()
+                .setAttempt(move.getAttempt())
+                .setDecision(MoveDecision.newBuilder()
+                        .setDecision(sentDecision)
+                        .setHome(move.getDestinationHome())
+                        .setEpoch(move.getEpoch()));
+        services.border().sendControl(move.getDestinationJurisdiction(), customer.getDigest(), message, sendCount++);
+    }
+
+    private void requestStatement(OwnedCustomer customer, Move move, Holder holder) {
+        ErasureRequest request = ErasureRequest.newBuilder()
+                .setCustomer(Positions.create(customer.getDigest(), move.getDecisionSequence()))
+                .setAttempt(move.getAttempt())
+                .build();
+        Peer peer = findPeer(customer, holder);
+        if (holder.getDiskId() != getCurrentDiskId(customer, holder)) {
+            return;
+        }
+        if (peer == null) {
+            services.eraser().receiveRequest(null, request);
+        } else if (peer.isReachable()) {
+            peer.send(PeerMessage.newBuilder()
+                    .setPartition(customer.getPartition().getIndex())
+                    .setErasureRequest(request));
+        }
+    }
+
+    private void finish(OwnedCustomer customer, Move move) {
+        Move.Builder next = move.toBuilder();
+        boolean committed = move.getState() == MoveState.MOVE_STATE_ERASING;
+        if (committed && !move.hasReceipt()) {
+            next.setReceipt(createReceipt(customer, move));
+        }
+        // A committed move is done only after the destination has recorded that the receipt exists.
+        if (!committed || move.hasReceipt() || !hasDestination(move)) {
+            context.count(committed ? Counter.MOVES_DONE : Counter.MOVES_ABORTED, move.getInbound() ? 0 : 1);
+            next.setState(committed ? MoveState.MOVE_STATE_DONE : MoveState.MOVE_STATE_ABORTED)
+                    .setFinishedAtMillis(context.getWallMillis());
+        }
+        customer.propose(
+                Moves.putMove(customer.createChange(), customer.getPlacement().toBuilder(), next), Completion.IGNORE);
+    }
+
+    private Signed createReceipt(OwnedCustomer customer, Move move) {
+        Receipt.Builder receipt = Receipt.newBuilder()
+                .setFormatVersion(RECEIPT_FORMAT_VERSION)
+                .setClusterId(context.getTopology().clusterId())
+                .setMoveId(new MoveId(customer.getDigest(), move.getAttempt()).toString())
+                .setSourceJurisdiction(context.getJurisdiction().name())
+                .setDestinationJurisdiction(move.getDestinationJurisdiction());
+        for (Holder holder : getHolders(customer)) {
+            ReceiptHolder.Builder entry = ReceiptHolder.newBuilder()
+                    .setNode(context.getTopology().getNode(holder.getNodeId()).name())
+                    .setDiskId(holder.getDiskId());
+            Signed statement = findStatement(holder);
+            receipt.addHolders(statement != null ? entry.setStatement(statement) : entry.setRetired(true));
+        }
+        return context.getHost().signer().sign(receipt.build().toByteString());
+    }
+
+    private @Nullable Signed findStatement(Holder holder) {
+        return statements.get(new Disk(holder.getNodeId(), holder.getDiskId()));
+    }
+
+    /** Returns the disk on which the holder's node was last seen; the holder's own if it was never seen. */
+    private long getCurrentDiskId(OwnedCustomer customer, Holder holder) {
+        Peer peer = findPeer(customer, holder);
+        if (peer == null) {
+            return context.getIdentity().diskId();
+        }
+        return peer.getDiskId() != 0 ? peer.getDiskId() : holder.getDiskId();
+    }
+
+    /** Returns the peer on the holder's node, or null for this node. */
+    private static @Nullable Peer findPeer(OwnedCustomer customer, Holder holder) {
+        return customer.getPartition().getPeers().stream()
+                .filter(peer -> peer.getNodeId() == holder.getNodeId())
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static List<Holder> getHolders(OwnedCustomer customer) {
+        return customer.getGroup().getState().getHolders().getHolders();
+    }
+}

@@ -1,0 +1,139 @@
+package io.domicile.core.move;
+
+import io.domicile.core.partition.Completion;
+import io.domicile.core.partition.Export;
+import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.wire.ChunkReply;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.FinalState;
+import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.MoveChunk;
+import io.domicile.protocol.wire.MoveState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One leader's stream of chunks for an undecided move: pre-copy, freeze, last delta, commit. One chunk is in flight at a
+ * time, which paces a large customer.
+ *
+ * <p>A cutover that takes too long is thawed instead of aborted, so a move outlasts the loss of a region on either side.
+ * It commits only on the acknowledgement of a final chunk that was read during the freeze still in force.
+ */
+final class Transfer {
+    private static final long FREEZE_TIMEOUT_MILLIS = 2_000;
+    private static final long THAW_MILLIS = 1_000;
+    private static final long POLL_MILLIS = 100;
+
+    /** After this many delta chunks the writer is faster than the copy, and freezes throttle it. */
+    private static final int MAX_DELTA_CHUNKS = 16;
+
+    private static final int DELTA_CHUNK_FACTOR = 4;
+
+    private final ShardContext context;
+    private final Border border;
+    private final Move begunMove;
+    private final long stream;
+    private final Export export;
+    private long nextIndex;
+    private int deltaChunkCount;
+    private @Nullable MoveChunk unacknowledged;
+    private int sendCount;
+    private long resendMillis;
+
+    /** When to thaw. It starts in the past, so a freeze by an earlier leader is thawed at once. */
+    private long freezeDeadlineMillis = -1;
+
+    private long nextFreezeMillis;
+    private boolean finalChunkSent;
+
+    Transfer(ShardContext context, Border border, Move move, long stream, Export export) {
+        this.context = context;
+        this.border = border;
+        this.begunMove = move;
+        this.stream = stream;
+        this.export = export;
+    }
+
+    String getDestination() {
+        return begunMove.getDestinationJurisdiction();
+    }
+
+    boolean isFor(@Nullable Move move) {
+        return move != null && move.getAttempt() == begunMove.getAttempt() && export.isOpen();
+    }
+
+    void close() {
+        export.close();
+    }
+
+    void receiveReply(int attempt, ChunkReply reply) {
+        if (attempt == begunMove.getAttempt() && reply.getStream() == stream && reply.getNextIndex() == nextIndex) {
+            unacknowledged = null;
+        }
+    }
+
+    /** Takes the next step. Returns the delay until the one after it, or {@link MoveDriver#PROPOSED}. */
+    long advance(OwnedCustomer customer, Move move) {
+        long nowMillis = context.getNowMillis();
+        boolean frozen = move.getState() == MoveState.MOVE_STATE_CUTTING_OVER;
+        if (frozen && nowMillis > freezeDeadlineMillis) {
+            context.count(Counter.MOVES_THAWED);
+            finalChunkSent = false;
+            nextFreezeMillis = nowMillis + THAW_MILLIS;
+            return proposeFrozen(customer, move, false);
+        }
+        if (unacknowledged == null) {
+            if (finalChunkSent) {
+                context.count(Counter.MOVES_COMMITTED);
+                customer.propose(
+                        Moves.commit(customer.createChange(), customer.getPlacement(), move), Completion.IGNORE);
+                return MoveDriver.PROPOSED;
+            }
+            if (!frozen && isNearlyCopied() && nowMillis >= nextFreezeMillis) {
+                freezeDeadlineMillis = nowMillis + FREEZE_TIMEOUT_MILLIS;
+                return proposeFrozen(customer, move, true);
+            }
+            if (frozen || !export.isComplete()) {
+                unacknowledged = readChunk(customer.getAppliedHeader(), frozen);
+                sendCount = 0;
+                resendMillis = nowMillis;
+            }
+        }
+        if (unacknowledged != null && nowMillis >= resendMillis) {
+            border.sendChunk(customer, unacknowledged, sendCount++);
+            resendMillis = nowMillis + Border.getRetryMillis(sendCount);
+        }
+        return POLL_MILLIS;
+    }
+
+    private boolean isNearlyCopied() {
+        return export.isScanned()
+                && (export.getChangedBytes() <= context.getSettings().chunkBytes()
+                        || deltaChunkCount >= MAX_DELTA_CHUNKS);
+    }
+
+    private MoveChunk readChunk(CustomerHeader header, boolean frozen) {
+        deltaChunkCount += export.isScanned() ? 1 : 0;
+        long chunkBytes = context.getSettings().chunkBytes();
+        MoveChunk.Builder chunk = MoveChunk.newBuilder()
+                .setStream(stream)
+                .setIndex(nextIndex++)
+                .setEpoch(header.getPlacement().getEpoch())
+                .addAllMutations(export.readChunk(export.isScanned() ? chunkBytes * DELTA_CHUNK_FACTOR : chunkBytes));
+        finalChunkSent = frozen && export.isComplete();
+        if (finalChunkSent) {
+            chunk.setFinalState(FinalState.newBuilder()
+                    .setVersion(header.getVersion())
+                    .setWatermarkMillis(header.getWatermarkMillis())
+                    .setLatestRequestMillis(header.getLatestRequestMillis()));
+        }
+        return chunk.build();
+    }
+
+    private static long proposeFrozen(OwnedCustomer customer, Move move, boolean frozen) {
+        customer.propose(
+                Moves.setFrozen(customer.createChange(), customer.getPlacement(), move, frozen), Completion.IGNORE);
+        return MoveDriver.PROPOSED;
+    }
+}

@@ -1,0 +1,5 @@
+/** Jurisdiction moves: the border protocol, the source's driver, the destination, and erasure by holders. */
+@NullMarked
+package io.domicile.core.move;
+
+import org.jspecify.annotations.NullMarked;

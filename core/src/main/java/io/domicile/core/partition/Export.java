@@ -1,0 +1,104 @@
+package io.domicile.core.partition;
+
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.StoredRecord;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/**
+ * Reads a customer in chunks while it keeps changing, for catch-up and for moves. It scans the records once, then sends
+ * again the keys that changed behind the scan. When it is complete, its chunks add up to the current state.
+ */
+public final class Export {
+    private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
+
+    private final Customers customers;
+    private final Digest digest;
+
+    /** The keys to send again, with the size of their latest mutation. */
+    private final LinkedHashMap<ByteString, Integer> changedKeys = new LinkedHashMap<>();
+
+    private long changedBytes;
+    private ByteString nextKey = ByteString.EMPTY;
+    private long remainingBytes;
+    private boolean scanned;
+    private boolean open = true;
+
+    Export(Customers customers, Digest digest) {
+        this.customers = customers;
+        this.digest = digest;
+    }
+
+    /** Returns false once the export was closed, or the customer's records were replaced. */
+    public boolean isOpen() {
+        return open;
+    }
+
+    public boolean isScanned() {
+        return scanned;
+    }
+
+    public boolean isComplete() {
+        return scanned && changedKeys.isEmpty();
+    }
+
+    public long getChangedBytes() {
+        return changedBytes;
+    }
+
+    /** Returns the next mutations, ending with the one that reaches {@code chunkBytes}. */
+    public List<StoredRecord> readChunk(long chunkBytes) {
+        List<StoredRecord> chunk = new ArrayList<>();
+        remainingBytes = chunkBytes;
+        if (!scanned) {
+            scanned = true;
+            CustomerHeader header = customers.getHeader(digest);
+            customers.getStore().scanRecords(digest, nextKey, null, false, record -> visit(record, header, chunk));
+        }
+        while (scanned && remainingBytes > 0 && !changedKeys.isEmpty()) {
+            var changed = changedKeys.pollFirstEntry();
+            changedBytes -= changed.getValue();
+            StoredRecord record = customers.getStore().getRecord(digest, changed.getKey());
+            if (record == null) {
+                record = StoredRecord.newBuilder()
+                        .setKey(changed.getKey())
+                        .setDeleted(true)
+                        .build();
+            }
+            remainingBytes -= record.getSerializedSize();
+            chunk.add(record);
+        }
+        return chunk;
+    }
+
+    public void close() {
+        open = false;
+        changedKeys.clear();
+        nextKey = ByteString.EMPTY;
+        customers.closeExport(digest, this);
+    }
+
+    void observe(List<StoredRecord> mutations) {
+        for (StoredRecord mutation : mutations) {
+            if (scanned || ByteString.unsignedLexicographicalComparator().compare(mutation.getKey(), nextKey) < 0) {
+                Integer previousSize = changedKeys.put(mutation.getKey(), mutation.getSerializedSize());
+                changedBytes += mutation.getSerializedSize() - (previousSize == null ? 0 : previousSize);
+            }
+        }
+    }
+
+    private boolean visit(StoredRecord record, CustomerHeader header, List<StoredRecord> chunk) {
+        if (!Customers.isExpired(record, header)) {
+            chunk.add(record);
+        }
+        remainingBytes -= record.getSerializedSize();
+        if (remainingBytes <= 0) {
+            scanned = false;
+            nextKey = record.getKey().concat(ZERO_BYTE);
+        }
+        return remainingBytes > 0;
+    }
+}

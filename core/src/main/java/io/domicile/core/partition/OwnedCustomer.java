@@ -1,0 +1,114 @@
+package io.domicile.core.partition;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.raft.Leader;
+import io.domicile.core.raft.RaftGroup;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Entry;
+import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.StoredRecord;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The right to read a customer and to propose one change to it. The {@link Router} grants it to the confirmed leader of
+ * the owning group, for the current call only. The placement is committed, because no change to it is pending.
+ */
+public final class OwnedCustomer {
+    private final Digest digest;
+    private final Partition partition;
+    private final RaftGroup group;
+    private final Leader leader;
+    private final Customers customers;
+    private final CustomerHeader appliedHeader;
+    private final Proposals.@Nullable PendingCustomer pending;
+
+    OwnedCustomer(Digest digest, Partition partition, Leader leader, Customers customers, CustomerHeader header) {
+        this.digest = digest;
+        this.partition = partition;
+        this.leader = leader;
+        this.customers = customers;
+        group = partition.getOwner(header);
+        appliedHeader = header;
+        pending = partition.getProposals(group).find(digest);
+    }
+
+    public Digest getDigest() {
+        return digest;
+    }
+
+    public Partition getPartition() {
+        return partition;
+    }
+
+    public RaftGroup getGroup() {
+        return group;
+    }
+
+    public Leader getLeader() {
+        return leader;
+    }
+
+    public Placement getPlacement() {
+        return appliedHeader.getPlacement();
+    }
+
+    public CustomerHeader getAppliedHeader() {
+        return appliedHeader;
+    }
+
+    /** Returns the header as of the last proposal. */
+    public CustomerHeader getLatestHeader() {
+        return pending != null ? pending.header : appliedHeader;
+    }
+
+    public @Nullable StoredRecord getAppliedRecord(ByteString key) {
+        return customers.getStore().getRecord(digest, key);
+    }
+
+    /** Returns the record as of the last proposal. */
+    public @Nullable StoredRecord getLatestRecord(ByteString key) {
+        StoredRecord record = pending != null ? pending.records.get(key) : null;
+        if (record == null) {
+            record = getAppliedRecord(key);
+        }
+        return record == null || record.getDeleted() || Customers.isExpired(record, getLatestHeader()) ? null : record;
+    }
+
+    /** Returns the number of proposals that the owning group has in flight. */
+    public int countGroupProposals() {
+        return partition.getProposals(group).getSize();
+    }
+
+    /** Completes once the state that {@link #getLatestRecord} showed is committed. */
+    public void awaitPending(Completion completion) {
+        if (pending == null) {
+            completion.complete(true);
+        } else {
+            pending.addCompletion(completion);
+        }
+    }
+
+    /** Starts the next change: its header is the latest one with the next sequence number and no placement. */
+    public Change.Builder createChange() {
+        CustomerHeader latest = getLatestHeader();
+        return Change.newBuilder()
+                .setDigestHigh(digest.high())
+                .setDigestLow(digest.low())
+                .setHeader(latest.toBuilder().clearPlacement().setSequence(latest.getSequence() + 1));
+    }
+
+    public void propose(Change.Builder builder, Completion completion) {
+        Change change = builder.build();
+        CustomerHeader header = change.getHeader();
+        boolean raisesGeneration = header.getGeneration() != appliedHeader.getGeneration();
+        if ((raisesGeneration && !change.getClear()) || (change.getClear() && !header.hasPlacement())) {
+            throw new IllegalStateException("a new generation needs clear, and clear needs a placement");
+        }
+        List<StoredRecord> mutations = change.getMutationsList();
+        long index = leader.propose(Entry.newBuilder().setChange(change));
+        partition.getProposals(group).add(index, digest, header, header.hasPlacement(), mutations, completion);
+    }
+}

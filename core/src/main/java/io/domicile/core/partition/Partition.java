@@ -1,0 +1,254 @@
+package io.domicile.core.partition;
+
+import io.domicile.core.peer.Peer;
+import io.domicile.core.raft.Leader;
+import io.domicile.core.raft.LogEntry;
+import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.raft.StateMachine;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Entry;
+import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.Residence;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a digest range: three Raft groups that apply to the same customers. Each change carries its customer's
+ * sequence number. One that is next is applied, one that is old is skipped, and one that follows a gap is held until
+ * another log or a copy from a peer fills the gap.
+ */
+public final class Partition implements StateMachine {
+    /** How long a gap may stay open before the customer is copied from a peer. */
+    static final long COPY_DELAY_MILLIS = 60;
+
+    private final ShardContext context;
+    private final int index;
+    private final List<Peer> peers;
+    private final Customers customers;
+    private final WaitList waitList;
+    private final PartitionListener listener;
+    private final List<RaftGroup> groups = new ArrayList<>();
+    private final List<Proposals> proposals = new ArrayList<>();
+    private final HeldChanges heldChanges = new HeldChanges();
+
+    /** By home: the last entry that was applied, skipped or held. */
+    private final long[] processedIndexes = new long[Topology.REGION_COUNT];
+
+    /** By home: the last leadership that the listener was told of. */
+    private final @Nullable Leader[] announcedLeaders = new Leader[Topology.REGION_COUNT];
+
+    public Partition(
+            ShardContext context,
+            int index,
+            List<Peer> peers,
+            Customers customers,
+            WaitList waitList,
+            PartitionListener listener) {
+        this.context = context;
+        this.index = index;
+        this.peers = peers;
+        this.customers = customers;
+        this.waitList = waitList;
+        this.listener = listener;
+        for (int home = 0; home < Topology.REGION_COUNT; home++) {
+            groups.add(new RaftGroup(context, index, home, peers, this));
+            proposals.add(new Proposals());
+        }
+    }
+
+    public int getIndex() {
+        return index;
+    }
+
+    public List<Peer> getPeers() {
+        return peers;
+    }
+
+    public List<RaftGroup> getGroups() {
+        return groups;
+    }
+
+    public RaftGroup getOwner(CustomerHeader header) {
+        return groups.get(header.getPlacement().getHome());
+    }
+
+    public boolean isRecovering() {
+        return groups.get(0).isRecovering()
+                || groups.get(1).isRecovering()
+                || groups.get(2).isRecovering();
+    }
+
+    public boolean isHeld(Digest digest) {
+        return heldChanges.contains(digest);
+    }
+
+    public void requestCopy(Digest digest, long minSequence) {
+        listener.requestCopy(this, digest, minSequence);
+    }
+
+    /** Installs the customer's open import, unless this replica has meanwhile reached that sequence number. */
+    public void installImport(Digest digest, CustomerHeader header) {
+        CustomerHeader previous = customers.getHeader(digest);
+        if (header.getSequence() > previous.getSequence()) {
+            customers.installImport(digest, header);
+            context.count(Counter.CUSTOMERS_COPIED);
+            handlePlacementChange(digest, previous, header);
+            applyHeld(digest);
+        } else {
+            customers.discardImport(digest);
+        }
+    }
+
+    /** Asks for copies of the customers whose gaps have stayed open. */
+    public void fillGaps() {
+        heldChanges.forEachGap(context.getNowMillis() - COPY_DELAY_MILLIS, this::requestCopy);
+    }
+
+    @Override
+    public void applyCommitted(RaftGroup group) {
+        int home = group.getHome();
+        processedIndexes[home] = getProcessedIndex(group);
+        while (processedIndexes[home] < group.getCommitIndex()) {
+            long entryIndex = ++processedIndexes[home];
+            Entry entry = group.getState().getLog().get(entryIndex).takeDecoded();
+            if (entry.hasChange()) {
+                processChange(group, entryIndex, entry.getChange());
+            } else if (entry.hasHolder()) {
+                group.getState().getHolders().merge(entry.getHolder());
+            }
+            proposals.get(home).complete(entryIndex);
+        }
+    }
+
+    @Override
+    public long getAppliedIndex(RaftGroup group) {
+        return Math.min(getProcessedIndex(group), heldChanges.getFirstIndex(group.getHome()) - 1);
+    }
+
+    @Override
+    public LogEntry filterErased(LogEntry entry) {
+        Digest owner = entry.getContentOwner();
+        if (owner == null || entry.getGeneration() >= customers.getHeader(owner).getGeneration()) {
+            return entry;
+        }
+        context.count(Counter.ENTRIES_SCRUBBED);
+        return entry.scrub();
+    }
+
+    @Override
+    public boolean isHolder(Peer peer) {
+        for (RaftGroup group : groups) {
+            Holder holder = group.getState().getHolders().find(peer.getNodeId(), peer.getDiskId());
+            if (holder == null || holder.getRetired()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public void requestMerge(Peer leader) {
+        listener.requestMerge(this, leader);
+    }
+
+    @Override
+    public boolean isMerging() {
+        return listener.isMerging(this);
+    }
+
+    @Override
+    public void notifyLeadershipChange(RaftGroup group) {
+        waitList.wake(group);
+        Leader leader = group.getLeader();
+        if (leader != null && leader.isServing() && !leader.equals(announcedLeaders[group.getHome()])) {
+            announcedLeaders[group.getHome()] = leader;
+            listener.notifyLeadership(this);
+        }
+    }
+
+    @Override
+    public void notifyStepDown(RaftGroup group) {
+        getProposals(group).abandonAll();
+        waitList.wake(group);
+    }
+
+    Proposals getProposals(RaftGroup group) {
+        return proposals.get(group.getHome());
+    }
+
+    boolean isLeadingAnyGroup() {
+        return groups.stream().anyMatch(group -> group.getLeader() != null);
+    }
+
+    private long getProcessedIndex(RaftGroup group) {
+        return Math.max(
+                processedIndexes[group.getHome()], group.getState().getLog().getBaseIndex());
+    }
+
+    private void processChange(RaftGroup group, long entryIndex, Change change) {
+        Digest digest = new Digest(change.getDigestHigh(), change.getDigestLow());
+        if (tryApply(digest, change)) {
+            applyHeld(digest);
+        } else {
+            context.count(Counter.ENTRIES_HELD);
+            heldChanges.add(digest, change, group.getHome(), entryIndex, context.getNowMillis());
+        }
+        Leader leader = group.getLeader();
+        if (leader != null && change.getHeader().hasPlacement()) {
+            // The next owner, and every holder that must erase, waits for this commit.
+            leader.announceCommit();
+        }
+    }
+
+    private void applyHeld(Digest digest) {
+        if (heldChanges.contains(digest)) {
+            heldChanges.drain(digest, change -> tryApply(digest, change));
+        }
+        waitList.wake(digest);
+    }
+
+    /** Returns false if {@code change} must be held. */
+    private boolean tryApply(Digest digest, Change change) {
+        CustomerHeader previous = customers.getHeader(digest);
+        CustomerHeader header = change.getHeader();
+        if (header.getSequence() <= previous.getSequence()) {
+            context.count(Counter.ENTRIES_SKIPPED);
+            return true;
+        }
+        boolean followsGap = header.getSequence() != previous.getSequence() + 1;
+        if (change.getScrubbed() || (followsGap && !change.getClear())) {
+            return false;
+        }
+        context.count(Counter.ENTRIES_APPLIED);
+        if (header.hasPlacement()) {
+            customers.apply(digest, header, change);
+            handlePlacementChange(digest, previous, header);
+        } else {
+            customers.apply(
+                    digest,
+                    header.toBuilder().setPlacement(previous.getPlacement()).build(),
+                    change);
+        }
+        return true;
+    }
+
+    private void handlePlacementChange(Digest digest, CustomerHeader previous, CustomerHeader header) {
+        if (header.getGeneration() > previous.getGeneration()) {
+            for (RaftGroup group : groups) {
+                context.count(Counter.ENTRIES_SCRUBBED, group.getState().getLog().scrub(digest, header.getGeneration()));
+            }
+            if (previous.getPlacement().getResidence() != Residence.RESIDENCE_ABSENT) {
+                listener.requestPurge();
+            }
+        }
+        if (header.getHasUnfinishedMoves()) {
+            listener.notifyMoveChange(digest);
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package io.domicile.core.partition;
+
+import io.domicile.core.peer.Peer;
+import io.domicile.protocol.Digest;
+
+/** What a partition asks of the parts of the shard that are built on it. */
+public interface PartitionListener {
+    /** This replica needs the customer at {@code minSequence} or later, and no log is delivering it. */
+    void requestCopy(Partition partition, Digest digest, long minSequence);
+
+    void requestMerge(Partition partition, Peer leader);
+
+    boolean isMerging(Partition partition);
+
+    /** A tombstone has covered contents that this replica stored. */
+    void requestPurge();
+
+    /** The placement of a customer with unfinished moves has changed. */
+    void notifyMoveChange(Digest digest);
+
+    /** This replica has started to serve one of the groups of {@code partition}. */
+    void notifyLeadership(Partition partition);
+}

@@ -1,0 +1,48 @@
+package io.domicile.core.partition;
+
+import io.domicile.core.peer.Peer;
+import io.domicile.core.raft.Leader;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
+import org.jspecify.annotations.Nullable;
+
+/** Work that must run at the leader of the group that owns a customer. The {@link Router} ends it in exactly one way. */
+public abstract class RoutedTask {
+    final Digest digest;
+    final long minSequence;
+    final boolean needsQuorum;
+
+    /** When the task first had to wait, or -1. */
+    long waitingSinceMillis = -1;
+
+    /** The leadership for which the task awaits the confirmation of {@link #awaitedRound}. */
+    @Nullable
+    Leader awaitedLeader;
+
+    long awaitedRound;
+
+    /**
+     * Creates a task.
+     *
+     * @param minSequence a sequence number that the sender has seen for the customer
+     * @param needsQuorum confirm the leadership by a heartbeat round even if it has a lease
+     */
+    protected RoutedTask(Digest digest, long minSequence, boolean needsQuorum) {
+        this.digest = digest;
+        this.minSequence = minSequence;
+        this.needsQuorum = needsQuorum;
+    }
+
+    /** Runs the task, or returns false to wait for the customer's next change. */
+    protected abstract boolean execute(OwnedCustomer customer);
+
+    /**
+     * Sends the task elsewhere, or returns false to wait for a new leader.
+     *
+     * @param leader the leader of the group that owns the customer according to {@code header}, if one is known
+     */
+    protected abstract boolean redirect(Partition partition, CustomerHeader header, @Nullable Peer leader);
+
+    /** The task has waited too long, or too many are waiting. It had no effect. */
+    protected abstract void refuse(CustomerHeader header, boolean overloaded);
+}

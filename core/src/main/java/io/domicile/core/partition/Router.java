@@ -1,0 +1,118 @@
+package io.domicile.core.partition;
+
+import io.domicile.core.lease.Heartbeats;
+import io.domicile.core.peer.Peer;
+import io.domicile.core.raft.Leader;
+import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.wire.CustomerHeader;
+import org.jspecify.annotations.Nullable;
+
+/** The one place that decides whether this replica is a customer's accepting home. */
+public final class Router {
+    /** A task waits this long into an election. After that, another replica probably knows more. */
+    private static final long ELECTION_WAIT_MILLIS = 300;
+
+    private final ShardContext context;
+    private final Partitions partitions;
+    private final Customers customers;
+    private final WaitList waitList;
+    private final Heartbeats heartbeats;
+
+    public Router(
+            ShardContext context,
+            Partitions partitions,
+            Customers customers,
+            WaitList waitList,
+            Heartbeats heartbeats) {
+        this.context = context;
+        this.partitions = partitions;
+        this.customers = customers;
+        this.waitList = waitList;
+        this.heartbeats = heartbeats;
+    }
+
+    /** Returns the customer if this replica can act on it right now. */
+    public @Nullable OwnedCustomer tryAcquire(Digest digest) {
+        Partition partition = partitions.get(digest);
+        CustomerHeader header = customers.getHeader(digest);
+        RaftGroup group = partition.getOwner(header);
+        Leader leader = group.getLeader();
+        return leader != null && leader.isServing() && leader.hasLease() && !isBlocked(partition, group, digest)
+                ? new OwnedCustomer(digest, partition, leader, customers, header)
+                : null;
+    }
+
+    /** Executes, redirects or refuses {@code task}, now or after it has waited. */
+    public void dispatch(RoutedTask task) {
+        Digest digest = task.digest;
+        Partition partition = partitions.get(digest);
+        CustomerHeader header = customers.getHeader(digest);
+        RaftGroup group = partition.getOwner(header);
+        Leader leader = group.getLeader();
+        if (header.getSequence() < task.minSequence && partition.isLeadingAnyGroup()) {
+            // A release to a group that this replica leads may be on its way, or the old leader may be cut off.
+            if (getWaitedMillis(task) >= Partition.COPY_DELAY_MILLIS) {
+                partition.requestCopy(digest, task.minSequence);
+            }
+            defer(task, digest, header);
+        } else if (leader == null) {
+            Peer knownLeader = group.getFollower().getLeader();
+            boolean electing = knownLeader == null && group.getFollower().getLeaderlessMillis() < ELECTION_WAIT_MILLIS;
+            if (electing || !task.redirect(partition, header, knownLeader)) {
+                defer(task, group, header);
+            }
+        } else if (!leader.isServing() || !confirmLeadership(task, leader)) {
+            defer(task, group, header);
+        } else if (isBlocked(partition, group, digest)
+                || !task.execute(new OwnedCustomer(digest, partition, leader, customers, header))) {
+            defer(task, digest, header);
+        }
+    }
+
+    private static boolean isBlocked(Partition partition, RaftGroup group, Digest digest) {
+        Proposals.PendingCustomer pending = partition.getProposals(group).find(digest);
+        return (pending != null && pending.changesPlacement) || partition.isHeld(digest);
+    }
+
+    /** Returns whether {@code leader} was the only leader at some time after the task arrived. */
+    private boolean confirmLeadership(RoutedTask task, Leader leader) {
+        if (!task.needsQuorum && leader.hasLease()) {
+            return true;
+        }
+        if (!leader.equals(task.awaitedLeader)) {
+            context.count(Counter.QUORUM_WAITS);
+            task.awaitedLeader = leader;
+            task.awaitedRound = heartbeats.requestRound();
+        }
+        return leader.getConfirmedRound() >= task.awaitedRound;
+    }
+
+    private void defer(RoutedTask task, Object key, CustomerHeader header) {
+        if (task.waitingSinceMillis < 0) {
+            task.waitingSinceMillis = context.getNowMillis();
+        }
+        if (waitList.getSize() >= context.getSettings().maxPendingRequests()) {
+            context.count(Counter.REQUESTS_SHED);
+            task.refuse(header, true);
+        } else {
+            waitList.add(key, () -> resume(task));
+        }
+    }
+
+    private void resume(RoutedTask task) {
+        if (getWaitedMillis(task) >= Limits.MAX_SERVER_WAIT_MILLIS) {
+            context.count(Counter.REQUESTS_EXPIRED);
+            task.refuse(customers.getHeader(task.digest), false);
+        } else {
+            dispatch(task);
+        }
+    }
+
+    private long getWaitedMillis(RoutedTask task) {
+        return task.waitingSinceMillis < 0 ? 0 : context.getNowMillis() - task.waitingSinceMillis;
+    }
+}

@@ -1,0 +1,187 @@
+package io.domicile.core.peer;
+
+import io.domicile.core.host.Network.Lane;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.wire.HeartbeatReply;
+import io.domicile.protocol.wire.LogRecord;
+import io.domicile.protocol.wire.PeerDisk;
+import io.domicile.protocol.wire.PeerFrame;
+import io.domicile.protocol.wire.PeerMessage;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The shard of the same index on another node of this jurisdiction, and the messages that wait to go to it. */
+public final class Peer {
+    private static final int FRAME_BYTES = 1 << 20;
+
+    private final ShardContext context;
+    private final Session localSession;
+    private final int nodeId;
+    private final int region;
+    private final List<PeerMessage> replicationMessages = new ArrayList<>();
+    private final List<PeerMessage> bulkMessages = new ArrayList<>();
+
+    /** The established session, or 0. */
+    private long session;
+
+    /** The last session and disk ever established, which survive this shard's restarts. */
+    private long knownSession;
+
+    private long diskId;
+    private long durablePosition;
+    private long lastReplyMillis;
+    private boolean healthy;
+    private boolean hasCapacity;
+
+    public Peer(ShardContext context, Session localSession, int nodeId, int region) {
+        this.context = context;
+        this.localSession = localSession;
+        this.nodeId = nodeId;
+        this.region = region;
+    }
+
+    public int getNodeId() {
+        return nodeId;
+    }
+
+    public int getRegion() {
+        return region;
+    }
+
+    public long getSession() {
+        return session;
+    }
+
+    public long getDiskId() {
+        return diskId;
+    }
+
+    /** Returns the time since the peer last answered a heartbeat, or since this shard started. */
+    public long getSilenceMillis() {
+        return context.getNowMillis() - lastReplyMillis;
+    }
+
+    /** Returns whether messages have recently passed in both directions. */
+    public boolean isReachable() {
+        return session != 0 && getSilenceMillis() <= context.getSettings().supportMillis();
+    }
+
+    public boolean isHealthy() {
+        return healthy && isReachable();
+    }
+
+    public boolean hasCapacity() {
+        return hasCapacity;
+    }
+
+    /** Returns whether a new session trusts a disk that lacks something that the peer once reported durable. */
+    public boolean isStale(long newSession, HeartbeatReply reply) {
+        return knownSession != 0
+                && newSession != knownSession
+                && !reply.getUntrusted()
+                && (reply.getDiskId() != diskId || reply.getStartPosition() < durablePosition);
+    }
+
+    public void establishSession(long newSession, HeartbeatReply reply) {
+        closeSession();
+        session = newSession;
+        if (newSession != knownSession) {
+            knownSession = newSession;
+            diskId = reply.getDiskId();
+            durablePosition = reply.getStartPosition();
+            persistDisk();
+        }
+    }
+
+    public void closeSession() {
+        session = 0;
+        replicationMessages.clear();
+        bulkMessages.clear();
+    }
+
+    public void recordReply(HeartbeatReply reply) {
+        lastReplyMillis = context.getNowMillis();
+        healthy = reply.getHealthy();
+        hasCapacity = reply.getHasCapacity();
+    }
+
+    /** Returns whether both ends of {@code frame} are the established sessions, and if so notes its position. */
+    public boolean acceptFrame(PeerFrame frame) {
+        if (session == 0 || frame.getSession() != session || frame.getPeerSession() != localSession.getId()) {
+            return false;
+        }
+        durablePosition = Math.max(durablePosition, frame.getDurablePosition());
+        return true;
+    }
+
+    public void persistDisk() {
+        PeerDisk.Builder disk = PeerDisk.newBuilder()
+                .setNodeId(nodeId)
+                .setDiskId(diskId)
+                .setSession(knownSession)
+                .setDurablePosition(durablePosition);
+        context.getDurability().append(LogRecord.newBuilder().setPeerDisk(disk).build());
+    }
+
+    public void restoreDisk(PeerDisk disk) {
+        knownSession = disk.getSession();
+        diskId = disk.getDiskId();
+        durablePosition = disk.getDurablePosition();
+    }
+
+    public void send(PeerMessage.Builder message) {
+        if (session != 0) {
+            replicationMessages.add(message.build());
+        }
+    }
+
+    public void sendBulk(PeerMessage.Builder message) {
+        if (session != 0) {
+            bulkMessages.add(message.build());
+        }
+    }
+
+    /** Sends once the write-ahead log is durable up to its present end, unless either session ends first. */
+    public void sendWhenDurable(PeerMessage.Builder message) {
+        long expectedSession = session;
+        long expectedLocalSession = localSession.getId();
+        context.getDurability().runWhenDurable(() -> {
+            if (session == expectedSession && localSession.getId() == expectedLocalSession) {
+                send(message);
+            }
+        });
+    }
+
+    public PeerFrame.Builder createFrame() {
+        return PeerFrame.newBuilder()
+                .setSession(localSession.getId())
+                .setPeerSession(session)
+                .setDurablePosition(context.getHost().log().getDurablePosition());
+    }
+
+    public void sendFrame(Lane lane, PeerFrame.Builder frame) {
+        context.count(Counter.PEER_FRAMES_SENT);
+        context.getHost().network().sendPeerFrame(nodeId, lane, frame.build().toByteString());
+    }
+
+    public void flush() {
+        flushLane(Lane.REPLICATION, replicationMessages);
+        flushLane(Lane.BULK, bulkMessages);
+    }
+
+    private void flushLane(Lane lane, List<PeerMessage> messages) {
+        int index = 0;
+        while (index < messages.size()) {
+            PeerFrame.Builder frame = createFrame();
+            long byteCount = 0;
+            do {
+                byteCount += messages.get(index).getSerializedSize();
+                frame.addMessages(messages.get(index++));
+            } while (index < messages.size() && byteCount + messages.get(index).getSerializedSize() <= FRAME_BYTES);
+            sendFrame(lane, frame);
+        }
+        context.count(Counter.PEER_MESSAGES_SENT, messages.size());
+        messages.clear();
+    }
+}

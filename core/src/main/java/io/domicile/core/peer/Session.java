@@ -1,0 +1,61 @@
+package io.domicile.core.peer;
+
+import io.domicile.core.runtime.ShardContext;
+
+/**
+ * One period in which this shard forgets nothing that it told a peer. Peers drop the messages of other sessions, so an
+ * acknowledgement from before a disk loss cannot count after it.
+ */
+public final class Session {
+    private final ShardContext context;
+    private long id;
+    private long startPosition;
+    private long startMillis;
+    private boolean untrusted;
+    private boolean open;
+
+    public Session(ShardContext context) {
+        this.context = context;
+    }
+
+    /** Starts a session that stays silent until the state that it starts from is durable. */
+    public void begin(boolean diskUntrusted, Runnable onOpen) {
+        long newId = context.getHost().random().nextLong(1, Long.MAX_VALUE);
+        id = newId;
+        untrusted = diskUntrusted;
+        startPosition = context.getHost().log().getDurablePosition();
+        open = false;
+        context.getDurability().runWhenDurable(() -> {
+            if (id == newId) {
+                open = true;
+                startMillis = context.getNowMillis();
+            }
+            onOpen.run();
+        });
+    }
+
+    public long getId() {
+        return id;
+    }
+
+    public long getStartPosition() {
+        return startPosition;
+    }
+
+    public boolean isUntrusted() {
+        return untrusted;
+    }
+
+    public boolean isOpen() {
+        return open;
+    }
+
+    /**
+     * Returns whether the shard may take part in Raft. By then the support that an earlier process promised has run out,
+     * and every reachable peer has had time to report an old disk.
+     */
+    public boolean isSettled() {
+        return open
+                && context.getNowMillis() - startMillis >= context.getSettings().supportMillis();
+    }
+}

@@ -1,0 +1,72 @@
+package io.domicile.core.raft;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.Entry;
+import org.jspecify.annotations.Nullable;
+
+/** An entry in its encoded form, which replication and the write-ahead log share, and until it is applied decoded. */
+public final class LogEntry {
+    private final long term;
+    private final ByteString encoded;
+
+    /** The customer whose contents the entry holds, if it holds any. */
+    private final @Nullable Digest contentOwner;
+
+    private final int generation;
+    private @Nullable Entry decoded;
+
+    private LogEntry(Entry entry, ByteString encoded) {
+        Change change = entry.getChange();
+        this.term = entry.getTerm();
+        this.encoded = encoded;
+        this.decoded = entry;
+        this.generation = change.getHeader().getGeneration();
+        this.contentOwner =
+                change.getMutationsCount() == 0 ? null : new Digest(change.getDigestHigh(), change.getDigestLow());
+    }
+
+    static LogEntry encode(Entry entry) {
+        return new LogEntry(entry, entry.toByteString());
+    }
+
+    public static LogEntry decode(ByteString encoded) throws InvalidProtocolBufferException {
+        return new LogEntry(Entry.parseFrom(encoded), encoded);
+    }
+
+    public long getTerm() {
+        return term;
+    }
+
+    public ByteString getEncoded() {
+        return encoded;
+    }
+
+    public @Nullable Digest getContentOwner() {
+        return contentOwner;
+    }
+
+    public int getGeneration() {
+        return generation;
+    }
+
+    /** Returns the decoded entry, and stops retaining it. */
+    public Entry takeDecoded() {
+        Entry entry = decoded;
+        decoded = null;
+        try {
+            return entry != null ? entry : Entry.parseFrom(encoded);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("an entry that was decoded once no longer decodes", e);
+        }
+    }
+
+    /** Returns this entry without its contents. */
+    public LogEntry scrub() {
+        Entry.Builder entry = takeDecoded().toBuilder();
+        entry.getChangeBuilder().clearMutations().setScrubbed(true);
+        return encode(entry.build());
+    }
+}

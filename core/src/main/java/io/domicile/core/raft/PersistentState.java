@@ -1,0 +1,162 @@
+package io.domicile.core.raft;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.domicile.core.runtime.Durability;
+import io.domicile.protocol.wire.HardState;
+import io.domicile.protocol.wire.IndexedEntry;
+import io.domicile.protocol.wire.LogBase;
+import io.domicile.protocol.wire.LogRecord;
+import io.domicile.protocol.wire.Trust;
+
+/** The state of one group that survives a restart. Every change is appended to the write-ahead log. */
+public final class PersistentState {
+    static final int NO_REGION = -1;
+
+    /** After a truncation, entries are replayed before the record that gives their base's term. */
+    private static final long UNKNOWN_TERM = -1;
+
+    private final Durability durability;
+    private final int partition;
+    private final int home;
+    private final RaftLog log = new RaftLog();
+    private final HolderSet holders = new HolderSet();
+    private long term;
+    private int votedRegion = NO_REGION;
+    private Trust trust = Trust.TRUST_FULL;
+
+    PersistentState(Durability durability, int partition, int home) {
+        this.durability = durability;
+        this.partition = partition;
+        this.home = home;
+    }
+
+    public RaftLog getLog() {
+        return log;
+    }
+
+    public HolderSet getHolders() {
+        return holders;
+    }
+
+    public long getTerm() {
+        return term;
+    }
+
+    int getVotedRegion() {
+        return votedRegion;
+    }
+
+    Trust getTrust() {
+        return trust;
+    }
+
+    void setTermAndVote(long newTerm, int region) {
+        term = newTerm;
+        votedRegion = region;
+        persistHardState();
+    }
+
+    void setTrust(Trust newTrust) {
+        trust = newTrust;
+        persistHardState();
+    }
+
+    /** Writes {@code entry} at {@code index}, replacing the entries from there on. */
+    void writeEntry(long index, LogEntry entry) {
+        log.truncateFrom(index);
+        log.append(entry);
+        persistEntry(index);
+    }
+
+    /** Returns the base that the log can have once the store has saved the entries up to {@code index}. */
+    public LogBase describeBase(long index) {
+        return LogBase.newBuilder()
+                .setIndex(index)
+                .setTerm(log.getTerm(index))
+                .addAllHolders(holders.getHolders())
+                .build();
+    }
+
+    /** Appends everything that a restart needs besides {@code base}, so that older records can be truncated. */
+    public void rewriteAfter(LogBase base) {
+        persistHardState();
+        for (long index = base.getIndex() + 1; index <= log.getLastIndex(); index++) {
+            persistEntry(index);
+        }
+    }
+
+    public void persistBase(LogBase base) {
+        durability.append(createRecord().setBase(base).build());
+    }
+
+    /** Replaces the log by one that starts after {@code base}. */
+    void resetLog(LogBase base) {
+        base.getHoldersList().forEach(holders::merge);
+        log.reset(base.getIndex(), base.getTerm());
+        persistBase(base.toBuilder().setReset(true).build());
+    }
+
+    /** Returns false if replay ended before it reached the base of the entries, which only damage causes. */
+    boolean hasBase() {
+        return log.getTerm(log.getBaseIndex()) != UNKNOWN_TERM;
+    }
+
+    public void replay(LogRecord record) throws InvalidProtocolBufferException {
+        switch (record.getBodyCase()) {
+            case HARD_STATE -> {
+                HardState state = record.getHardState();
+                term = state.getTerm();
+                votedRegion = state.hasVotedRegion() ? state.getVotedRegion() : NO_REGION;
+                trust = state.getTrust();
+            }
+            case ENTRY ->
+                replayEntry(
+                        record.getEntry().getIndex(),
+                        LogEntry.decode(record.getEntry().getEntry()));
+            case BASE -> replayBase(record.getBase());
+            default -> throw new IllegalStateException("unknown log record type " + record.getBodyCase());
+        }
+    }
+
+    private void replayEntry(long index, LogEntry entry) {
+        if (index <= log.getBaseIndex() || log.contains(index, entry.getTerm())) {
+            return;
+        }
+        if (index > log.getLastIndex() + 1) {
+            log.reset(index - 1, UNKNOWN_TERM);
+        }
+        log.truncateFrom(index);
+        log.append(entry);
+    }
+
+    private void replayBase(LogBase base) {
+        base.getHoldersList().forEach(holders::merge);
+        if (base.getReset()) {
+            log.reset(base.getIndex(), base.getTerm());
+        } else if (base.getIndex() == log.getBaseIndex()) {
+            log.setBaseTerm(base.getTerm());
+        } else if (log.contains(base.getIndex(), base.getTerm())) {
+            log.compactThrough(base.getIndex());
+        } else if (base.getIndex() > log.getBaseIndex()) {
+            log.reset(base.getIndex(), base.getTerm());
+        }
+    }
+
+    void persistHardState() {
+        HardState.Builder state = HardState.newBuilder().setTerm(term).setTrust(trust);
+        if (votedRegion != NO_REGION) {
+            state.setVotedRegion(votedRegion);
+        }
+        durability.append(createRecord().setHardState(state).build());
+    }
+
+    private void persistEntry(long index) {
+        IndexedEntry.Builder entry =
+                IndexedEntry.newBuilder().setIndex(index).setEntry(log.get(index).getEncoded());
+        durability.append(createRecord().setEntry(entry).build());
+    }
+
+    private LogRecord.Builder createRecord() {
+        return LogRecord.newBuilder().setPartition(partition).setHome(home);
+    }
+}

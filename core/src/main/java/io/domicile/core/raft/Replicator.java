@@ -1,0 +1,168 @@
+package io.domicile.core.raft;
+
+import io.domicile.core.peer.Peer;
+import io.domicile.protocol.wire.Append;
+import io.domicile.protocol.wire.AppendReply;
+import io.domicile.protocol.wire.ClaimReply;
+
+/**
+ * A leader's view of one follower in one session. It probes with empty appends until the logs match, then streams
+ * entries up to a window.
+ */
+final class Replicator {
+    private static final long PROBE_INTERVAL_MILLIS = 100;
+    private static final long ACKNOWLEDGEMENT_TIMEOUT_MILLIS = 300;
+    private static final int WINDOW_CHUNKS = 8;
+    private static final long NOT_READY = Long.MAX_VALUE;
+
+    /** A follower that has acknowledged what the leader held this long ago counts as caught up. */
+    private static final long LAG_SAMPLE_MILLIS = 200;
+
+    private final RaftGroup group;
+    private final Peer peer;
+    private long nextIndex;
+    private long matchIndex;
+
+    /** The highest index that the follower acknowledged while it was trusted. */
+    private long quorumIndex;
+
+    /** The entries after this index count against the window. */
+    private long windowBaseIndex;
+
+    private long lastHintIndex = -1;
+    private boolean probing;
+
+    /** When to send the next probe, or when streaming, when to give up waiting for an acknowledgement. */
+    private long deadlineMillis;
+
+    private boolean caughtUp;
+    private long sampledLastIndex;
+    private long nextSampleMillis;
+    private long readySinceMillis = NOT_READY;
+
+    Replicator(RaftGroup group, Peer peer, boolean probing) {
+        this.group = group;
+        this.peer = peer;
+        this.probing = probing;
+        nextIndex = group.log.getLastIndex() + 1;
+        windowBaseIndex = nextIndex - 1;
+        sampledLastIndex = nextIndex;
+        deadlineMillis = probing ? 0 : group.context.getNowMillis() + ACKNOWLEDGEMENT_TIMEOUT_MILLIS;
+    }
+
+    Peer getPeer() {
+        return peer;
+    }
+
+    long getMatchIndex() {
+        return matchIndex;
+    }
+
+    long getQuorumIndex() {
+        return quorumIndex;
+    }
+
+    boolean isCaughtUp() {
+        return caughtUp;
+    }
+
+    /** Returns whether the follower has been able to take over for at least {@code durationMillis}. */
+    boolean isReadyFor(long durationMillis) {
+        return caughtUp && peer.isHealthy() && readySinceMillis <= group.context.getNowMillis() - durationMillis;
+    }
+
+    void receiveClaimReply(ClaimReply reply) {
+        boolean ready = reply.getReady() && peer.isHealthy();
+        readySinceMillis = ready ? Math.min(readySinceMillis, group.context.getNowMillis()) : NOT_READY;
+    }
+
+    void receiveAppendReply(AppendReply reply) {
+        if (reply.getAccepted()) {
+            if (!reply.getRecovering()) {
+                quorumIndex = Math.max(quorumIndex, reply.getIndex());
+            }
+            if (reply.getIndex() > matchIndex || (probing && reply.getIndex() == matchIndex)) {
+                matchIndex = reply.getIndex();
+                windowBaseIndex = matchIndex;
+                nextIndex = probing ? matchIndex + 1 : Math.max(nextIndex, matchIndex + 1);
+                probing = false;
+                deadlineMillis = group.context.getNowMillis() + ACKNOWLEDGEMENT_TIMEOUT_MILLIS;
+            }
+        } else if (reply.getIndex() > matchIndex && (!probing || reply.getIndex() == nextIndex - 1)) {
+            probing = true;
+            nextIndex = Math.max(matchIndex, Math.min(reply.getIndex() - 1, reply.getHintIndex())) + 1;
+            // A follower that is merging, or that makes no progress, is asked again at the normal interval.
+            if (reply.getIndex() > group.log.getBaseIndex() && reply.getHintIndex() != lastHintIndex) {
+                sendProbe();
+            }
+            lastHintIndex = reply.getHintIndex();
+        }
+    }
+
+    void tick() {
+        long nowMillis = group.context.getNowMillis();
+        if (nowMillis >= nextSampleMillis) {
+            caughtUp = peer.isReachable() && quorumIndex >= sampledLastIndex;
+            sampledLastIndex = group.log.getLastIndex();
+            nextSampleMillis = nowMillis + LAG_SAMPLE_MILLIS;
+            readySinceMillis = caughtUp ? readySinceMillis : NOT_READY;
+        }
+        if (nowMillis >= deadlineMillis && (probing || quorumIndex < nextIndex - 1)) {
+            probing = true;
+            sendProbe();
+        }
+    }
+
+    /** Sends the entries that fit the window, or with {@code announceCommit} at least the commit index. */
+    void flush(boolean announceCommit) {
+        RaftLog log = group.log;
+        if (probing || (nextIndex > log.getLastIndex() && !announceCommit) || !mayReceive()) {
+            return;
+        }
+        if (nextIndex <= log.getBaseIndex()) {
+            probing = true;
+            sendProbe();
+            return;
+        }
+        if (windowBaseIndex == nextIndex - 1) {
+            deadlineMillis = group.context.getNowMillis() + ACKNOWLEDGEMENT_TIMEOUT_MILLIS;
+        }
+        int chunkBytes = group.context.getSettings().chunkBytes();
+        boolean sent = false;
+        while (nextIndex <= log.getLastIndex()
+                && log.countBytes(windowBaseIndex, nextIndex - 1) < (long) WINDOW_CHUNKS * chunkBytes) {
+            Append.Builder append = createAppend();
+            do {
+                append.addEntries(log.get(nextIndex++).getEncoded());
+            } while (nextIndex <= log.getLastIndex()
+                    && log.countBytes(append.getPreviousIndex(), nextIndex) <= chunkBytes);
+            peer.send(group.createMessage().setAppend(append));
+            sent = true;
+        }
+        if (announceCommit && !sent) {
+            peer.send(group.createMessage().setAppend(createAppend()));
+        }
+    }
+
+    private void sendProbe() {
+        deadlineMillis = group.context.getNowMillis() + PROBE_INTERVAL_MILLIS;
+        nextIndex = Math.max(nextIndex, group.log.getBaseIndex() + 1);
+        if (mayReceive()) {
+            peer.send(group.createMessage().setAppend(createAppend()));
+        }
+    }
+
+    private boolean mayReceive() {
+        return peer.isReachable() && group.stateMachine.isHolder(peer);
+    }
+
+    private Append.Builder createAppend() {
+        return Append.newBuilder()
+                .setTerm(group.state.getTerm())
+                .setPreviousIndex(nextIndex - 1)
+                .setPreviousTerm(group.log.getTerm(nextIndex - 1))
+                .setTruncated(nextIndex - 1 == group.log.getBaseIndex())
+                .setCommitIndex(group.getCommitIndex())
+                .setLastIndex(group.log.getLastIndex());
+    }
+}

@@ -1,0 +1,68 @@
+package io.domicile.core.raft;
+
+import io.domicile.core.runtime.Counter;
+import io.domicile.protocol.wire.Handover;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands leadership to the home replica once it has caught up, or to any follower when this shard is unhealthy. The
+ * leader stops proposing, waits until the successor has its whole log, and steps down before it tells the successor.
+ */
+final class Succession {
+    /** How long the home replica must be ready, so that a flapping node does not take its groups back. */
+    private static final long FAILBACK_DELAY_MILLIS = 1_000;
+
+    private static final long TIMEOUT_MILLIS = 150;
+    private static final long RETRY_MILLIS = 1_000;
+
+    private final RaftGroup group;
+    private final List<Replicator> replicators;
+    private @Nullable Replicator successor;
+
+    /** The end of the running handover, or else the earliest start of the next. */
+    private long deadlineMillis;
+
+    Succession(RaftGroup group, List<Replicator> replicators) {
+        this.group = group;
+        this.replicators = replicators;
+    }
+
+    boolean isInProgress() {
+        return successor != null;
+    }
+
+    void tick() {
+        long nowMillis = group.context.getNowMillis();
+        if (nowMillis < deadlineMillis) {
+            return;
+        }
+        if (successor != null) {
+            successor = null;
+            deadlineMillis = nowMillis + RETRY_MILLIS;
+            group.context.count(Counter.HANDOVERS_CANCELLED);
+            group.stateMachine.notifyLeadershipChange(group);
+            return;
+        }
+        boolean healthy = group.context.isHealthy();
+        for (Replicator replicator : replicators) {
+            boolean home = replicator.getPeer().getRegion() == group.getHome();
+            if (healthy ? home && replicator.isReadyFor(FAILBACK_DELAY_MILLIS) : replicator.isReadyFor(0)) {
+                successor = replicator;
+                deadlineMillis = nowMillis + TIMEOUT_MILLIS;
+            }
+        }
+    }
+
+    void flush() {
+        long lastIndex = group.log.getLastIndex();
+        if (successor != null && successor.getQuorumIndex() == lastIndex && group.getCommitIndex() == lastIndex) {
+            group.stepDown();
+            group.election.postpone(TIMEOUT_MILLIS);
+            successor
+                    .getPeer()
+                    .send(group.createMessage()
+                            .setHandover(Handover.newBuilder().setTerm(group.state.getTerm())));
+        }
+    }
+}

@@ -1,0 +1,192 @@
+package io.domicile.core.request;
+
+import io.domicile.core.move.Locator;
+import io.domicile.core.move.MoveDriver;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.peer.Peer;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Residence;
+import io.domicile.protocol.wire.Response;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a request at the customer's accepting home. A read sees applied state. A write is evaluated against applied plus
+ * pending state, so writes to one record pipeline, and is answered once everything that it saw or wrote is committed.
+ */
+final class CommandExecutor {
+    private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
+
+    private final ShardContext context;
+    private final Locator locator;
+    private final Deduplicator deduplicator;
+    private final PlacementCommands placements;
+
+    CommandExecutor(ShardContext context, MoveDriver driver, Locator locator) {
+        this.context = context;
+        this.locator = locator;
+        deduplicator = new Deduplicator(context);
+        placements = new PlacementCommands(context, driver);
+    }
+
+    Response.Builder confirmResidence(CustomerHeader header) {
+        return markResidence(placements.describe(header.getPlacement()), header);
+    }
+
+    /** Answers {@code request}, now or later, or returns false if it must wait for the customer's next change. */
+    boolean execute(OwnedCustomer customer, Request request, Consumer<Response.Builder> responder) {
+        CustomerHeader header = customer.getAppliedHeader();
+        Residence residence = header.getPlacement().getResidence();
+        if (request.hasGetMove()) {
+            responder.accept(placements.getMove(customer, request.getGetMove().getAttempt()));
+        } else if (request.hasAbortMove()) {
+            Change.Builder change = customer.createChange();
+            Response.Builder response =
+                    placements.abortMove(customer, request.getAbortMove().getAttempt(), change);
+            if (change.getHeader().hasPlacement()) {
+                propose(customer, change, response, responder);
+            } else {
+                responder.accept(response);
+            }
+        } else if (residence == Residence.RESIDENCE_PREPARED) {
+            return false;
+        } else if (!Customers.isResident(header) && !(request.hasCreateCustomer() && header.getSequence() == 0)) {
+            answerAbsent(customer, request, responder);
+        } else if (!Requests.isWrite(request)) {
+            responder.accept(markResidence(read(customer, request), header));
+        } else if (residence == Residence.RESIDENCE_FROZEN) {
+            return false;
+        } else {
+            write(customer, request, responder);
+        }
+        return true;
+    }
+
+    private void answerAbsent(OwnedCustomer customer, Request request, Consumer<Response.Builder> responder) {
+        Response.Builder response = null;
+        if (request.hasCreateCustomer()) {
+            response = placements.create(customer, request.getCreateCustomer(), customer.createChange());
+        } else if (request.hasStartMove()) {
+            response = placements.findDeparture(customer, request.getStartMove());
+        }
+        if (response == null) {
+            response = Failures.describeAbsence(
+                    customer.getAppliedHeader(),
+                    request.getIssuer(),
+                    context.getJurisdiction().name());
+        }
+        if (request.hasLocate() && response.getFailure().getCode() == FailureCode.FAILURE_CODE_WRONG_JURISDICTION) {
+            locator.locate(customer.getDigest(), response.getFailure(), responder);
+        } else {
+            responder.accept(response);
+        }
+    }
+
+    private Response.Builder read(OwnedCustomer customer, Request request) {
+        return switch (request.getCommandCase()) {
+            case TRANSACTION ->
+                new TransactionEvaluator(
+                                customer::getAppliedRecord,
+                                customer.getAppliedHeader().getVersion())
+                        .evaluate(request.getTransaction());
+            case SCAN ->
+                Response.newBuilder()
+                        .setScan(ScanPage.read(context.getHost().store(), customer.getDigest(), request.getScan()));
+            default -> placements.describe(customer.getPlacement());
+        };
+    }
+
+    private void write(OwnedCustomer customer, Request request, Consumer<Response.Builder> responder) {
+        Response.Builder refusal = checkAdmission(customer, request);
+        if (refusal != null) {
+            context.count(Counter.REQUESTS_SHED);
+            responder.accept(refusal);
+            return;
+        }
+        Change.Builder change = customer.createChange();
+        Response.Builder response = deduplicator.findAnswer(customer, request);
+        boolean evaluated = response == null;
+        if (response == null) {
+            response = evaluate(customer, request, change);
+        }
+        boolean mismatch = response.getFailure().getCode() == FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH;
+        if (response.hasFailure() && request.getAfterUnknownOutcome() && (evaluated || mismatch)) {
+            // An earlier attempt may still arrive. Recording the failure makes it definite.
+            context.count(Counter.FAILURES_FENCED);
+            response.getFailureBuilder().setFenced(true);
+        } else if (response.hasFailure() || !evaluated) {
+            Response.Builder answer = markResidence(response, customer.getAppliedHeader());
+            customer.awaitPending(committed -> responder.accept(
+                    committed ? answer : Failures.createUnavailable("the leader changed during the request")));
+            return;
+        }
+        if (!change.getClear()) {
+            deduplicator.recordAnswer(change, request, response.build());
+        }
+        propose(customer, change, response, responder);
+    }
+
+    private Response.Builder evaluate(OwnedCustomer customer, Request request, Change.Builder change) {
+        return switch (request.getCommandCase()) {
+            case CREATE_CUSTOMER -> placements.create(customer, request.getCreateCustomer(), change);
+            case REHOME -> placements.rehome(customer, request.getRehome(), change);
+            case START_MOVE -> placements.startMove(customer, request.getStartMove(), change);
+            default -> {
+                long version = customer.getLatestHeader().getVersion() + 1;
+                TransactionEvaluator evaluator = new TransactionEvaluator(customer::getLatestRecord, version);
+                Response.Builder response = evaluator.evaluate(request.getTransaction());
+                if (!response.hasFailure()) {
+                    change.addAllMutations(evaluator.getMutations())
+                            .getHeaderBuilder()
+                            .setVersion(version);
+                }
+                yield response;
+            }
+        };
+    }
+
+    /** Returns why the write cannot be accepted now, or null. An erase is accepted on a full disk, since it frees space. */
+    private Response.@Nullable Builder checkAdmission(OwnedCustomer customer, Request request) {
+        boolean erase = request.hasStartMove()
+                && request.getStartMove().getDestinationJurisdiction().isEmpty();
+        Peer firstPeer = customer.getPartition().getPeers().getFirst();
+        Peer secondPeer = customer.getPartition().getPeers().getLast();
+        if (!erase && !(context.hasCapacity() && (firstPeer.hasCapacity() || secondPeer.hasCapacity()))) {
+            return Failures.createUnavailable("too few replicas have free disk space");
+        }
+        if (customer.countGroupProposals() >= context.getSettings().maxPendingRequests()
+                || customer.getLeader().getUncommittedBytes() >= MAX_UNCOMMITTED_BYTES
+                || context.isBacklogged()) {
+            return Failures.create(FailureCode.FAILURE_CODE_OVERLOADED, "too many writes are in progress");
+        }
+        return null;
+    }
+
+    private static void propose(
+            OwnedCustomer customer,
+            Change.Builder change,
+            Response.Builder response,
+            Consumer<Response.Builder> responder) {
+        markResidence(response, change.getHeaderBuilder().hasPlacement() ? change.getHeader() : customer.getAppliedHeader());
+        customer.propose(
+                change,
+                committed -> responder.accept(
+                        committed
+                                ? response
+                                : Failures.create(
+                                        FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN,
+                                        "the leader changed before the write was committed")));
+    }
+
+    private static Response.Builder markResidence(Response.Builder response, CustomerHeader header) {
+        return response.setResident(Customers.isResident(header))
+                .setHome(header.getPlacement().getHome());
+    }
+}

@@ -1,0 +1,108 @@
+package io.domicile.core.request;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.protocol.wire.StoredResult;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies each write at most once. A write's result is stored in the same change, as an expiring record of the customer
+ * under the idempotency key, or else under the request id. It therefore travels with the customer.
+ */
+final class Deduplicator {
+    private static final int FINGERPRINT_BYTES = 16;
+
+    private final ShardContext context;
+    private final MessageDigest sha256;
+
+    Deduplicator(ShardContext context) {
+        this.context = context;
+        try {
+            sha256 = MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("the JDK lacks SHA-256", e);
+        }
+    }
+
+    /** Returns the answer that an earlier request has determined, or null if {@code request} is new. */
+    Response.@Nullable Builder findAnswer(OwnedCustomer customer, Request request) {
+        CustomerHeader header = customer.getLatestHeader();
+        long createdAtMillis = request.getRequestId().getCreatedAtMillis();
+        if (createdAtMillis + Limits.REQUEST_ID_RETENTION_MILLIS <= header.getWatermarkMillis()) {
+            context.count(Counter.REQUEST_IDS_EXPIRED);
+            return Failures.createInvalid("the request id is older than " + Limits.REQUEST_ID_RETENTION_MILLIS
+                    + " ms; check the client's clock");
+        }
+        StoredRecord record = createdAtMillis <= header.getLatestRequestMillis()
+                ? customer.getLatestRecord(SystemKeys.forRequestId(request.getRequestId()))
+                : null;
+        if (record == null && !request.getIdempotencyKey().isEmpty()) {
+            record = customer.getLatestRecord(SystemKeys.forIdempotencyKey(request.getIdempotencyKey()));
+        }
+        return record == null ? null : replay(record, request);
+    }
+
+    /** Adds the record that answers every later attempt of {@code request} with {@code response}. */
+    void recordAnswer(Change.Builder change, Request request, Response response) {
+        CustomerHeader.Builder header = change.getHeaderBuilder();
+        long createdAtMillis = request.getRequestId().getCreatedAtMillis();
+        long wallMillis = context.getWallMillis();
+        // The lower of two clocks advances the watermark, so that one wrong clock expires nothing early.
+        header.setWatermarkMillis(Math.max(header.getWatermarkMillis(), Math.min(wallMillis, createdAtMillis)));
+        StoredResult.Builder result = StoredResult.newBuilder().setResponse(response.toByteString());
+        StoredRecord.Builder record = StoredRecord.newBuilder();
+        if (request.getIdempotencyKey().isEmpty() || response.hasFailure()) {
+            header.setLatestRequestMillis(Math.max(header.getLatestRequestMillis(), createdAtMillis));
+            record.setKey(SystemKeys.forRequestId(request.getRequestId()))
+                    .setExpiresAtMillis(createdAtMillis + Limits.REQUEST_ID_RETENTION_MILLIS);
+        } else {
+            long retentionMillis =
+                    Math.max(context.getSettings().idempotencyRetentionMillis(), Limits.REQUEST_ID_RETENTION_MILLIS);
+            long latestClockMillis = Math.max(header.getWatermarkMillis(), Math.max(wallMillis, createdAtMillis));
+            result.setFingerprint(computeFingerprint(request));
+            record.setKey(SystemKeys.forIdempotencyKey(request.getIdempotencyKey()))
+                    .setExpiresAtMillis(latestClockMillis + retentionMillis);
+        }
+        change.addMutations(record.setValue(result.build().toByteString()));
+    }
+
+    private Response.Builder replay(StoredRecord record, Request request) {
+        try {
+            StoredResult result = StoredResult.parseFrom(record.getValue());
+            if (!result.getFingerprint().isEmpty() && !result.getFingerprint().equals(computeFingerprint(request))) {
+                return Failures.create(
+                        FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH,
+                        "the idempotency key was already used with a different request");
+            }
+            context.count(Counter.RESULTS_REPLAYED);
+            return Response.newBuilder().mergeFrom(result.getResponse());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a stored result does not decode", e);
+        }
+    }
+
+    private ByteString computeFingerprint(Request request) {
+        MessageLite command =
+                switch (request.getCommandCase()) {
+                    case CREATE_CUSTOMER -> request.getCreateCustomer();
+                    case REHOME -> request.getRehome();
+                    case START_MOVE -> request.getStartMove();
+                    default -> request.getTransaction();
+                };
+        sha256.update((byte) request.getCommandCase().getNumber());
+        return ByteString.copyFrom(sha256.digest(command.toByteArray()), 0, FINGERPRINT_BYTES);
+    }
+}

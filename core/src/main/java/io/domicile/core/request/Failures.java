@@ -1,0 +1,44 @@
+package io.domicile.core.request;
+
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.Residence;
+import io.domicile.protocol.wire.Response;
+
+/** Builds failure responses. Their details never hold contents. */
+final class Failures {
+    private Failures() {}
+
+    static Response.Builder create(FailureCode code, String detail) {
+        return Response.newBuilder().setFailure(Requests.createFailure(code, detail));
+    }
+
+    static Response.Builder createInvalid(String detail) {
+        return create(FailureCode.FAILURE_CODE_INVALID_ARGUMENT, detail);
+    }
+
+    static Response.Builder createUnavailable(String detail) {
+        return create(FailureCode.FAILURE_CODE_UNAVAILABLE, detail);
+    }
+
+    /** Says why a customer who is not resident cannot be served. Only the issuer knows that an id is unused. */
+    static Response.Builder describeAbsence(CustomerHeader header, String issuer, String localJurisdiction) {
+        Placement placement = header.getPlacement();
+        if (placement.getResidence() == Residence.RESIDENCE_PREPARED) {
+            return create(FailureCode.FAILURE_CODE_MOVING, "the customer is moving into " + localJurisdiction);
+        }
+        String hint = placement.getHintJurisdiction().isEmpty() ? issuer : placement.getHintJurisdiction();
+        if (placement.getErased() || hint.equals(localJurisdiction)) {
+            return create(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND, "the customer does not exist");
+        }
+        return Response.newBuilder()
+                .setFailure(Failure.newBuilder()
+                        .setCode(FailureCode.FAILURE_CODE_WRONG_JURISDICTION)
+                        .setDetail("the customer does not reside in " + localJurisdiction + "; ask in " + hint)
+                        .setHintJurisdiction(hint)
+                        .setHintEpoch(placement.getEpoch()));
+    }
+}

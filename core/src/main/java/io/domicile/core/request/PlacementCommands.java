@@ -1,0 +1,147 @@
+package io.domicile.core.request;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.move.MoveDriver;
+import io.domicile.core.move.Moves;
+import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.CreateCustomer;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.PlacementOrBuilder;
+import io.domicile.protocol.wire.PlacementResult;
+import io.domicile.protocol.wire.Rehome;
+import io.domicile.protocol.wire.Residence;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.StartMove;
+import io.domicile.protocol.wire.StoredRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates the commands that create a customer or change its placement. Each edits {@code change} only on success. */
+final class PlacementCommands {
+    private final ShardContext context;
+    private final MoveDriver driver;
+
+    PlacementCommands(ShardContext context, MoveDriver driver) {
+        this.context = context;
+        this.driver = driver;
+    }
+
+    Response.Builder describe(PlacementOrBuilder placement) {
+        return Response.newBuilder()
+                .setPlacement(PlacementResult.newBuilder()
+                        .setJurisdiction(context.getJurisdiction().name())
+                        .setHome(placement.getHome())
+                        .setEpoch(placement.getEpoch())
+                        .setPinned(placement.getPinned()));
+    }
+
+    Response.Builder create(OwnedCustomer customer, CreateCustomer command, Change.Builder change) {
+        if (customer.getAppliedHeader().getSequence() != 0) {
+            return Failures.create(FailureCode.FAILURE_CODE_CUSTOMER_EXISTS, "the customer id is already in use");
+        }
+        Placement.Builder placement = Placement.newBuilder()
+                .setResidence(Residence.RESIDENCE_RESIDENT)
+                .setHome(command.getHome())
+                .setEpoch(1);
+        change.getHeaderBuilder().setPlacement(placement);
+        change.addMutations(StoredRecord.newBuilder()
+                .setKey(SystemKeys.CUSTOMER_ID)
+                .setValue(ByteString.copyFromUtf8(command.getCustomerId())));
+        return describe(placement);
+    }
+
+    /** Releases the customer to the group of the new home. No record is copied. */
+    Response.Builder rehome(OwnedCustomer customer, Rehome command, Change.Builder change) {
+        if (Moves.findUndecided(customer.getPlacement()) != null) {
+            return refuseDuringMove();
+        }
+        Placement.Builder placement = customer.getPlacement().toBuilder();
+        if (command.getHome() != placement.getHome()) {
+            context.count(Counter.REHOMES);
+            placement.setHome(command.getHome()).setEpoch(placement.getEpoch() + 1);
+        }
+        if (command.hasPinned()) {
+            placement.setPinned(command.getPinned());
+        }
+        change.getHeaderBuilder().setPlacement(placement);
+        return describe(placement);
+    }
+
+    Response.Builder startMove(OwnedCustomer customer, StartMove command, Change.Builder change) {
+        String destination = command.getDestinationJurisdiction();
+        if (destination.equals(context.getJurisdiction().name())) {
+            return Failures.createInvalid("the customer already resides in " + destination + "; use rehome");
+        }
+        if (!destination.isEmpty()
+                && context.getTopology().findJurisdiction(destination).isEmpty()) {
+            return Failures.createInvalid("the destination jurisdiction does not exist");
+        }
+        Placement placement = customer.getPlacement();
+        Move undecided = Moves.findUndecided(placement);
+        if (undecided != null) {
+            return isSameMove(undecided, command) ? describeMove(customer, undecided) : refuseDuringMove();
+        }
+        context.count(Counter.MOVES_STARTED);
+        Move.Builder move = Move.newBuilder()
+                .setAttempt(placement.getAttempt() + 1)
+                .setDestinationJurisdiction(destination)
+                .setDestinationHome(command.getDestinationHome())
+                .setArrivalAttempt(customer.getAppliedHeader().getGeneration())
+                .setEpoch(placement.getEpoch())
+                .setStartedAtMillis(context.getWallMillis());
+        if (destination.isEmpty()) {
+            Moves.commit(change, placement, move.build());
+        } else {
+            Moves.putMove(change, placement.toBuilder().setAttempt(move.getAttempt()), move);
+        }
+        return describeMove(customer, change.getHeader().getPlacement().getMovesList().getLast());
+    }
+
+    /** Returns the move that took an absent customer away, if {@code command} asks for the same one. */
+    Response.@Nullable Builder findDeparture(OwnedCustomer customer, StartMove command) {
+        Move move = Moves.find(customer.getPlacement(), customer.getPlacement().getAttempt());
+        return move != null && Moves.isCommitted(move) && isSameMove(move, command)
+                ? describeMove(customer, move)
+                : null;
+    }
+
+    Response.Builder getMove(OwnedCustomer customer, int attempt) {
+        Move move = Moves.find(customer.getPlacement(), attempt);
+        return move == null || move.getInbound()
+                ? Failures.create(
+                        FailureCode.FAILURE_CODE_RECORD_NOT_FOUND,
+                        "no move with this id started in "
+                                + context.getJurisdiction().name())
+                : describeMove(customer, move);
+    }
+
+    Response.Builder abortMove(OwnedCustomer customer, int attempt, Change.Builder change) {
+        Move move = Moves.find(customer.getPlacement(), attempt);
+        if (move != null && Moves.isCommitted(move)) {
+            return Failures.create(
+                    FailureCode.FAILURE_CODE_CONDITION_FAILED, "the move has cut over and can no longer be aborted");
+        }
+        if (move == null || !Moves.isUndecided(move)) {
+            return getMove(customer, attempt);
+        }
+        Moves.abort(change, customer.getPlacement(), move);
+        return describeMove(customer, change.getHeader().getPlacement().getMovesList().getLast());
+    }
+
+    private static boolean isSameMove(Move move, StartMove command) {
+        return move.getDestinationJurisdiction().equals(command.getDestinationJurisdiction())
+                && move.getDestinationHome() == command.getDestinationHome();
+    }
+
+    private Response.Builder describeMove(OwnedCustomer customer, Move move) {
+        return Response.newBuilder().setMove(driver.describe(customer, move));
+    }
+
+    private static Response.Builder refuseDuringMove() {
+        return Failures.create(FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS, "another move of the customer is in progress");
+    }
+}

@@ -1,0 +1,76 @@
+package io.domicile.core.request;
+
+import io.domicile.core.partition.Partition;
+import io.domicile.core.peer.Peer;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.protocol.wire.RelayedRequest;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Carries requests to a leader that the client cannot reach itself, inside the jurisdiction and for one hop. */
+final class Relay {
+    private static final long TIMEOUT_MILLIS = 1_500;
+
+    private record Call(Peer leader, long deadlineMillis, Consumer<Response.Builder> responder) {}
+
+    private record LastCall(long session, long callId) {}
+
+    private final ShardContext context;
+    private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private final Map<Peer, LastCall> lastReceivedCalls = new HashMap<>();
+    private long lastCallId;
+
+    Relay(ShardContext context) {
+        this.context = context;
+    }
+
+    boolean isFull() {
+        return calls.size() >= context.getSettings().maxPendingRequests();
+    }
+
+    void send(Partition partition, Peer leader, Request request, boolean admin, Consumer<Response.Builder> responder) {
+        context.count(Counter.REQUESTS_RELAYED);
+        calls.put(++lastCallId, new Call(leader, context.getNowMillis() + TIMEOUT_MILLIS, responder));
+        RelayedRequest.Builder relayed = RelayedRequest.newBuilder()
+                .setRequest(request.toBuilder().setCallId(lastCallId).setRelay(false))
+                .setAdmin(admin);
+        leader.sendBulk(
+                PeerMessage.newBuilder().setPartition(partition.getIndex()).setRelayedRequest(relayed));
+    }
+
+    /** Returns false for a repeated message. A second execution could follow a failure that was reported as definite. */
+    boolean acceptOnce(Peer from, Request request) {
+        LastCall last = lastReceivedCalls.get(from);
+        if (last != null && last.session() == from.getSession() && request.getCallId() <= last.callId()) {
+            return false;
+        }
+        lastReceivedCalls.put(from, new LastCall(from.getSession(), request.getCallId()));
+        return true;
+    }
+
+    void receiveResponse(Response response) {
+        Call call = calls.remove(response.getCallId());
+        if (call != null) {
+            call.responder().accept(response.toBuilder());
+        }
+    }
+
+    void tick() {
+        calls.values().removeIf(call -> {
+            boolean lost = context.getNowMillis() >= call.deadlineMillis()
+                    || !call.leader().isReachable();
+            if (lost) {
+                call.responder()
+                        .accept(Failures.create(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN, "the leader did not answer"));
+            }
+            return lost;
+        });
+    }
+}

@@ -1,0 +1,224 @@
+package io.domicile.core.request;
+
+import io.domicile.core.host.Responder;
+import io.domicile.core.move.Locator;
+import io.domicile.core.move.MoveDriver;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.partition.Partition;
+import io.domicile.core.partition.Partitions;
+import io.domicile.core.partition.RoutedTask;
+import io.domicile.core.partition.Router;
+import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.Session;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.protocol.wire.Redirect;
+import io.domicile.protocol.wire.RelayedRequest;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Residence;
+import io.domicile.protocol.wire.Response;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a client's request, and gets it to the customer's accepting home or tells the client where that is. */
+public final class RequestHandler {
+    private static final long ISOLATION_MILLIS = 1_500;
+
+    /** A leader that has been silent for longer is probably dead, so a request waits for its successor instead. */
+    private static final long MAX_RELAY_SILENCE_MILLIS = 200;
+
+    /** The year 3000. It keeps expiry times far from overflow. */
+    private static final long MAX_REQUEST_TIME_MILLIS = 32_503_680_000_000L;
+
+    private final ShardContext context;
+    private final Session session;
+    private final Partitions partitions;
+    private final Customers customers;
+    private final Router router;
+    private final CommandExecutor executor;
+    private final Relay relay;
+    private final Function<Request, Response.Builder> operatorCommands;
+    private final Set<String> jurisdictionNames = new HashSet<>();
+
+    public RequestHandler(
+            ShardContext context,
+            Session session,
+            Partitions partitions,
+            Customers customers,
+            Router router,
+            MoveDriver driver,
+            Locator locator,
+            Function<Request, Response.Builder> operatorCommands) {
+        this.context = context;
+        this.session = session;
+        this.partitions = partitions;
+        this.customers = customers;
+        this.router = router;
+        this.operatorCommands = operatorCommands;
+        executor = new CommandExecutor(context, driver, locator);
+        relay = new Relay(context);
+        context.getTopology().jurisdictions().forEach(jurisdiction -> jurisdictionNames.add(jurisdiction.name()));
+    }
+
+    public void receive(Request request, Role role, Responder responder) {
+        context.count(Counter.REQUESTS);
+        ClientTask task = new ClientTask(request, role, responder);
+        if (role == Role.APP && Requests.needsAdmin(request)) {
+            task.accept(Failures.create(FailureCode.FAILURE_CODE_PERMISSION_DENIED, "the request needs role admin"));
+            return;
+        }
+        if (request.hasGetShardStatus() || request.hasRetireDisk()) {
+            task.accept(operatorCommands.apply(request));
+            return;
+        }
+        Digest digest = Requests.getDigest(request);
+        Response.Builder answer = validate(request, digest);
+        if (answer == null && request.hasProbe()) {
+            answer = confirmLocally(digest);
+        }
+        if (answer == null) {
+            router.dispatch(task);
+        } else {
+            task.accept(answer);
+        }
+    }
+
+    public void receiveRelayedRequest(Partition partition, Peer from, RelayedRequest relayed) {
+        if (relay.acceptOnce(from, relayed.getRequest())) {
+            long requesterSession = from.getSession();
+            receive(relayed.getRequest(), relayed.getAdmin() ? Role.ADMIN : Role.APP, response -> {
+                if (from.getSession() == requesterSession) {
+                    from.sendBulk(PeerMessage.newBuilder()
+                            .setPartition(partition.getIndex())
+                            .setRelayedResponse(response));
+                }
+            });
+        }
+    }
+
+    public void receiveRelayedResponse(Response response) {
+        relay.receiveResponse(response);
+    }
+
+    public void tick() {
+        relay.tick();
+    }
+
+    private Response.@Nullable Builder validate(Request request, Digest digest) {
+        Failure failure = Requests.validate(request);
+        if (failure != null) {
+            return Response.newBuilder().setFailure(failure);
+        }
+        if (!partitions.contains(digest)) {
+            return Failures.createInvalid("shard " + context + " has no replica of the customer's partition");
+        }
+        // A move id holds only the digest, so requests by move id name no issuer.
+        if (!jurisdictionNames.contains(request.getIssuer()) && !request.hasGetMove() && !request.hasAbortMove()) {
+            return Failures.createInvalid("the customer id does not start with the name of a jurisdiction");
+        }
+        long createdAtMillis = request.getRequestId().getCreatedAtMillis();
+        if (Requests.isWrite(request) && (createdAtMillis <= 0 || createdAtMillis > MAX_REQUEST_TIME_MILLIS)) {
+            return Failures.createInvalid("a write needs a request id with its creation time");
+        }
+        String jurisdiction = context.getJurisdiction().name();
+        if (request.hasCreateCustomer()
+                && !request.getCreateCustomer().getCustomerId().startsWith(jurisdiction + ":")) {
+            return Failures.createInvalid("jurisdiction " + jurisdiction + " creates only the ids that it issues");
+        }
+        return null;
+    }
+
+    /**
+     * Confirms residence from this replica's state, however old. That is safe because a move is not done until this
+     * replica has applied its commit and the confirmation has expired.
+     */
+    private Response.@Nullable Builder confirmLocally(Digest digest) {
+        CustomerHeader header = customers.getHeader(digest);
+        return Customers.isResident(header) && isTrusted(partitions.get(digest))
+                ? executor.confirmResidence(header)
+                : null;
+    }
+
+    private boolean isTrusted(Partition partition) {
+        return session.isSettled() && !partition.isRecovering();
+    }
+
+    private final class ClientTask extends RoutedTask implements Consumer<Response.Builder> {
+        private final Request request;
+        private final Role role;
+        private final Responder responder;
+
+        ClientTask(Request request, Role role, Responder responder) {
+            super(Requests.getDigest(request), request.getMinSequence(), request.getQuorumRead());
+            this.request = request;
+            this.role = role;
+            this.responder = responder;
+        }
+
+        @Override
+        public void accept(Response.Builder response) {
+            responder.respond(response.setCallId(request.getCallId()).build());
+        }
+
+        @Override
+        protected boolean execute(OwnedCustomer customer) {
+            return executor.execute(customer, request, this);
+        }
+
+        @Override
+        protected boolean redirect(Partition partition, CustomerHeader header, @Nullable Peer leader) {
+            if (leader != null && request.getRelay() && mayRelay(partition, header)) {
+                if (leader.getSilenceMillis() > MAX_RELAY_SILENCE_MILLIS) {
+                    return false;
+                }
+                Request relayed = request.toBuilder()
+                        .setMinSequence(Math.max(request.getMinSequence(), header.getSequence()))
+                        .build();
+                relay.send(partition, leader, relayed, role != Role.APP, this);
+                return true;
+            }
+            context.count(Counter.REDIRECTS);
+            Redirect.Builder redirect = Redirect.newBuilder()
+                    .setHome(header.getPlacement().getHome())
+                    .setSequence(header.getSequence())
+                    .setIsolated(
+                            partition.getPeers().stream().allMatch(peer -> peer.getSilenceMillis() > ISOLATION_MILLIS));
+            if (leader != null) {
+                redirect.setLeaderRegion(leader.getRegion());
+            }
+            accept(Response.newBuilder().setRedirect(redirect));
+            return true;
+        }
+
+        @Override
+        protected void refuse(CustomerHeader header, boolean overloaded) {
+            Residence residence = header.getPlacement().getResidence();
+            if (overloaded) {
+                accept(Failures.create(FailureCode.FAILURE_CODE_OVERLOADED, "too many requests are waiting"));
+            } else if (residence == Residence.RESIDENCE_FROZEN || residence == Residence.RESIDENCE_PREPARED) {
+                accept(Failures.create(FailureCode.FAILURE_CODE_MOVING, "the customer is moving between jurisdictions"));
+            } else {
+                accept(Failures.createUnavailable("the customer's home has no confirmed leader"));
+            }
+        }
+
+        /** Contents are forwarded only under the same residence check that a client makes. */
+        private boolean mayRelay(Partition partition, CustomerHeader header) {
+            boolean hasContents = Requests.needsResidence(request) || request.hasCreateCustomer();
+            boolean unused = request.hasCreateCustomer() && header.getSequence() == 0;
+            return !relay.isFull()
+                    && (!hasContents || (isTrusted(partition) && (unused || Customers.isResident(header))));
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package io.domicile.core.request;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.domicile.protocol.wire.RequestId;
+import java.nio.ByteBuffer;
+
+/** The keys of a customer's own bookkeeping. They start with 0xFF, so they sort after every UTF-8 key. */
+final class SystemKeys {
+    private static final byte PREFIX = (byte) 0xFF;
+
+    /** The lowest system key. */
+    static final ByteString FIRST = ByteString.copyFrom(new byte[] {PREFIX});
+
+    static final ByteString CUSTOMER_ID = ByteString.copyFrom(new byte[] {PREFIX, 'c'});
+
+    private SystemKeys() {}
+
+    static ByteString forRequestId(RequestId id) {
+        ByteBuffer key = ByteBuffer.allocate(2 + 3 * Long.BYTES).put(PREFIX).put((byte) 'r');
+        key.putLong(id.getCreatedAtMillis()).putLong(id.getClientId()).putLong(id.getCounter());
+        return UnsafeByteOperations.unsafeWrap(key.array());
+    }
+
+    static ByteString forIdempotencyKey(ByteString idempotencyKey) {
+        ByteBuffer key = ByteBuffer.allocate(2 + idempotencyKey.size()).put(PREFIX).put((byte) 'i');
+        idempotencyKey.copyTo(key);
+        return UnsafeByteOperations.unsafeWrap(key.array());
+    }
+}

@@ -1,0 +1,56 @@
+package io.domicile.core.runtime;
+
+import io.domicile.protocol.wire.LogRecord;
+import io.domicile.storage.WriteAheadLog;
+import java.util.ArrayDeque;
+
+/** Appends to the write-ahead log, and defers actions until what was appended before them is durable. */
+public final class Durability {
+    private static final long STALL_MILLIS = 2_000;
+
+    private record Action(long position, Runnable runnable) {}
+
+    private final WriteAheadLog log;
+    private final ArrayDeque<Action> actions = new ArrayDeque<>();
+    private long lastDurablePosition;
+    private long lastProgressMillis;
+    private boolean stalled;
+
+    Durability(WriteAheadLog log) {
+        this.log = log;
+    }
+
+    public void append(LogRecord record) {
+        log.append(record.toByteString());
+    }
+
+    /** Runs {@code action} in a later {@link #runDueActions}, in the order of registration. */
+    public void runWhenDurable(Runnable action) {
+        actions.add(new Action(log.getLastPosition(), action));
+    }
+
+    /** Returns whether any action ran. */
+    public boolean runDueActions() {
+        long durablePosition = log.getDurablePosition();
+        boolean ran = false;
+        while (!actions.isEmpty() && actions.peek().position() <= durablePosition) {
+            actions.remove().runnable().run();
+            ran = true;
+        }
+        return ran;
+    }
+
+    /** Updates {@link #isStalled}. */
+    public void checkProgress(long nowMillis) {
+        long durablePosition = log.getDurablePosition();
+        if (durablePosition != lastDurablePosition || durablePosition == log.getLastPosition()) {
+            lastDurablePosition = durablePosition;
+            lastProgressMillis = nowMillis;
+        }
+        stalled = nowMillis - lastProgressMillis > STALL_MILLIS;
+    }
+
+    public boolean isStalled() {
+        return stalled;
+    }
+}
