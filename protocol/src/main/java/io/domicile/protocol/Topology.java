@@ -62,7 +62,9 @@ public record Topology(
                 require(!region.nodes().isEmpty(), "region " + region.name() + " has no node");
                 for (Node node : region.nodes()) {
                     requireNewName(names, node.name());
-                    require(node.id() >= 0 && nodeIds.add(node.id()), "node id " + node.id() + " is negative or reused");
+                    require(
+                            node.id() >= 0 && nodeIds.add(node.id()),
+                            "node id " + node.id() + " is negative or reused");
                 }
             }
         }
@@ -97,7 +99,9 @@ public record Topology(
         Location location = locateNode(nodeId);
         List<Integer> partitions = new ArrayList<>();
         for (int partition = 0; partition < partitionCount; partition++) {
-            if (getReplica(location.jurisdiction(), partition, location.regionIndex()).id() == nodeId) {
+            if (getReplica(location.jurisdiction(), partition, location.regionIndex())
+                            .id()
+                    == nodeId) {
                 partitions.add(partition);
             }
         }

@@ -98,7 +98,10 @@ public final class CatchUp {
             merge = null;
             awaitingCheckpoint.add(current.getPartition());
             checkpointer.requestCheckpoint(() -> {
-                LOG.info("{}: has merged partition {}", context, current.getPartition().getIndex());
+                LOG.info(
+                        "{}: has merged partition {}",
+                        context,
+                        current.getPartition().getIndex());
                 context.count(Counter.MERGES_FINISHED);
                 awaitingCheckpoint.remove(current.getPartition());
                 current.raiseBases();

@@ -67,7 +67,8 @@ final class Destination {
                 .setWatermarkMillis(chunk.getFinalState().getWatermarkMillis())
                 .setLatestRequestMillis(chunk.getFinalState().getLatestRequestMillis())
                 .setPlacement(customer.getPlacement().toBuilder()
-                        .setResidence(chunk.hasFinalState() ? Residence.RESIDENCE_PREPARED : Residence.RESIDENCE_STAGING)
+                        .setResidence(
+                                chunk.hasFinalState() ? Residence.RESIDENCE_PREPARED : Residence.RESIDENCE_STAGING)
                         .setHintJurisdiction(border.getJurisdiction(message.getOriginNodeId()))
                         .setEpoch(chunk.getEpoch())
                         .setStream(chunk.getStream())

@@ -241,7 +241,8 @@ public final class Partition implements StateMachine {
     private void handlePlacementChange(Digest digest, CustomerHeader previous, CustomerHeader header) {
         if (header.getGeneration() > previous.getGeneration()) {
             for (RaftGroup group : groups) {
-                context.count(Counter.ENTRIES_SCRUBBED, group.getState().getLog().scrub(digest, header.getGeneration()));
+                context.count(
+                        Counter.ENTRIES_SCRUBBED, group.getState().getLog().scrub(digest, header.getGeneration()));
             }
             if (previous.getPlacement().getResidence() != Residence.RESIDENCE_ABSENT) {
                 listener.requestPurge();

@@ -151,8 +151,9 @@ public final class PersistentState {
     }
 
     private void persistEntry(long index) {
-        IndexedEntry.Builder entry =
-                IndexedEntry.newBuilder().setIndex(index).setEntry(log.get(index).getEncoded());
+        IndexedEntry.Builder entry = IndexedEntry.newBuilder()
+                .setIndex(index)
+                .setEntry(log.get(index).getEncoded());
         durability.append(createRecord().setEntry(entry).build());
     }
 

@@ -95,7 +95,8 @@ public final class RaftGroup {
         if (storeDamaged || !state.hasBase()) {
             state.setTrust(Trust.TRUST_EMPTY);
             state.resetLog(LogBase.getDefaultInstance());
-        } else if (log.getLastIndex() == 0 && (replacementDisk || context.getHost().log().isDamaged())) {
+        } else if (log.getLastIndex() == 0
+                && (replacementDisk || context.getHost().log().isDamaged())) {
             state.setTrust(Trust.TRUST_EMPTY);
         } else if (untrusted) {
             distrust();

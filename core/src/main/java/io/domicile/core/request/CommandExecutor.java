@@ -174,7 +174,8 @@ final class CommandExecutor {
             Change.Builder change,
             Response.Builder response,
             Consumer<Response.Builder> responder) {
-        markResidence(response, change.getHeaderBuilder().hasPlacement() ? change.getHeader() : customer.getAppliedHeader());
+        markResidence(
+                response, change.getHeaderBuilder().hasPlacement() ? change.getHeader() : customer.getAppliedHeader());
         customer.propose(
                 change,
                 committed -> responder.accept(

@@ -95,13 +95,12 @@ final class Deduplicator {
     }
 
     private ByteString computeFingerprint(Request request) {
-        MessageLite command =
-                switch (request.getCommandCase()) {
-                    case CREATE_CUSTOMER -> request.getCreateCustomer();
-                    case REHOME -> request.getRehome();
-                    case START_MOVE -> request.getStartMove();
-                    default -> request.getTransaction();
-                };
+        MessageLite command = switch (request.getCommandCase()) {
+            case CREATE_CUSTOMER -> request.getCreateCustomer();
+            case REHOME -> request.getRehome();
+            case START_MOVE -> request.getStartMove();
+            default -> request.getTransaction();
+        };
         sha256.update((byte) request.getCommandCase().getNumber());
         return ByteString.copyFrom(sha256.digest(command.toByteArray()), 0, FINGERPRINT_BYTES);
     }

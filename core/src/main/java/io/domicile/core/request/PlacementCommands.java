@@ -98,7 +98,8 @@ final class PlacementCommands {
         } else {
             Moves.putMove(change, placement.toBuilder().setAttempt(move.getAttempt()), move);
         }
-        return describeMove(customer, change.getHeader().getPlacement().getMovesList().getLast());
+        return describeMove(
+                customer, change.getHeader().getPlacement().getMovesList().getLast());
     }
 
     /** Returns the move that took an absent customer away, if {@code command} asks for the same one. */
@@ -129,7 +130,8 @@ final class PlacementCommands {
             return getMove(customer, attempt);
         }
         Moves.abort(change, customer.getPlacement(), move);
-        return describeMove(customer, change.getHeader().getPlacement().getMovesList().getLast());
+        return describeMove(
+                customer, change.getHeader().getPlacement().getMovesList().getLast());
     }
 
     private static boolean isSameMove(Move move, StartMove command) {
@@ -142,6 +144,7 @@ final class PlacementCommands {
     }
 
     private static Response.Builder refuseDuringMove() {
-        return Failures.create(FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS, "another move of the customer is in progress");
+        return Failures.create(
+                FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS, "another move of the customer is in progress");
     }
 }

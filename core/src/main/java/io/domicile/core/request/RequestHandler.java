@@ -207,7 +207,8 @@ public final class RequestHandler {
             if (overloaded) {
                 accept(Failures.create(FailureCode.FAILURE_CODE_OVERLOADED, "too many requests are waiting"));
             } else if (residence == Residence.RESIDENCE_FROZEN || residence == Residence.RESIDENCE_PREPARED) {
-                accept(Failures.create(FailureCode.FAILURE_CODE_MOVING, "the customer is moving between jurisdictions"));
+                accept(Failures.create(
+                        FailureCode.FAILURE_CODE_MOVING, "the customer is moving between jurisdictions"));
             } else {
                 accept(Failures.createUnavailable("the customer's home has no confirmed leader"));
             }

@@ -23,7 +23,8 @@ final class SystemKeys {
     }
 
     static ByteString forIdempotencyKey(ByteString idempotencyKey) {
-        ByteBuffer key = ByteBuffer.allocate(2 + idempotencyKey.size()).put(PREFIX).put((byte) 'i');
+        ByteBuffer key =
+                ByteBuffer.allocate(2 + idempotencyKey.size()).put(PREFIX).put((byte) 'i');
         idempotencyKey.copyTo(key);
         return UnsafeByteOperations.unsafeWrap(key.array());
     }
