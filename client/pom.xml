@@ -23,5 +23,10 @@
       <groupId>io.domicile</groupId>
       <artifactId>domicile-transport</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-pkitesting</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,131 @@
+package io.domicile.client;
+
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.PlacementResult;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.RequestFrame;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.ResponseFrame;
+import io.domicile.transport.Acceptor;
+import io.domicile.transport.Connection;
+import io.domicile.transport.ConnectionListener;
+import io.domicile.transport.Credentials;
+import io.domicile.transport.EventLoops;
+import io.domicile.transport.Frames;
+import io.domicile.transport.TlsContexts;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoopGroup;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The three nodes of jurisdiction {@code eu} on loopback, with real TLS and scripted responses. */
+final class LoopbackCluster implements AutoCloseable {
+    private static final String HOST = "127.0.0.1";
+
+    final Topology topology;
+    volatile Function<Request, Response.Builder> script;
+    private final Path directory;
+    private final X509Bundle root = new CertificateBuilder()
+            .subject("CN=eu")
+            .setIsCertificateAuthority(true)
+            .buildSelfSigned();
+    private final List<EventLoopGroup> nodeLoops = new ArrayList<>();
+
+    LoopbackCluster(Path directory) throws Exception {
+        this.directory = directory;
+        List<ServerSocket> reservations = new ArrayList<>();
+        List<Topology.Jurisdiction> jurisdictions = new ArrayList<>();
+        for (String jurisdiction : List.of("eu", "us")) {
+            List<Topology.Region> regions = new ArrayList<>();
+            for (int number = 1; number <= 3; number++) {
+                ServerSocket reservation = new ServerSocket(0, 1, InetAddress.getByName(HOST));
+                reservations.add(reservation);
+                String region = jurisdiction + "-" + number;
+                Topology.Node node =
+                        new Topology.Node(reservations.size(), region + "-0", HOST, reservation.getLocalPort(), 0, 0);
+                regions.add(new Topology.Region(region, List.of(node)));
+            }
+            jurisdictions.add(new Topology.Jurisdiction(jurisdiction, regions));
+        }
+        topology = new Topology("bank", 4, 2, jurisdictions, List.of());
+        for (Topology.Region region : jurisdictions.get(0).regions()) {
+            Topology.Node node = region.nodes().get(0);
+            EventLoopGroup loops = EventLoops.createGroup(node.name(), 1);
+            nodeLoops.add(loops);
+            TlsContexts tls = TlsContexts.createLocal(issueCredentials(region.name(), "node", node.name()));
+            Acceptor acceptor = new Acceptor(tls, topology, new byte[] {1}, shard -> loops.next(), Responder::new);
+            reservations.remove(0).close();
+            acceptor.bind(loops, new InetSocketAddress(HOST, node.port())).sync();
+        }
+        for (ServerSocket reservation : reservations) {
+            reservation.close();
+        }
+    }
+
+    /** Returns a builder for a client in {@code eu-1} that knows all three endpoints. */
+    ClientBuilder createBuilder() throws Exception {
+        Credentials credentials = issueCredentials("eu-1", "admin", "operator");
+        return DomicileClient.builder()
+                .setCredentials(credentials.caFile(), credentials.certificateFile(), credentials.keyFile())
+                .setEndpoints(topology.listNodes().subList(0, 3).stream()
+                        .map(node -> HOST + ":" + node.port())
+                        .toList());
+    }
+
+    void stopNode(int regionIndex) {
+        nodeLoops.get(regionIndex).shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    @Override
+    public void close() {
+        for (int index = 0; index < nodeLoops.size(); index++) {
+            stopNode(index);
+        }
+    }
+
+    private Credentials issueCredentials(String region, String role, String name) throws Exception {
+        X509Bundle bundle = new CertificateBuilder()
+                .subject("O=bank,ST=eu,L=" + region + ",OU=" + role + ",CN=" + name)
+                .buildIssuedBy(root);
+        return Credentials.load(
+                Files.writeString(directory.resolve("ca.pem"), root.getCertificatePEM()),
+                Files.writeString(directory.resolve(name + ".pem"), bundle.getCertificatePEM()),
+                Files.writeString(directory.resolve(name + ".key"), bundle.getPrivateKeyPEM()));
+    }
+
+    private final class Responder implements ConnectionListener {
+        private final Connection connection;
+
+        Responder(Connection connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void receiveFrame(ByteBuf frame) throws IOException {
+            ResponseFrame.Builder responses = ResponseFrame.newBuilder();
+            for (Request request :
+                    Frames.parseMessage(RequestFrame.parser(), frame).getRequestsList()) {
+                Response.Builder response = request.hasProbe()
+                        ? Response.newBuilder().setPlacement(PlacementResult.getDefaultInstance())
+                        : script.apply(request);
+                responses.addResponses(response.setResident(true).setCallId(request.getCallId()));
+            }
+            connection.send(responses.build());
+            connection.flush();
+        }
+
+        @Override
+        public void handleClose(@Nullable Throwable cause) {}
+    }
+}
