@@ -2,7 +2,7 @@ package io.domicile.storage.segment;
 
 import io.domicile.storage.disk.Disk;
 
-/** The free space as of the last step, so that the shard's thread makes a system call only when space is short. */
+/** A recent measurement of the free space, so that the shard's thread rarely makes a system call for it. */
 final class DiskSpace {
     /** Kept free for the cleaner and for the checkpoints of erasures, which release space. */
     private static final int RESERVED_SEGMENT_COUNT = 3;
@@ -12,6 +12,8 @@ final class DiskSpace {
     private final long segmentBytes;
     private volatile long usableBytes;
     private volatile long spareBytes;
+    /** The argument of the last {@link #hasRoomFor} that measured. */
+    private long measuredByteCount;
 
     DiskSpace(Disk disk, SegmentFiles files, int segmentBytes) {
         this.disk = disk;
@@ -28,7 +30,12 @@ final class DiskSpace {
 
     boolean hasRoomFor(long byteCount) {
         long requiredBytes = byteCount + RESERVED_SEGMENT_COUNT * segmentBytes - spareBytes;
-        return usableBytes >= requiredBytes || disk.getUsableBytes() >= requiredBytes;
+        // Other writers may fill the disk while changes accumulate and no step runs.
+        if (usableBytes < requiredBytes || Math.abs(byteCount - measuredByteCount) > segmentBytes / 4) {
+            usableBytes = disk.getUsableBytes();
+            measuredByteCount = byteCount;
+        }
+        return usableBytes >= requiredBytes;
     }
 
     long queryUsableBytes() {

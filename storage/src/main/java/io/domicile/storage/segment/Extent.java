@@ -12,9 +12,8 @@ import java.util.List;
  * Bloom filter, and each block's first key. The blocks follow. An instance holds the metadata, and maybe the blocks.
  */
 final class Extent {
-    static final int MAGIC = 0xD0E87E01;
-    static final int HEADER_BYTES = 44;
-
+    private static final int MAGIC = 0xD0E87E01;
+    private static final int HEADER_BYTES = 44;
     private static final int CHECKSUM_OFFSET = 4;
     private static final int DIGEST_OFFSET = 8;
     private static final int GENERATION_OFFSET = 24;

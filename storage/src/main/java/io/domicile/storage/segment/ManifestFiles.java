@@ -5,6 +5,7 @@ import io.domicile.storage.disk.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +103,8 @@ final class ManifestFiles {
 
     private void writeCopy(String name, byte[] bytes) {
         try (DiskFile file = disk.openFile(name)) {
-            file.write(0, ByteBuffer.wrap(bytes));
+            // The padding overwrites the rows of a longer manifest, which an audit could not attribute.
+            file.write(0, ByteBuffer.wrap(Arrays.copyOf(bytes, Math.toIntExact(file.getSizeBytes()))));
             file.sync();
         }
     }

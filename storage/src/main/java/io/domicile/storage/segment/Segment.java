@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
  */
 final class Segment {
     static final int HEADER_BYTES = 16;
-    static final int MAGIC = 0xD05E6001;
+    private static final int MAGIC = 0xD05E6001;
 
     /** Numbers the file. It is reused after the file has been overwritten with zeros. */
     final int slot;
@@ -39,6 +39,14 @@ final class Segment {
                 .putInt(Manifest.FORMAT_VERSION)
                 .putLong(id)
                 .array();
+    }
+
+    /** Returns the id in the header at the start of {@code bytes}, or 0 if there is no header of this format. */
+    static long parseId(byte[] bytes) {
+        boolean valid = bytes.length >= HEADER_BYTES
+                && Bytes.getInt(bytes, 0) == MAGIC
+                && Bytes.getInt(bytes, Integer.BYTES) == Manifest.FORMAT_VERSION;
+        return valid ? Bytes.getLong(bytes, 2 * Integer.BYTES) : 0;
     }
 
     long getDeadBytes() {

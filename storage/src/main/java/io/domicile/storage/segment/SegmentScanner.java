@@ -1,0 +1,157 @@
+package io.domicile.storage.segment;
+
+import io.domicile.protocol.Digest;
+import io.domicile.storage.disk.Disk;
+import io.domicile.storage.disk.DiskFile;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Accounts for every byte of every file in a store's directory, dead space included. It recognizes structures by their
+ * checksums, and relies on neither the manifest nor the footers to find them. It writes nothing.
+ *
+ * <p>The store must not be open. After a crash, torn writes are unattributed until the store has been opened again.
+ */
+public final class SegmentScanner {
+    /**
+     * A generation of a customer that the files mention.
+     *
+     * @param hasRecordData keys or values were found, not just footer entries, which hold no contents
+     */
+    public record Finding(Digest digest, int generation, boolean hasRecordData) {}
+
+    /** Consecutive 8-byte words that are not zero and belong to no intact structure. */
+    public record UnattributedRange(String fileName, long offset, long lengthBytes) {}
+
+    /**
+     * The result of a scan.
+     *
+     * @param findings ordered by digest and generation
+     * @param unattributedRanges the first {@link #MAX_LISTED_RANGES}
+     * @param unattributedBytes the size of all unattributed ranges, listed or not
+     */
+    public record Report(
+            List<Finding> findings,
+            List<UnattributedRange> unattributedRanges,
+            long unattributedBytes,
+            long scannedBytes) {}
+
+    public static final int MAX_LISTED_RANGES = 1000;
+
+    private static final Comparator<Finding> FINDING_ORDER =
+            Comparator.comparing(Finding::digest).thenComparing(Finding::generation, Integer::compareUnsigned);
+
+    private final Map<Finding, Finding> findings = new TreeMap<>(FINDING_ORDER);
+    private final List<UnattributedRange> ranges = new ArrayList<>();
+    private long unattributedBytes;
+    private long scannedBytes;
+
+    /** A part of a file, large enough for any segment. */
+    private static final class Window {
+        final String fileName;
+        final long fileOffset;
+        final byte[] bytes;
+
+        Window(String fileName, long fileOffset, int lengthBytes) {
+            this.fileName = fileName;
+            this.fileOffset = fileOffset;
+            this.bytes = new byte[lengthBytes];
+        }
+    }
+
+    private SegmentScanner() {}
+
+    public static Report scanDirectory(Disk disk) {
+        SegmentScanner scanner = new SegmentScanner();
+        for (String fileName : disk.listFiles()) {
+            try (DiskFile file = disk.openFile(fileName)) {
+                scanner.scanFile(fileName, file);
+            }
+        }
+        return new Report(
+                List.copyOf(scanner.findings.values()),
+                List.copyOf(scanner.ranges),
+                scanner.unattributedBytes,
+                scanner.scannedBytes);
+    }
+
+    private void scanFile(String fileName, DiskFile file) {
+        long sizeBytes = file.getSizeBytes();
+        for (long offset = 0; offset < sizeBytes; offset += Address.MAX_SEGMENT_BYTES) {
+            Window window = new Window(fileName, offset, (int) Math.min(Address.MAX_SEGMENT_BYTES, sizeBytes - offset));
+            file.read(offset, ByteBuffer.wrap(window.bytes));
+            scanWindow(window);
+        }
+        scannedBytes += sizeBytes;
+    }
+
+    private void scanWindow(Window window) {
+        byte[] bytes = window.bytes;
+        long segmentId = Segment.parseId(bytes);
+        Manifest manifest = Manifest.decode(bytes);
+        int offset = segmentId != 0 ? Segment.HEADER_BYTES : 0;
+        if (manifest != null) {
+            offset = Manifest.computeSizeBytes(manifest.segments().size());
+        }
+        while (offset < bytes.length) {
+            FooterEntry entry = FooterEntry.parseAt(bytes, offset, segmentId);
+            if (entry != null) {
+                addFinding(new Finding(entry.getDigest(), entry.getGeneration(), false));
+                offset += entry.getLengthBytes();
+            } else if (Extent.hasValidMetadata(bytes, offset)) {
+                offset = scanExtent(window, offset);
+            } else {
+                offset = scanWord(window, offset);
+            }
+        }
+    }
+
+    /** Attributes the metadata and the blocks up to the first that is not intact, and returns their end offset. */
+    private int scanExtent(Window window, int offset) {
+        byte[] bytes = window.bytes;
+        Extent extent =
+                new Extent(Arrays.copyOfRange(bytes, offset, offset + Extent.peekMetadataLength(bytes, offset)));
+        addFinding(new Finding(extent.getDigest(), extent.getGeneration(), true));
+        int blockIndex = 0;
+        while (blockIndex < extent.getBlockCount()
+                && extent.getBlockEnd(blockIndex) <= bytes.length - offset
+                && extent.isBlockIntact(blockIndex, bytes, offset + extent.getBlockStart(blockIndex))) {
+            blockIndex++;
+        }
+        return scanPadding(window, offset + extent.getBlockStart(blockIndex));
+    }
+
+    private int scanPadding(Window window, int offset) {
+        return offset == Address.alignUp(offset) ? offset : scanWord(window, offset);
+    }
+
+    /** Requires zeros up to the next aligned offset, and returns that. */
+    private int scanWord(Window window, int offset) {
+        int endOffset = Math.min(window.bytes.length, Address.alignUp(offset + 1));
+        if (!Bytes.isZero(window.bytes, offset, endOffset)) {
+            addRange(new UnattributedRange(window.fileName, window.fileOffset + offset, endOffset - offset));
+        }
+        return endOffset;
+    }
+
+    private void addFinding(Finding finding) {
+        findings.merge(finding, finding, (first, second) -> first.hasRecordData ? first : second);
+    }
+
+    private void addRange(UnattributedRange range) {
+        unattributedBytes += range.lengthBytes;
+        UnattributedRange last = ranges.isEmpty() ? null : ranges.getLast();
+        if (last != null && last.fileName.equals(range.fileName) && last.offset + last.lengthBytes == range.offset) {
+            ranges.set(
+                    ranges.size() - 1,
+                    new UnattributedRange(last.fileName, last.offset, last.lengthBytes + range.lengthBytes));
+        } else if (ranges.size() < MAX_LISTED_RANGES) {
+            ranges.add(range);
+        }
+    }
+}
