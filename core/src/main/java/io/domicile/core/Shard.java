@@ -172,7 +172,7 @@ public final class Shard {
                     heartbeats.requestRound();
                 }
             }
-        } while (context.getDurability().runDueActions() | waitList.runReady());
+        } while (context.getDurability().runDueActions() || waitList.runReady());
         context.getHost().log().flush();
         heartbeats.flush();
         partitions.getPeers().forEach(Peer::flush);

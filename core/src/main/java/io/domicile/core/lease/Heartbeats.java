@@ -175,7 +175,7 @@ public final class Heartbeats {
     }
 
     private Link getLink(Peer peer) {
-        return links.computeIfAbsent(peer, unused -> new Link());
+        return links.computeIfAbsent(peer, _ -> new Link());
     }
 
     private static int getGroupKey(int partition, int home) {

@@ -112,12 +112,12 @@ public final class CatchUp {
     }
 
     private CopyReceiver getReceiver(Partition partition) {
-        return receivers.computeIfAbsent(partition, unused -> new CopyReceiver(context, partition, customers));
+        return receivers.computeIfAbsent(partition, _ -> new CopyReceiver(context, partition, customers));
     }
 
     private CopySender getSender(Partition partition, Peer peer) {
         return senders.computeIfAbsent(
                 new SenderKey(partition.getIndex(), peer.getNodeId()),
-                unused -> new CopySender(context, partition, customers, peer));
+                _ -> new CopySender(context, partition, customers, peer));
     }
 }

@@ -95,7 +95,7 @@ public final class MoveDriver {
     public void resume(Partition partition) {
         for (Digest digest : customers.getStore().listCustomersWithUnfinishedMoves()) {
             if (partitions.get(digest).equals(partition)) {
-                progressByCustomer.computeIfAbsent(digest, unused -> new Progress());
+                progressByCustomer.computeIfAbsent(digest, _ -> new Progress());
             }
         }
     }
@@ -170,19 +170,17 @@ public final class MoveDriver {
         }
     }
 
-    /** Takes the scheduled steps, and returns whether there were any. */
-    public boolean runReady() {
-        boolean ran = !ready.isEmpty();
+    /** Takes the scheduled steps. */
+    public void runReady() {
         while (!ready.isEmpty()) {
             takeStep(ready.removeFirst());
         }
-        return ran;
     }
 
     private void takeStep(Digest digest) {
         CustomerHeader header = customers.getHeader(digest);
         Leader leader = partitions.get(digest).getOwner(header).getLeader();
-        Progress progress = progressByCustomer.computeIfAbsent(digest, unused -> new Progress());
+        Progress progress = progressByCustomer.computeIfAbsent(digest, _ -> new Progress());
         if (leader == null || !header.getHasUnfinishedMoves()) {
             closeTransfer(progress);
             progressByCustomer.remove(digest);
@@ -209,7 +207,7 @@ public final class MoveDriver {
                 progress.settlements.remove(move.getAttempt());
             } else {
                 Settlement settlement =
-                        progress.settlements.computeIfAbsent(move.getAttempt(), unused -> new Settlement(services));
+                        progress.settlements.computeIfAbsent(move.getAttempt(), _ -> new Settlement(services));
                 delayMillis = Math.min(delayMillis, settlement.advance(customer, move));
             }
             if (delayMillis == PROPOSED) {

@@ -61,7 +61,7 @@ public final class Customers {
 
     public Export openExport(Digest digest) {
         Export export = new Export(this, digest);
-        exports.computeIfAbsent(digest, unused -> new ArrayList<>()).add(export);
+        exports.computeIfAbsent(digest, _ -> new ArrayList<>()).add(export);
         return export;
     }
 

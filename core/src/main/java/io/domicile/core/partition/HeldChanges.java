@@ -30,7 +30,7 @@ final class HeldChanges {
 
     void add(Digest digest, Change change, int home, long index, long nowMillis) {
         changesBySequence
-                .computeIfAbsent(digest, unused -> new TreeMap<>())
+                .computeIfAbsent(digest, _ -> new TreeMap<>())
                 .put(change.getHeader().getSequence(), new Held(change, home, index, nowMillis));
         indexesByHome.get(home).add(index);
     }

@@ -78,6 +78,11 @@ public final class HolderRegistry {
 
     public void tick() {
         pendingRetirements.removeIf(this::isRetiredEverywhere);
+        for (Peer peer : partitions.getPeers()) {
+            if (isRetiredAnywhere(peer.getNodeId(), peer.getDiskId())) {
+                peer.closeSession();
+            }
+        }
         for (Partition partition : partitions.getAll()) {
             for (RaftGroup group : partition.getGroups()) {
                 Leader leader = group.getLeader();

@@ -64,7 +64,7 @@ final class Proposals {
             boolean changesPlacement,
             List<StoredRecord> mutations,
             Completion completion) {
-        PendingCustomer customer = customers.computeIfAbsent(digest, unused -> new PendingCustomer());
+        PendingCustomer customer = customers.computeIfAbsent(digest, _ -> new PendingCustomer());
         Proposal proposal = new Proposal(index, digest, customer, changesPlacement ? List.of() : mutations);
         proposal.completions.add(completion);
         for (StoredRecord mutation : proposal.mutations) {

@@ -17,7 +17,7 @@ public final class WaitList {
     }
 
     void add(Object key, Runnable task) {
-        waiting.computeIfAbsent(key, unused -> new ArrayList<>()).add(task);
+        waiting.computeIfAbsent(key, _ -> new ArrayList<>()).add(task);
         size++;
     }
 

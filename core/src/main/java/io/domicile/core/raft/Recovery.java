@@ -80,6 +80,8 @@ final class Recovery {
     }
 
     void finish() {
+        // A vote that it gave while recovering may repeat a forgotten one, so it must not be given again as trusted.
+        group.state.setTermAndVote(group.state.getTerm(), group.context.getRegion());
         group.state.setTrust(Trust.TRUST_FULL);
         group.context.count(Counter.GROUPS_RECOVERED);
     }
