@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -20,6 +19,8 @@ import java.util.stream.Stream;
 
 /** A real directory, with one thread per queue. */
 public final class FileDisk implements Disk {
+    private static final OpenOption DIRECT = loadDirectOption();
+
     private final Path directory;
     private final FileStore fileStore;
     private final Executor completionExecutor;
@@ -108,7 +109,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public DiskFile openDirectFile(String name) {
-        return openChannel(name, READ, WRITE, ExtendedOpenOption.DIRECT);
+        return new DirectFile(openChannel(name, READ, WRITE, DIRECT));
     }
 
     private DiskFile openChannel(String name, OpenOption... options) {
@@ -152,6 +153,17 @@ public final class FileDisk implements Disk {
         Path parent = directory.getParent();
         String threadName = parent == null ? name : parent.getFileName() + "-" + name;
         return new ThreadWorkQueue(threadName, completionExecutor, fatalErrorHandler);
+    }
+
+    /** Loads the option by name, because a reference to it causes a compiler warning that cannot be suppressed. */
+    private static OpenOption loadDirectOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("Direct I/O needs the JDK module jdk.unsupported", e);
+        }
     }
 
     private static UncheckedIOException describeFailure(String operation, Path path, IOException cause) {

@@ -1,0 +1,69 @@
+package io.domicile.storage.disk;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+
+/**
+ * A file opened for direct I/O, which copies through an aligned native buffer. JDK 25 does that by itself for a heap
+ * buffer, but leaks its staging buffer on almost every call ({@code Util.getTemporaryAlignedDirectBuffer}).
+ */
+final class DirectFile implements DiskFile {
+    private static final int STAGING_BYTES = 1 << 20;
+    private static final int MAX_BLOCK_BYTES = 64 << 10;
+
+    /** Zero between calls, so that it keeps no contents in memory. */
+    private static final ThreadLocal<MemorySegment> STAGING =
+            ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(STAGING_BYTES, MAX_BLOCK_BYTES));
+
+    private final DiskFile file;
+
+    DirectFile(DiskFile file) {
+        this.file = file;
+    }
+
+    @Override
+    public void read(long offset, ByteBuffer target) {
+        for (long nextOffset = offset; target.hasRemaining(); nextOffset += STAGING_BYTES) {
+            MemorySegment staging = sliceStaging(target);
+            file.read(nextOffset, staging.asByteBuffer());
+            target.put(staging.asByteBuffer());
+            staging.fill((byte) 0);
+        }
+    }
+
+    @Override
+    public void write(long offset, ByteBuffer source) {
+        for (long nextOffset = offset; source.hasRemaining(); nextOffset += STAGING_BYTES) {
+            MemorySegment staging = sliceStaging(source);
+            int byteCount = (int) staging.byteSize();
+            file.write(nextOffset, staging.asByteBuffer().put(0, source, source.position(), byteCount));
+            source.position(source.position() + byteCount);
+            staging.fill((byte) 0);
+        }
+    }
+
+    @Override
+    public void writeZeros(long offset, long lengthBytes) {
+        file.writeZeros(offset, lengthBytes);
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return file.getSizeBytes();
+    }
+
+    @Override
+    public void sync() {
+        file.sync();
+    }
+
+    @Override
+    public void close() {
+        file.close();
+    }
+
+    private static MemorySegment sliceStaging(ByteBuffer buffer) {
+        return STAGING.get().asSlice(0, Math.min(buffer.remaining(), STAGING_BYTES));
+    }
+}

@@ -1,0 +1,77 @@
+package io.domicile.storage.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileDiskTest {
+    private final ShardThread shardThread = new ShardThread();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void directAndCachedAccessSeeTheSameBytes() {
+        Disk disk = shardThread.openDisk(directory);
+        byte[] expected = new byte[(2 << 20) + 4096];
+        new SplittableRandom(0).nextBytes(expected);
+        disk.allocateFile("file", expected.length + 4096L);
+        try (DiskFile directFile = disk.openDirectFile("file");
+                DiskFile cachedFile = disk.openFile("file")) {
+            directFile.write(4096, ByteBuffer.wrap(expected));
+            for (DiskFile file : new DiskFile[] {directFile, cachedFile}) {
+                ByteBuffer actual = ByteBuffer.allocate(expected.length);
+                file.read(4096, actual);
+                assertThat(actual.flip().mismatch(ByteBuffer.wrap(expected))).isEqualTo(-1);
+            }
+        }
+    }
+
+    @Test
+    void directReadsDoNotLeakNativeMemory() throws IOException {
+        Disk disk = shardThread.openDisk(directory);
+        ByteBuffer buffer = ByteBuffer.allocate(1 << 20);
+        disk.allocateFile("file", buffer.capacity());
+        long startKibibytes = readResidentKibibytes();
+        try (DiskFile file = disk.openDirectFile("file")) {
+            for (int count = 0; count < 512; count++) {
+                file.read(0, buffer.clear());
+            }
+        }
+        assertThat(readResidentKibibytes() - startKibibytes).isLessThan(256 << 10);
+    }
+
+    @Test
+    void allocationBeyondUsableSpaceChangesNothing() {
+        Disk disk = shardThread.openDisk(directory);
+
+        assertThat(disk.allocateFile("file", Long.MAX_VALUE)).isFalse();
+        assertThat(disk.listFiles()).isEmpty();
+    }
+
+    @Test
+    void failedTaskGoesToFatalErrorHandler() {
+        Disk disk = shardThread.openDisk(directory);
+        try (WorkQueue queue = disk.openQueue("queue")) {
+            queue.execute(() -> disk.deleteFile("missing"), () -> {});
+
+            assertThatThrownBy(() -> shardThread.runUntil(() -> false))
+                    .cause()
+                    .hasMessageContaining("Cannot delete " + directory.resolve("missing"));
+        }
+    }
+
+    private static long readResidentKibibytes() throws IOException {
+        return Files.readAllLines(Path.of("/proc/self/status")).stream()
+                .filter(line -> line.startsWith("VmRSS:"))
+                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+                .sum();
+    }
+}
