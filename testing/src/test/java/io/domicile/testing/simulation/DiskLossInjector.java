@@ -1,0 +1,178 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.Draws.drawLogUniform;
+
+import io.domicile.client.internal.ShardAddress;
+import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.Request;
+import io.domicile.storage.disk.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The faults that destroy durable state. The product promises to survive one such replica, so a jurisdiction gets no
+ * loss on another node until the last one has recovered.
+ */
+final class DiskLossInjector {
+    private static final int POLL_MILLIS = 200;
+    private static final int RETIRE_RETRY_MILLIS = 500;
+
+    /** How long after its start the peers of an unflagged restore stay reachable. */
+    private static final int DETECTION_MILLIS = 1_000;
+
+    private final Cluster cluster;
+    private final EventQueue events;
+    private final SplittableRandom random;
+    private final ActiveFaults active;
+
+    /** By jurisdiction, the node that may lack durable state. */
+    private final SimulatedNode[] unrecoveredNodes = new SimulatedNode[Scenario.JURISDICTIONS.size()];
+
+    private final int[] lossCounts = new int[Scenario.JURISDICTIONS.size()];
+
+    DiskLossInjector(Cluster cluster, ActiveFaults active) {
+        this.cluster = cluster;
+        this.active = active;
+        events = cluster.environment.events;
+        random = cluster.environment.createRandom("disk losses");
+    }
+
+    /** Flips bits while the node is down. The store meets some of them only in later reads. */
+    void corruptDisk(SimulatedNode node, int downMillis) {
+        if (!mayLoseState(node)) {
+            return;
+        }
+        Device device = node.getDevice();
+        beginLoss(node, "corruption", downMillis);
+        device.corrupted = true;
+        for (int count = drawLogUniform(random, 1, 30); count > 0; count--) {
+            device.disk.corruptRandomBit("");
+        }
+    }
+
+    void replaceDisk(SimulatedNode node, int downMillis) {
+        if (!mayLoseState(node)) {
+            return;
+        }
+        Device oldDevice = node.getDevice();
+        beginLoss(node, "replacement", downMillis);
+        boolean retiresAtOnce = random.nextBoolean();
+        node.replaceDevice(retiresAtOnce);
+        if (!retiresAtOnce) {
+            active.addFault(
+                    ActiveFaults.NO_JURISDICTION,
+                    "missing attestation for " + oldDevice,
+                    random.nextInt(10_000),
+                    () -> retireDevice(oldDevice));
+        }
+    }
+
+    /** Takes a snapshot now, and restores it later if the assumptions hold then. */
+    void scheduleRestore(SimulatedNode node, int downMillis, boolean flagged) {
+        int jurisdiction = node.machine.jurisdiction;
+        Device device = node.getDevice();
+        SimulatedDisk.Snapshot snapshot = device.disk.takeSnapshot();
+        int peerStartCount = countPeerStarts(node);
+        boolean wasUntrusted = node.isUntrusted();
+        events.scheduleMillis(drawLogUniform(random, 200, 6_000), () -> {
+            if (node.getDevice() != device || !active.acceptsFault(jurisdiction) || !mayLoseState(node)) {
+                return;
+            }
+            if (!flagged) {
+                // A peer sees the rollback only if it remembers what the node told it, and is reachable at the start.
+                if (countPeerStarts(node) != peerStartCount || !isUndisturbed(jurisdiction)) {
+                    return;
+                }
+                active.reserveJurisdiction(jurisdiction, downMillis + DETECTION_MILLIS);
+            }
+            beginLoss(node, flagged ? "flagged_restore" : "unflagged_restore", downMillis);
+            device.disk.restoreSnapshot(snapshot);
+            cluster.monitor.residency.observeRestore(device);
+            if (flagged || wasUntrusted) {
+                node.markUntrusted();
+            }
+        });
+    }
+
+    private boolean mayLoseState(SimulatedNode node) {
+        SimulatedNode unrecoveredNode = unrecoveredNodes[node.machine.jurisdiction];
+        return unrecoveredNode == null || unrecoveredNode == node;
+    }
+
+    private boolean isUndisturbed(int jurisdiction) {
+        return !active.hasFault(jurisdiction)
+                && cluster.listNodes(jurisdiction).stream()
+                        .allMatch(node -> node.isRunning() && !node.getDevice().syncFailurePending);
+    }
+
+    private int countPeerStarts(SimulatedNode node) {
+        return cluster.listNodes(node.machine.jurisdiction).stream()
+                .filter(peer -> peer != node)
+                .mapToInt(SimulatedNode::getStartCount)
+                .sum();
+    }
+
+    private void beginLoss(SimulatedNode node, String kind, int downMillis) {
+        int jurisdiction = node.machine.jurisdiction;
+        cluster.environment.addCount("disk_loss." + kind, 1);
+        active.addFault(jurisdiction, kind + " of " + node.getDevice(), downMillis, node::release);
+        node.holdDown(true);
+        unrecoveredNodes[jurisdiction] = node;
+        int lossCount = ++lossCounts[jurisdiction];
+        events.scheduleMillis(downMillis + DETECTION_MILLIS, () -> pollRecovery(node, lossCount, List.of()));
+    }
+
+    /**
+     * Ends the loss once the node has recovered, and its logs have made that durable. A corrupt disk never counts as
+     * recovered, since a flipped bit may not have been read yet.
+     *
+     * @param durabilityChecks true once what the last poll saw is durable; empty if that poll saw no recovery
+     */
+    private void pollRecovery(SimulatedNode node, int lossCount, List<BooleanSupplier> durabilityChecks) {
+        int jurisdiction = node.machine.jurisdiction;
+        if (lossCounts[jurisdiction] != lossCount || node.getDevice().corrupted) {
+            return;
+        }
+        if (!durabilityChecks.isEmpty() && durabilityChecks.stream().allMatch(BooleanSupplier::getAsBoolean)) {
+            unrecoveredNodes[jurisdiction] = null;
+            cluster.environment.addCount("disk_losses_recovered", 1);
+            return;
+        }
+        List<BooleanSupplier> nextChecks = new ArrayList<>();
+        if (node.getShards().stream()
+                .flatMap(shard -> shard.getStatus().getGroupsList().stream())
+                .allMatch(group -> group.getCaughtUp() && !group.getRecovering())) {
+            for (SimulatedShard shard : node.getShards()) {
+                long position = shard.log.getLastPosition();
+                nextChecks.add(() -> !shard.isStopped() && shard.log.getDurablePosition() >= position);
+            }
+        }
+        events.scheduleMillis(POLL_MILLIS, () -> pollRecovery(node, lossCount, nextChecks));
+    }
+
+    private void retireDevice(Device device) {
+        device.retired = true;
+        Holder holder = Holder.newBuilder()
+                .setNodeId(device.machine.id)
+                .setDiskId(device.diskId)
+                .setRetired(true)
+                .build();
+        for (SimulatedNode node : cluster.listNodes(device.machine.jurisdiction)) {
+            for (int index = 0; index < cluster.scenario.topology().shardCount(); index++) {
+                requestRetirement(holder, node, new ShardAddress(node.machine.id, index));
+            }
+        }
+    }
+
+    /** Repeats the request until the shard lists the disk as retired, as an operator would. */
+    private void requestRetirement(Holder holder, SimulatedNode node, ShardAddress address) {
+        SimulatedClient client = Draws.drawElement(random, cluster.listClients(node.machine.jurisdiction));
+        client.submit(Request.newBuilder().setRetireDisk(holder).build(), address, response -> {
+            if (!response.getShardStatus().getHoldersList().contains(holder)) {
+                events.scheduleMillis(RETIRE_RETRY_MILLIS, () -> requestRetirement(holder, node, address));
+            }
+        });
+    }
+}

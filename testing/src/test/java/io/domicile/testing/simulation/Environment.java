@@ -1,0 +1,72 @@
+package io.domicile.testing.simulation;
+
+import io.domicile.testing.simulation.InvariantViolation.Invariant;
+import java.io.PrintStream;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** What all parts of one run share: time, random streams, counters, the trace and the hash of the events. */
+final class Environment {
+    /** How much a run prints. Each level includes the earlier ones. */
+    enum TraceLevel {
+        NONE,
+        /** Faults, log lines and changes of placement. */
+        EVENTS,
+        /** Calls, attempts and applied entries. */
+        REQUESTS,
+        /** Decoded frames. */
+        FRAMES
+    }
+
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    final EventQueue events = new EventQueue();
+    private final long seed;
+    private final TraceLevel traceLevel;
+    private final PrintStream traceOutput;
+    private final Map<String, Long> counters = new TreeMap<>();
+    private long eventHash;
+
+    Environment(long seed, TraceLevel traceLevel, PrintStream traceOutput) {
+        this.seed = seed;
+        this.traceLevel = traceLevel;
+        this.traceOutput = traceOutput;
+    }
+
+    /** Returns a stream that depends only on the seed and {@code component}. */
+    SplittableRandom createRandom(String component) {
+        return new SplittableRandom(new SplittableRandom(seed).nextLong() + component.hashCode()).split();
+    }
+
+    void addCount(String counter, long amount) {
+        counters.merge(counter, amount, Long::sum);
+    }
+
+    Map<String, Long> getCounters() {
+        return counters;
+    }
+
+    void hashEvent(int contentHash) {
+        eventHash = Long.rotateLeft((eventHash + events.getNowNanos()) * HASH_MULTIPLIER, 31) + contentHash;
+    }
+
+    long getEventHash() {
+        return eventHash;
+    }
+
+    /** Prints one line. {@code message} must have no side effects, since tracing must not change the run. */
+    void trace(TraceLevel level, Supplier<String> message) {
+        if (level.compareTo(traceLevel) <= 0) {
+            traceOutput.printf(
+                    "%10.3f %s%n", events.getNowNanos() / (double) EventQueue.NANOS_PER_MILLI, message.get());
+        }
+    }
+
+    static void require(boolean condition, Invariant invariant, Supplier<String> detail) {
+        if (!condition) {
+            throw new InvariantViolation(invariant, detail.get());
+        }
+    }
+}

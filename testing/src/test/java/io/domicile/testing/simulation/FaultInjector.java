@@ -1,0 +1,249 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.Draws.drawChance;
+import static io.domicile.testing.simulation.Draws.drawElement;
+import static io.domicile.testing.simulation.Draws.drawLogUniform;
+
+import io.domicile.protocol.wire.Move;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
+
+/** Draws faults at random times, and right after moves change state. Any number of them may overlap. */
+final class FaultInjector implements PlacementTracker.MoveListener {
+    private static final int MIN_FAULT_MILLIS = 30;
+    private static final int SHUTDOWN_POLL_MILLIS = 20;
+    private static final int SHUTDOWN_TIMEOUT_MILLIS = 1_000;
+    private static final int MAX_WALL_STEP_MILLIS = 600_000;
+    private static final int PERMANENT_MILLIS = 3_600_000;
+
+    private final Cluster cluster;
+    private final Scenario scenario;
+    private final EventQueue events;
+    private final SplittableRandom random;
+    private final ActiveFaults active;
+    private final DiskLossInjector diskLosses;
+    private final double moveTriggerProbability;
+
+    FaultInjector(Cluster cluster) {
+        this.cluster = cluster;
+        scenario = cluster.scenario;
+        events = cluster.environment.events;
+        random = cluster.environment.createRandom("faults");
+        active = new ActiveFaults(cluster.environment);
+        diskLosses = new DiskLossInjector(cluster, active);
+        moveTriggerProbability = drawElement(random, List.of(0.0, 0.1, 0.4));
+    }
+
+    void start() {
+        if (!scenario.faults().isEmpty()) {
+            cluster.monitor.addMoveListener(this);
+            scheduleNextFault();
+        }
+    }
+
+    void healAll() {
+        active.healAll();
+    }
+
+    /** Gives each jurisdiction one fault, until {@link #healAll}, that leaves two regions and all clients in contact. */
+    void degradeJurisdictions() {
+        for (int jurisdiction = 0; jurisdiction < Scenario.JURISDICTIONS.size(); jurisdiction++) {
+            SimulatedNode node = drawElement(random, cluster.listNodes(jurisdiction));
+            Machine first = node.machine;
+            Machine second = drawElement(random, cluster.listMachines(jurisdiction));
+            switch (random.nextInt(6)) {
+                case 0 -> holdNodeDown(node, PERMANENT_MILLIS, true);
+                case 1 -> stallDisk(node, PERMANENT_MILLIS);
+                case 2 -> cutLinks(jurisdiction, PERMANENT_MILLIS, (from, to) -> from == first);
+                case 3 -> cutLinks(jurisdiction, PERMANENT_MILLIS, (from, to) -> to == first);
+                case 4 -> cutLinks(jurisdiction, PERMANENT_MILLIS, (from, to) -> from == first && to == second);
+                default ->
+                    cutLinks(
+                            jurisdiction,
+                            PERMANENT_MILLIS,
+                            (from, to) -> (from == first && to == second) || (from == second && to == first));
+            }
+        }
+    }
+
+    @Override
+    public void observeMove(TrackedMove move, Move record, Machine machine) {
+        if (drawChance(random, moveTriggerProbability)) {
+            boolean hitsSource = move.destination == TrackedMove.NOWHERE || random.nextBoolean();
+            SimulatedNode node = hitsSource && random.nextBoolean()
+                    ? cluster.nodes.get(machine.id)
+                    : drawElement(random, cluster.listNodes(hitsSource ? move.source : move.destination));
+            events.scheduleMillis(drawLogUniform(random, 1, 400) - 1, () -> injectFault(node));
+        }
+    }
+
+    private void scheduleNextFault() {
+        events.scheduleMillis(random.nextInt(2 * scenario.meanFaultGapMillis()), () -> {
+            injectFault(drawElement(random, cluster.nodes));
+            scheduleNextFault();
+        });
+    }
+
+    private void injectFault(SimulatedNode node) {
+        Machine machine = node.machine;
+        int jurisdiction = machine.jurisdiction;
+        if (!active.acceptsFault(jurisdiction)) {
+            return;
+        }
+        FaultKind kind = drawElement(random, scenario.faults());
+        int millis = random.nextBoolean()
+                ? drawLogUniform(random, MIN_FAULT_MILLIS, scenario.maxFaultMillis())
+                : random.nextInt(MIN_FAULT_MILLIS, scenario.maxFaultMillis());
+        Device device = node.getDevice();
+        cluster.environment.addCount("fault." + kind.name().toLowerCase(Locale.ROOT), 1);
+        switch (kind) {
+            case KILL, POWER_LOSS -> holdNodeDown(node, millis, kind == FaultKind.POWER_LOSS);
+            case POWER_LOSS_IN_TASK -> {
+                device.disk.armCrashPoint(drawLogUniform(random, 1, 100) - 1, () -> node.crash(true));
+                active.addFault(jurisdiction, "crash point on " + machine, millis, device.disk::disarmCrashPoint);
+            }
+            case JURISDICTION_POWER_LOSS ->
+                cluster.listNodes(jurisdiction).forEach(each -> holdNodeDown(each, random.nextInt(millis), true));
+            case SHUTDOWN -> shutDownNode(node, millis);
+            case PAUSE, SUSPENSION -> pauseMachine(machine, millis, kind == FaultKind.SUSPENSION);
+            case CLIENT_PAUSE ->
+                pauseMachine(drawElement(random, cluster.listClients(jurisdiction)).machine, millis, false);
+            case REGION_PARTITION ->
+                cutLinks(jurisdiction, millis, (from, to) -> isInRegion(from, machine) != isInRegion(to, machine));
+            case ONE_WAY_PARTITION -> {
+                boolean cutsOutbound = random.nextBoolean();
+                cutLinks(jurisdiction, millis, (from, to) -> (cutsOutbound ? from : to) == machine);
+            }
+            case PARTIAL_PARTITION -> {
+                double share = random.nextDouble(0.1, 0.5);
+                cutLinks(
+                        jurisdiction,
+                        millis,
+                        (from, to) -> from.jurisdiction == jurisdiction
+                                && to.jurisdiction == jurisdiction
+                                && drawChance(random, share));
+            }
+            case BORDER_PARTITION -> cutBorder(jurisdiction, millis);
+            case NETWORK_NOISE -> addNoise(jurisdiction, millis);
+            case WALL_CLOCK_STEP -> stepWallClock(drawElement(random, cluster.listMachines(jurisdiction)), millis);
+            case DISK_STALL -> stallDisk(node, millis);
+            case DISK_FULL -> {
+                device.disk.setCapacityBytes(random.nextBoolean() ? 0 : device.disk.getUsedBytes());
+                active.addFault(
+                        jurisdiction, "full " + device, millis, () -> device.disk.setCapacityBytes(Long.MAX_VALUE));
+            }
+            case SYNC_FAILURE -> {
+                device.syncFailurePending = true;
+                device.disk.failNextSync();
+            }
+            case DISK_CORRUPTION -> diskLosses.corruptDisk(node, millis);
+            case DISK_REPLACEMENT -> diskLosses.replaceDisk(node, millis);
+            case FLAGGED_RESTORE, UNFLAGGED_RESTORE ->
+                diskLosses.scheduleRestore(node, millis, kind == FaultKind.FLAGGED_RESTORE);
+            case DIRECTORY_COPY -> {
+                for (SimulatedNode each : cluster.listNodes(jurisdiction)) {
+                    if (drawChance(random, 0.7)) {
+                        holdNodeDown(each, random.nextInt(millis), false);
+                        each.markUntrusted();
+                    }
+                }
+            }
+        }
+    }
+
+    private void holdNodeDown(SimulatedNode node, int millis, boolean losesPower) {
+        active.addFault(node.machine.jurisdiction, node.machine + " down", millis, node::release);
+        node.holdDown(losesPower);
+    }
+
+    private void shutDownNode(SimulatedNode node, int downMillis) {
+        node.getShards().forEach(SimulatedShard::beginShutdown);
+        int startCount = node.getStartCount();
+        boolean[] stopped = {false};
+        Runnable stop = () -> {
+            if (!stopped[0] && node.isRunning() && node.getStartCount() == startCount) {
+                stopped[0] = true;
+                holdNodeDown(node, downMillis, false);
+            }
+        };
+        active.addFault(node.machine.jurisdiction, "shutdown of " + node.machine, SHUTDOWN_TIMEOUT_MILLIS, stop);
+        for (int millis = SHUTDOWN_POLL_MILLIS; millis < SHUTDOWN_TIMEOUT_MILLIS; millis += SHUTDOWN_POLL_MILLIS) {
+            events.scheduleMillis(millis, () -> {
+                if (node.getShards().stream().noneMatch(SimulatedShard::isLeading)) {
+                    stop.run();
+                }
+            });
+        }
+    }
+
+    private void pauseMachine(Machine machine, int millis, boolean stopsClock) {
+        long monotonicNanos = machine.clock.getMonotonicNanos();
+        machine.pause();
+        active.addFault(machine.jurisdiction, (stopsClock ? "suspension of " : "pause of ") + machine, millis, () -> {
+            if (stopsClock) {
+                machine.clock.rewindMonotonicClock(monotonicNanos);
+            }
+            machine.resume();
+        });
+    }
+
+    private void stallDisk(SimulatedNode node, int millis) {
+        Device device = node.getDevice();
+        device.disk.setStalled(true);
+        active.addFault(node.machine.jurisdiction, "stall of " + device, millis, () -> device.disk.setStalled(false));
+    }
+
+    private void stepWallClock(Machine machine, int millis) {
+        long stepMillis = (random.nextBoolean() ? 1L : -1L) * drawLogUniform(random, 50, MAX_WALL_STEP_MILLIS);
+        machine.clock.stepWallClock(stepMillis);
+        active.addFault(
+                ActiveFaults.NO_JURISDICTION,
+                "wall clock step of " + stepMillis + " ms on " + machine,
+                millis,
+                () -> machine.clock.stepWallClock(-stepMillis));
+    }
+
+    private void addNoise(int jurisdiction, int millis) {
+        SimulatedNetwork.Noise noise = new SimulatedNetwork.Noise(
+                random.nextDouble(0.3), random.nextDouble(0.3), random.nextDouble(), drawLogUniform(random, 10, 1_500));
+        cluster.network.addNoise(jurisdiction, noise);
+        active.addFault(
+                jurisdiction,
+                noise + " in " + Scenario.JURISDICTIONS.get(jurisdiction),
+                millis,
+                () -> cluster.network.removeNoise(jurisdiction, noise));
+    }
+
+    private void cutBorder(int jurisdiction, int millis) {
+        double outboundShare = drawElement(random, List.of(0.0, 0.5, 1.0));
+        double inboundShare = drawElement(random, List.of(0.0, 0.5, 1.0));
+        cutLinks(
+                ActiveFaults.NO_JURISDICTION,
+                millis,
+                (from, to) -> (from.jurisdiction == jurisdiction) != (to.jurisdiction == jurisdiction)
+                        && drawChance(random, from.jurisdiction == jurisdiction ? outboundShare : inboundShare));
+    }
+
+    private void cutLinks(int jurisdiction, int millis, BiPredicate<Machine, Machine> selector) {
+        List<Runnable> repairs = new ArrayList<>();
+        StringBuilder description = new StringBuilder("cut of");
+        for (Machine from : cluster.machines) {
+            for (Machine to : cluster.machines) {
+                boolean isUsed = from.jurisdiction == to.jurisdiction || !(from.hostsClient || to.hostsClient);
+                if (from != to && isUsed && selector.test(from, to)) {
+                    cluster.network.cutLink(from, to);
+                    repairs.add(() -> cluster.network.healLink(from, to));
+                    description.append(' ').append(from).append('>').append(to);
+                }
+            }
+        }
+        active.addFault(jurisdiction, description.toString(), millis, () -> repairs.forEach(Runnable::run));
+    }
+
+    private static boolean isInRegion(Machine machine, Machine member) {
+        return machine.jurisdiction == member.jurisdiction && machine.region == member.region;
+    }
+}

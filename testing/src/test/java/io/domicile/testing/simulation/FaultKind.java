@@ -1,0 +1,41 @@
+package io.domicile.testing.simulation;
+
+/** The faults that a run can draw. */
+enum FaultKind {
+    /** The process ends; the page cache survives. */
+    KILL,
+    /** Unsynced writes are lost or torn. */
+    POWER_LOSS,
+    /** A power loss between two writes or syncs of one background task. */
+    POWER_LOSS_IN_TASK,
+    JURISDICTION_POWER_LOSS,
+    /** The node hands its leaderships over, then restarts. */
+    SHUTDOWN,
+    PAUSE,
+    /** A pause during which the monotonic clock stands still. */
+    SUSPENSION,
+    CLIENT_PAUSE,
+    /** A region and its clients are cut off from everything else. */
+    REGION_PARTITION,
+    /** A node cannot send, or cannot receive. */
+    ONE_WAY_PARTITION,
+    /** Random directed links inside a jurisdiction are cut, those of clients included. */
+    PARTIAL_PARTITION,
+    /** Random directed links between two jurisdictions are cut. */
+    BORDER_PARTITION,
+    /** A jurisdiction's frames are delayed, lost, repeated and reordered. */
+    NETWORK_NOISE,
+    WALL_CLOCK_STEP,
+    DISK_STALL,
+    DISK_FULL,
+    SYNC_FAILURE,
+    DISK_CORRUPTION,
+    /** The node gets an empty disk. The old one is retired at once or later. */
+    DISK_REPLACEMENT,
+    /** The disk is rolled back, and the node knows that it may be. */
+    FLAGGED_RESTORE,
+    /** The disk is rolled back, which only the peers can see. */
+    UNFLAGGED_RESTORE,
+    /** Up to all data directories of a jurisdiction are copied, so they are untrusted although nothing is lost. */
+    DIRECTORY_COPY
+}

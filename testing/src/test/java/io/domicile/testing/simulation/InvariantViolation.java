@@ -1,0 +1,31 @@
+package io.domicile.testing.simulation;
+
+/** A failed check. It is an Error, so that no product code catches it. */
+final class InvariantViolation extends AssertionError {
+    private static final long serialVersionUID = 1;
+
+    /** The property that a check protects. */
+    enum Invariant {
+        ONE_HOME,
+        REPLICAS_AGREE,
+        DURABILITY,
+        RESIDENCY,
+        NO_CONTENTS_IN_LOGS,
+        ERASURE,
+        RECEIPT,
+        PROTOCOL,
+        LIVENESS,
+        HISTORY
+    }
+
+    private final Invariant invariant;
+
+    InvariantViolation(Invariant invariant, String detail) {
+        super(invariant + ": " + detail);
+        this.invariant = invariant;
+    }
+
+    Invariant getInvariant() {
+        return invariant;
+    }
+}

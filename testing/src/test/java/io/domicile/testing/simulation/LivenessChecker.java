@@ -1,0 +1,250 @@
+package io.domicile.testing.simulation;
+
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.MoveReference;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.Scan;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.testing.simulation.InvariantViolation.Invariant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Demands progress once the faults have healed. Each method runs the simulation until its condition holds. */
+final class LivenessChecker {
+    private static final int POLL_MILLIS = 100;
+    private static final int SETTLE_TIMEOUT_MILLIS = 60_000;
+    private static final int SERVICE_TIMEOUT_MILLIS = 15_000;
+
+    private final Cluster cluster;
+    private final Recorder recorder;
+    private final Workload workload;
+    private final List<Customer> customers;
+    private final EventQueue events;
+    private final List<Supplier<String>> unmetExpectations = new ArrayList<>();
+
+    LivenessChecker(Cluster cluster, Recorder recorder, Workload workload, List<Customer> customers) {
+        this.cluster = cluster;
+        this.recorder = recorder;
+        this.workload = workload;
+        this.customers = customers;
+        events = cluster.environment.events;
+    }
+
+    /** Every call ends, every move finishes, every group is led from its home, and no forbidden copy remains. */
+    void awaitSettledCluster() {
+        waitUntilResolved(SETTLE_TIMEOUT_MILLIS, () -> {
+            String obstacle = recorder.getOutstandingCount() > 0 ? "a call has not ended" : findUnfinishedMove();
+            obstacle = obstacle != null ? obstacle : findUnsettledShard();
+            return obstacle != null ? obstacle : cluster.monitor.residency.findForbiddenCopy();
+        });
+    }
+
+    /** Every client of a customer's jurisdiction can write and then read all records, or learns of the erasure. */
+    void awaitService() {
+        for (Customer customer : customers) {
+            PlacementTracker tracker = cluster.monitor.getTracker(customer);
+            if (tracker.getOwner() == TrackedMove.NOWHERE) {
+                int jurisdiction = tracker.getMoves().stream().toList().getLast().source;
+                expectResponse(
+                        cluster.listClients(jurisdiction).getFirst(),
+                        customer,
+                        createFullScan(customer),
+                        response -> hasFailure(response, FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND));
+            } else if (tracker.getLatestHeader(customer.issuer()) == null) {
+                expectResponse(
+                        cluster.listClients(customer.issuer()).getFirst(),
+                        customer,
+                        workload.drawCreation(customer),
+                        response -> response.hasPlacement()
+                                || hasFailure(response, FailureCode.FAILURE_CODE_CUSTOMER_EXISTS));
+            }
+        }
+        awaitExpectations();
+        expectFromEveryClient(true);
+        expectFromEveryClient(false);
+    }
+
+    /** The source of each customer's last move reports its end. */
+    void awaitMoveReports() {
+        for (Customer customer : customers) {
+            List<TrackedMove> moves =
+                    List.copyOf(cluster.monitor.getTracker(customer).getMoves());
+            if (!moves.isEmpty()) {
+                TrackedMove move = moves.getLast();
+                expectResponse(
+                        cluster.listClients(move.source).getFirst(),
+                        customer,
+                        customer.createRequest()
+                                .setGetMove(MoveReference.newBuilder().setAttempt(move.attempt))
+                                .build(),
+                        response -> response.getMove().getState() == move.state);
+            }
+        }
+        awaitExpectations();
+    }
+
+    /** All three replicas of every jurisdiction reach the latest header, with equal records. */
+    void awaitEqualReplicas() {
+        waitUntilResolved(SERVICE_TIMEOUT_MILLIS, () -> {
+            for (Customer customer : customers) {
+                for (int jurisdiction = 0; jurisdiction < Scenario.JURISDICTIONS.size(); jurisdiction++) {
+                    String obstacle = findDivergentReplica(customer, jurisdiction);
+                    if (obstacle != null) {
+                        return obstacle;
+                    }
+                }
+            }
+            return null;
+        });
+    }
+
+    private void expectFromEveryClient(boolean writes) {
+        for (Customer customer : customers) {
+            int owner = cluster.monitor.getTracker(customer).getOwner();
+            for (SimulatedClient client :
+                    owner == TrackedMove.NOWHERE ? List.<SimulatedClient>of() : cluster.listClients(owner)) {
+                expectResponse(
+                        client,
+                        customer,
+                        writes ? workload.getGenerator(customer)::createUnconditionalWrite : createFullScan(customer),
+                        response -> !response.hasFailure());
+            }
+        }
+        awaitExpectations();
+    }
+
+    private void expectResponse(SimulatedClient client, Customer customer, Request request, Predicate<Response> test) {
+        expectResponse(client, customer, () -> request, test);
+    }
+
+    /** Makes calls until a response passes {@code test}. */
+    private void expectResponse(
+            SimulatedClient client, Customer customer, Supplier<Request> requests, Predicate<Response> test) {
+        Request request = requests.get();
+        Supplier<String> pending =
+                () -> client.machine + " gets no valid answer to " + request.getCommandCase() + " for " + customer;
+        unmetExpectations.add(pending);
+        recorder.makeCall(client, customer, request, call -> {
+            if (test.test(call.response())) {
+                unmetExpectations.remove(pending);
+            } else {
+                events.scheduleMillis(POLL_MILLIS, () -> {
+                    unmetExpectations.remove(pending);
+                    expectResponse(client, customer, requests, test);
+                });
+            }
+        });
+    }
+
+    private void awaitExpectations() {
+        waitUntilResolved(
+                SERVICE_TIMEOUT_MILLIS,
+                () -> unmetExpectations.isEmpty()
+                        ? null
+                        : unmetExpectations.getFirst().get());
+    }
+
+    /** Runs until {@code obstacleFinder} returns null. */
+    private void waitUntilResolved(int timeoutMillis, Supplier<String> obstacleFinder) {
+        long deadlineMillis = events.getNowMillis() + timeoutMillis;
+        for (String obstacle = obstacleFinder.get(); obstacle != null; obstacle = obstacleFinder.get()) {
+            if (events.getNowMillis() >= deadlineMillis) {
+                throw new InvariantViolation(Invariant.LIVENESS, "after " + timeoutMillis + " ms, " + obstacle);
+            }
+            events.runForMillis(POLL_MILLIS);
+        }
+    }
+
+    private String findUnfinishedMove() {
+        for (Customer customer : customers) {
+            PlacementTracker tracker = cluster.monitor.getTracker(customer);
+            for (TrackedMove move : tracker.getMoves()) {
+                if (!TrackedMove.isFinished(move.state)) {
+                    return move + " is not finished";
+                }
+            }
+            for (int jurisdiction = 0; jurisdiction < Scenario.JURISDICTIONS.size(); jurisdiction++) {
+                CustomerHeader header = tracker.getLatestHeader(jurisdiction);
+                if (header != null && header.getHasUnfinishedMoves()) {
+                    return customer + " has an unfinished move in " + Scenario.JURISDICTIONS.get(jurisdiction);
+                }
+            }
+        }
+        return null;
+    }
+
+    private String findUnsettledShard() {
+        for (SimulatedNode node : cluster.nodes) {
+            if (!node.isRunning()) {
+                return node.machine + " is not running";
+            }
+            for (SimulatedShard shard : node.getShards()) {
+                if (shard.getUnansweredCount() > 0) {
+                    return node.machine + " has not answered a request";
+                }
+                for (GroupStatus group : shard.getStatus().getGroupsList()) {
+                    if (!group.hasLeaderRegion()
+                            || group.getLeaderRegion() != group.getHome()
+                            || group.getRecovering()
+                            || !group.getCaughtUp()) {
+                        return node.machine + " has an unsettled group: " + TraceText.describeMessage(group);
+                    }
+                }
+            }
+        }
+        return null;
+    }
+
+    private String findDivergentReplica(Customer customer, int jurisdiction) {
+        Topology topology = cluster.scenario.topology();
+        int partition = topology.getPartition(customer.digest());
+        CustomerHeader expected = cluster.monitor.getTracker(customer).getLatestHeader(jurisdiction);
+        List<StoredRecord> firstRecords = null;
+        for (int region = 0; region < Topology.REGION_COUNT; region++) {
+            SimulatedNode node = cluster.nodes.get(
+                    topology.getReplica(topology.jurisdictions().get(jurisdiction), partition, region)
+                            .id());
+            SimulatedShard shard = node.findShard(topology.getShard(partition));
+            List<StoredRecord> records = new ArrayList<>();
+            boolean[] hasExpectedHeader = {false};
+            if (shard != null) {
+                // A read of a corrupt disk stops the process, like one that the shard makes.
+                shard.execute(() -> {
+                    shard.store.scanRecords(customer.digest(), ByteString.EMPTY, null, false, records::add);
+                    hasExpectedHeader[0] = Objects.equals(shard.store.getHeader(customer.digest()), expected);
+                });
+            }
+            if (!hasExpectedHeader[0]) {
+                return node.machine + " lacks the latest header of " + customer;
+            }
+            records.removeIf(record ->
+                    record.getExpiresAtMillis() != 0 && record.getExpiresAtMillis() <= expected.getWatermarkMillis());
+            if (firstRecords != null && !firstRecords.equals(records)) {
+                throw new InvariantViolation(
+                        Invariant.REPLICAS_AGREE,
+                        node.machine + " has other records of " + customer + " than its peer");
+            }
+            firstRecords = records;
+        }
+        return null;
+    }
+
+    private static Supplier<Request> createFullScan(Customer customer) {
+        return () -> customer.createRequest()
+                .setScan(Scan.newBuilder().setLimit(Limits.MAX_SCAN_RECORDS))
+                .build();
+    }
+
+    private static boolean hasFailure(Response response, FailureCode code) {
+        return response.hasFailure() && response.getFailure().getCode() == code;
+    }
+}

@@ -1,0 +1,107 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.Environment.require;
+
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.MoveId;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.MoveStatus;
+import io.domicile.protocol.wire.Operation;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import io.domicile.testing.simulation.InvariantViolation.Invariant;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The checks that run as events happen. It sees all machines at once, which no part of the product does. */
+final class Monitor {
+    /** The bits of one jurisdiction in a mask of all nine regions. */
+    private static final int REGION_BITS = 0b111;
+
+    final ResidencyChecker residency;
+    private final Environment environment;
+    private final ReceiptChecker receipts;
+    private final List<Device> devices = new ArrayList<>();
+    private final List<PlacementTracker> trackers = new ArrayList<>();
+    private final Map<Digest, PlacementTracker> trackersByDigest = new HashMap<>();
+    private final List<PlacementTracker.MoveListener> moveListeners = new ArrayList<>();
+    private final Map<Integer, Integer> durableRegionsByWrite = new HashMap<>();
+
+    Monitor(Environment environment, List<Customer> customers) {
+        this.environment = environment;
+        for (Customer customer : customers) {
+            trackers.add(new PlacementTracker(environment, customer, moveListeners));
+            trackersByDigest.put(customer.digest(), trackers.getLast());
+        }
+        residency = new ResidencyChecker(environment, customers, trackers, devices);
+        receipts = new ReceiptChecker(devices);
+        moveListeners.addAll(List.of(residency, receipts));
+    }
+
+    PlacementTracker getTracker(Customer customer) {
+        return trackers.get(customer.index());
+    }
+
+    void addMoveListener(PlacementTracker.MoveListener listener) {
+        moveListeners.add(listener);
+    }
+
+    void addDevice(Device device) {
+        devices.add(device);
+    }
+
+    void observeHeader(Machine machine, Digest digest, CustomerHeader header) {
+        trackersByDigest.get(digest).observeHeader(machine, header);
+    }
+
+    void observeDurableWrite(Machine machine, int writeNumber) {
+        durableRegionsByWrite.merge(writeNumber, 1 << (3 * machine.jurisdiction + machine.region), (a, b) -> a | b);
+    }
+
+    /** Checks a response at the moment at which a shard gives it. */
+    void checkResponse(Machine machine, Request request, Response response) {
+        if (response.hasTransaction()) {
+            for (Operation operation : request.getTransaction().getOperationsList()) {
+                Markers.visitWriteNumbers(
+                        operation.getValue().toString(StandardCharsets.ISO_8859_1),
+                        writeNumber -> checkDurability(machine, writeNumber));
+            }
+        } else if (response.hasMove()) {
+            checkMoveStatus(machine, trackersByDigest.get(Requests.getDigest(request)), response.getMove());
+        }
+    }
+
+    private void checkDurability(Machine machine, int writeNumber) {
+        int regionMask = durableRegionsByWrite.getOrDefault(writeNumber, 0);
+        // A result that is replayed after a move was made durable in the source.
+        while (regionMask != 0 && Integer.bitCount(regionMask & REGION_BITS) < 2) {
+            regionMask >>= 3;
+        }
+        require(
+                regionMask != 0,
+                Invariant.DURABILITY,
+                () -> machine + " acknowledges write " + writeNumber + " before it is durable in two regions");
+        environment.addCount("acknowledgements_verified", 1);
+    }
+
+    /** A reported decision or end must be committed, since the erasure checks run when it commits. */
+    private void checkMoveStatus(Machine machine, PlacementTracker tracker, MoveStatus status) {
+        TrackedMove move = tracker.findMove(MoveId.parse(status.getMoveId()).attempt());
+        MoveState state = status.getState();
+        require(
+                move != null
+                        && (!TrackedMove.isFinished(state) || state == move.state)
+                        && (!TrackedMove.isCommitted(state) || TrackedMove.isCommitted(move.state))
+                        && (!TrackedMove.isAborted(state) || TrackedMove.isAborted(move.state)),
+                Invariant.ERASURE,
+                () -> machine + " reports " + state + " for " + move);
+        if (state == MoveState.MOVE_STATE_DONE) {
+            receipts.checkReceipt(move, status.getReceipt());
+        }
+    }
+}

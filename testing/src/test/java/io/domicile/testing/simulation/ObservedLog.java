@@ -1,0 +1,95 @@
+package io.domicile.testing.simulation;
+
+import com.google.protobuf.ByteString;
+import io.domicile.storage.WriteAheadLog;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+
+/** Reports the numbers of the writes that a log holds durably. */
+final class ObservedLog implements WriteAheadLog {
+    private record PendingWrite(long position, int writeNumber) {}
+
+    private final WriteAheadLog delegate;
+    private final IntConsumer durableWriteObserver;
+    private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
+
+    ObservedLog(WriteAheadLog delegate, IntConsumer durableWriteObserver) {
+        this.delegate = delegate;
+        this.durableWriteObserver = durableWriteObserver;
+    }
+
+    @Override
+    public void replay(Consumer<ByteString> consumer) {
+        delegate.replay(record -> {
+            Markers.visitWriteNumbers(record.toString(StandardCharsets.ISO_8859_1), durableWriteObserver);
+            consumer.accept(record);
+        });
+    }
+
+    @Override
+    public long append(ByteString record) {
+        long position = delegate.append(record);
+        Markers.visitWriteNumbers(
+                record.toString(StandardCharsets.ISO_8859_1),
+                writeNumber -> pendingWrites.add(new PendingWrite(position, writeNumber)));
+        return position;
+    }
+
+    /** A shard can act on durability only after this call, so the report is never late. */
+    @Override
+    public long getDurablePosition() {
+        long position = delegate.getDurablePosition();
+        while (!pendingWrites.isEmpty() && pendingWrites.element().position <= position) {
+            durableWriteObserver.accept(pendingWrites.remove().writeNumber);
+        }
+        return position;
+    }
+
+    @Override
+    public boolean isDamaged() {
+        return delegate.isDamaged();
+    }
+
+    @Override
+    public void flush() {
+        delegate.flush();
+    }
+
+    @Override
+    public long getLastPosition() {
+        return delegate.getLastPosition();
+    }
+
+    @Override
+    public long roll() {
+        return delegate.roll();
+    }
+
+    @Override
+    public void truncate(long position, Runnable onErased) {
+        delegate.truncate(position, onErased);
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return delegate.getSizeBytes();
+    }
+
+    @Override
+    public long getPendingBytes() {
+        return delegate.getPendingBytes();
+    }
+
+    @Override
+    public boolean hasCapacity() {
+        return delegate.hasCapacity();
+    }
+
+    @Override
+    public void close() {
+        delegate.close();
+    }
+}

@@ -1,0 +1,102 @@
+package io.domicile.testing.simulation;
+
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.RecordStore;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+
+/** Shows every header that a replica applies or installs to {@code observer}. Each of them is committed. */
+record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> observer) implements RecordStore {
+    @Override
+    public void apply(Digest digest, CustomerHeader header, boolean clear, List<StoredRecord> mutations) {
+        observer.accept(digest, header);
+        delegate.apply(digest, header, clear, mutations);
+    }
+
+    @Override
+    public Import beginImport(Digest digest, int generation) {
+        Import delegateImport = delegate.beginImport(digest, generation);
+        return new Import() {
+            @Override
+            public void add(List<StoredRecord> mutations) {
+                delegateImport.add(mutations);
+            }
+
+            @Override
+            public void install(CustomerHeader header) {
+                observer.accept(digest, header);
+                delegateImport.install(header);
+            }
+
+            @Override
+            public void discard() {
+                delegateImport.discard();
+            }
+        };
+    }
+
+    @Override
+    public CustomerHeader getHeader(Digest digest) {
+        return delegate.getHeader(digest);
+    }
+
+    @Override
+    public StoredRecord getRecord(Digest digest, ByteString key) {
+        return delegate.getRecord(digest, key);
+    }
+
+    @Override
+    public void scanRecords(
+            Digest digest, ByteString fromKey, ByteString toKey, boolean reverse, Predicate<StoredRecord> visitor) {
+        delegate.scanRecords(digest, fromKey, toKey, reverse, visitor);
+    }
+
+    @Override
+    public List<IndexEntry> listCustomers(Digest first, Digest last, int limit) {
+        return delegate.listCustomers(first, last, limit);
+    }
+
+    @Override
+    public List<Digest> listCustomersWithUnfinishedMoves() {
+        return delegate.listCustomersWithUnfinishedMoves();
+    }
+
+    @Override
+    public void checkpoint(Runnable onDurable) {
+        delegate.checkpoint(onDurable);
+    }
+
+    @Override
+    public void purge(Runnable onErased) {
+        delegate.purge(onErased);
+    }
+
+    @Override
+    public long getDirtyBytes() {
+        return delegate.getDirtyBytes();
+    }
+
+    @Override
+    public boolean hasCapacity() {
+        return delegate.hasCapacity();
+    }
+
+    @Override
+    public boolean isDamaged() {
+        return delegate.isDamaged();
+    }
+
+    @Override
+    public void clearDamage() {
+        delegate.clearDamage();
+    }
+
+    @Override
+    public void close() {
+        delegate.close();
+    }
+}

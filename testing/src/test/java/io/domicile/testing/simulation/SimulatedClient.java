@@ -1,0 +1,171 @@
+package io.domicile.testing.simulation;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.protobuf.Message;
+import io.domicile.client.internal.Call;
+import io.domicile.client.internal.ClientCore;
+import io.domicile.client.internal.ClientNetwork;
+import io.domicile.client.internal.ClientSettings;
+import io.domicile.client.internal.ShardAddress;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.RequestFrame;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.ResponseFrame;
+import io.domicile.testing.simulation.Environment.TraceLevel;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/**
+ * The host of one production client core, and both ends of its connections.
+ *
+ * <p>A request is checked for residency when it is sent. Its arrival may be arbitrarily late, which is the same as a
+ * client that pauses between its last check and the socket write.
+ */
+final class SimulatedClient implements ClientNetwork {
+    private final class Connection {
+        final ShardAddress address;
+        final SimulatedNode node;
+        SimulatedShard shard;
+
+        Connection(ShardAddress address) {
+            this.address = address;
+            node = cluster.nodes.get(address.nodeId());
+        }
+
+        void accept() {
+            shard = node.findShard(address.shardIndex());
+            if (shard == null) {
+                reset();
+            } else {
+                node.addConnectionReset(this::reset);
+                notifyClient(() -> core.handleConnect(address));
+            }
+        }
+
+        void reset() {
+            notifyClient(() -> {
+                connections.remove(address);
+                core.handleDisconnect(address);
+            });
+        }
+
+        void receiveFrame(RequestFrame frame) {
+            if (shard.isStopped() && node.isRunning()) {
+                reset();
+            }
+            shard.execute(() -> {
+                if (frame.getRequestsCount() == 0) {
+                    notifyClient(() -> core.receiveFrame(address, ResponseFrame.getDefaultInstance()));
+                }
+                frame.getRequestsList().forEach(request -> shard.receiveRequest(request, this::sendResponse));
+            });
+        }
+
+        private void sendResponse(Response response) {
+            observeMessage(node.machine, machine, response);
+            notifyClient(() -> core.receiveFrame(
+                    address, ResponseFrame.newBuilder().addResponses(response).build()));
+        }
+
+        private void notifyClient(Runnable event) {
+            cluster.network.sendOnConnection(
+                    node.machine,
+                    machine,
+                    () -> execute(() -> {
+                        if (connections.get(address) == this) {
+                            event.run();
+                        }
+                    }));
+        }
+    }
+
+    final Machine machine;
+
+    private final Cluster cluster;
+    private final Environment environment;
+    private final ClientCore core;
+    private final Map<ShardAddress, Connection> connections = new HashMap<>();
+
+    SimulatedClient(Cluster cluster, Machine machine) {
+        this.cluster = cluster;
+        this.machine = machine;
+        environment = cluster.environment;
+        SplittableRandom random = environment.createRandom("client " + machine.name);
+        ClientSettings defaults = ClientSettings.DEFAULT;
+        ClientSettings settings = new ClientSettings(
+                defaults.requestTimeoutMillis(),
+                defaults.maxOutstandingRequests(),
+                defaults.maxOutstandingBytes(),
+                Draws.drawLogUniform(random, 4, 128));
+        Topology topology = cluster.scenario.topology();
+        String region = topology.jurisdictions()
+                .get(machine.jurisdiction)
+                .regions()
+                .get(machine.region)
+                .name();
+        core = new ClientCore(topology, region, settings, machine.clock, random, this);
+        environment.events.scheduleMillis(ClientCore.TICK_MILLIS, this::fireTimer);
+    }
+
+    /** Makes a call, for the shard {@code target} or, if that is null, for a customer. */
+    void submit(Request request, ShardAddress target, Consumer<Response> callback) {
+        execute(() -> core.submit(new Call(request, target) {
+            @Override
+            protected void complete(Response response) {
+                environment.events.scheduleNanos(1, () -> callback.accept(response));
+            }
+        }));
+    }
+
+    @Override
+    public void connect(ShardAddress address) {
+        Connection connection = new Connection(address);
+        connections.put(address, connection);
+        Machine to = connection.node.machine;
+        cluster.network.sendOnConnection(machine, to, () -> to.runTask(connection::accept));
+    }
+
+    @Override
+    public void disconnect(ShardAddress address) {
+        connections.remove(address);
+    }
+
+    @Override
+    public boolean isWritable(ShardAddress address) {
+        return true;
+    }
+
+    @Override
+    public void sendFrame(ShardAddress address, RequestFrame frame) {
+        Connection connection = connections.get(address);
+        frame.getRequestsList().forEach(request -> observeMessage(machine, connection.node.machine, request));
+        cluster.network.sendOnConnection(machine, connection.node.machine, () -> connection.receiveFrame(frame));
+    }
+
+    private void observeMessage(Machine from, Machine to, Message message) {
+        environment.trace(
+                TraceLevel.REQUESTS, () -> from + " sends to " + to + " " + TraceText.describeMessage(message));
+        String text = message.toByteString().toString(ISO_8859_1);
+        environment.hashEvent(text.hashCode() + to.id);
+        cluster.monitor.residency.checkMessage(from, to, text);
+    }
+
+    private void execute(Runnable task) {
+        machine.runTask(() -> {
+            task.run();
+            core.flush();
+        });
+    }
+
+    private void fireTimer() {
+        machine.runTimer(() -> {
+            environment.events.scheduleMillis(ClientCore.TICK_MILLIS, this::fireTimer);
+            core.tick();
+            core.flush();
+        });
+    }
+}

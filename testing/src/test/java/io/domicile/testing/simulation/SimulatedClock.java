@@ -1,0 +1,45 @@
+package io.domicile.testing.simulation;
+
+import io.domicile.protocol.Clock;
+import java.util.random.RandomGenerator;
+
+/** One machine's clocks, which drift, step and stop relative to simulated time. */
+final class SimulatedClock implements Clock {
+    private static final long START_WALL_MILLIS = 1_800_000_000_000L;
+
+    private final EventQueue events;
+    private final double rate;
+    private long monotonicOffsetNanos;
+    private long wallOffsetMillis;
+
+    SimulatedClock(EventQueue events, RandomGenerator random, double maxDrift) {
+        this.events = events;
+        // The extremes are the most demanding rates.
+        rate = 1 + maxDrift * random.nextInt(-1, 2);
+        monotonicOffsetNanos = random.nextLong(-1L << 50, 1L << 50);
+        wallOffsetMillis = START_WALL_MILLIS + random.nextInt(-200, 200);
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return monotonicOffsetNanos + getElapsedNanos();
+    }
+
+    @Override
+    public long getWallMillis() {
+        return wallOffsetMillis + getElapsedNanos() / EventQueue.NANOS_PER_MILLI;
+    }
+
+    void stepWallClock(long millis) {
+        wallOffsetMillis += millis;
+    }
+
+    /** Sets the monotonic clock back to an earlier reading. No code may have read it since. */
+    void rewindMonotonicClock(long monotonicNanos) {
+        monotonicOffsetNanos = monotonicNanos - getElapsedNanos();
+    }
+
+    private long getElapsedNanos() {
+        return (long) (events.getNowNanos() * rate);
+    }
+}

@@ -1,0 +1,172 @@
+package io.domicile.testing.simulation;
+
+import io.domicile.core.host.ShardIdentity;
+import io.domicile.protocol.Topology;
+import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.storage.segment.CorruptDataException;
+import io.domicile.storage.wal.LogSettings;
+import io.domicile.storage.wal.SegmentedLog;
+import io.domicile.testing.simulation.Environment.TraceLevel;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** One node: its disk, its process, and the supervisor that restarts the process unless a fault holds it down. */
+final class SimulatedNode {
+    private static final int MAX_SUPERVISOR_DELAY_MILLIS = 1_000;
+
+    final Machine machine;
+
+    private final Cluster cluster;
+    private final Environment environment;
+    private final SplittableRandom random;
+    private final List<SimulatedShard> shards = new ArrayList<>();
+    private final List<Runnable> connectionResets = new ArrayList<>();
+    private final List<Long> retiredDiskIds = new ArrayList<>();
+    private Device device;
+    private boolean untrusted;
+    private int holdCount;
+    private int startCount;
+
+    SimulatedNode(Cluster cluster, Machine machine) {
+        this.cluster = cluster;
+        this.machine = machine;
+        environment = cluster.environment;
+        random = environment.createRandom("node " + machine.name);
+        device = formatDevice(ShardIdentity.INITIAL_DISK_ID);
+    }
+
+    Device getDevice() {
+        return device;
+    }
+
+    int getStartCount() {
+        return startCount;
+    }
+
+    boolean isUntrusted() {
+        return untrusted;
+    }
+
+    boolean isRunning() {
+        return !shards.isEmpty();
+    }
+
+    /** Returns the shards of the running process, or none. */
+    List<SimulatedShard> getShards() {
+        return shards;
+    }
+
+    SimulatedShard findShard(int index) {
+        return isRunning() ? shards.get(index) : null;
+    }
+
+    /** Registers what the operating system does to a client connection if the process ends. */
+    void addConnectionReset(Runnable reset) {
+        connectionResets.add(reset);
+    }
+
+    void start() {
+        machine.runTask(() -> {
+            if (holdCount == 0 && !isRunning()) {
+                startProcess();
+            }
+        });
+    }
+
+    /** Ends the process, and keeps it down until a matching {@link #release}. */
+    void holdDown(boolean losesPower) {
+        holdCount++;
+        environment.trace(TraceLevel.EVENTS, () -> machine + (losesPower ? " loses power" : " stops"));
+        collectCounters();
+        shards.forEach(SimulatedShard::stop);
+        shards.clear();
+        if (losesPower) {
+            device.disk.crash();
+        } else {
+            device.disk.killProcess();
+            connectionResets.forEach(Runnable::run);
+        }
+        connectionResets.clear();
+    }
+
+    void release() {
+        holdCount--;
+        start();
+    }
+
+    /** Ends the process and restarts it soon. */
+    void crash(boolean losesPower) {
+        holdDown(losesPower);
+        environment.events.scheduleMillis(Draws.drawLogUniform(random, 5, MAX_SUPERVISOR_DELAY_MILLIS), this::release);
+    }
+
+    /** Stops the process if an injected fault explains {@code error}, and otherwise fails the run. */
+    void handleFatalError(Throwable error) {
+        if (error instanceof UncheckedIOException && device.syncFailurePending) {
+            device.syncFailurePending = false;
+            environment.addCount("stops_after_sync_failure", 1);
+        } else if (error instanceof CorruptDataException && device.corrupted) {
+            environment.addCount("stops_after_corrupt_read", 1);
+        } else {
+            throw new AssertionError(machine + " fails with " + error, error);
+        }
+        crash(random.nextBoolean());
+    }
+
+    /** Makes the next start treat the disk as possibly old. The node must be down. */
+    void markUntrusted() {
+        untrusted = true;
+    }
+
+    /** Installs an empty disk. The node must be down. */
+    void replaceDevice(boolean retiresOldDevice) {
+        if (retiresOldDevice) {
+            device.retired = true;
+            retiredDiskIds.add(device.diskId);
+        }
+        device = formatDevice(random.nextLong(2, Long.MAX_VALUE));
+        untrusted = true;
+    }
+
+    /** Adds the counters of the running process to those of the run. It is called once per process. */
+    void collectCounters() {
+        for (SimulatedShard shard : shards) {
+            shard.getStatus().getCountersMap().forEach((name, count) -> environment.addCount("shard." + name, count));
+        }
+    }
+
+    private void startProcess() {
+        environment.trace(TraceLevel.EVENTS, () -> machine + " starts" + (untrusted ? " untrusted" : ""));
+        startCount++;
+        Topology topology = cluster.scenario.topology();
+        try {
+            for (int index = 0; index < topology.shardCount(); index++) {
+                ShardIdentity identity = new ShardIdentity(
+                        topology, machine.id, index, device.diskId, untrusted, List.copyOf(retiredDiskIds));
+                shards.add(new SimulatedShard(cluster, this, identity, random.split()));
+            }
+        } catch (RuntimeException e) {
+            handleFatalError(e);
+            return;
+        }
+        int[] startingCount = {shards.size()};
+        for (SimulatedShard shard : List.copyOf(shards)) {
+            shard.start(() -> untrusted &= --startingCount[0] > 0);
+        }
+    }
+
+    private Device formatDevice(long diskId) {
+        SimulatedDisk disk = new SimulatedDisk(
+                random.nextLong(), environment.events::scheduleNanos, cluster.scenario.diskSettings());
+        for (int index = 0; index < cluster.scenario.topology().shardCount(); index++) {
+            SegmentedLog.format(
+                    disk.openDirectory(SimulatedShard.getLogDirectory(index), Runnable::run, this::handleFatalError),
+                    LogSettings.SIMULATION);
+        }
+        Device newDevice = new Device(machine, diskId, disk);
+        cluster.monitor.addDevice(newDevice);
+        return newDevice;
+    }
+}

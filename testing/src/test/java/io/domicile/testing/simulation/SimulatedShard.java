@@ -1,0 +1,204 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.Environment.require;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.Shard;
+import io.domicile.core.host.Host;
+import io.domicile.core.host.Network;
+import io.domicile.core.host.ShardIdentity;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.ShardStatus;
+import io.domicile.protocol.wire.Signed;
+import io.domicile.storage.RecordStore;
+import io.domicile.storage.WriteAheadLog;
+import io.domicile.storage.disk.Disk;
+import io.domicile.storage.segment.SegmentStore;
+import io.domicile.storage.wal.LogSettings;
+import io.domicile.storage.wal.SegmentedLog;
+import io.domicile.testing.simulation.Environment.TraceLevel;
+import io.domicile.testing.simulation.InvariantViolation.Invariant;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** The host of one production shard, from the start of its process to the end. */
+final class SimulatedShard implements Network {
+    final RecordStore store;
+    final WriteAheadLog log;
+
+    private final Cluster cluster;
+    private final Environment environment;
+    private final SimulatedNode node;
+    private final Machine machine;
+    private final int index;
+    private final SplittableRandom random;
+    private final Shard shard;
+    private final Runnable tickEvent = this::fireTimer;
+    private boolean stopped;
+    private boolean flushScheduled;
+    private int unansweredCount;
+
+    SimulatedShard(Cluster cluster, SimulatedNode node, ShardIdentity identity, SplittableRandom random) {
+        this.cluster = cluster;
+        this.node = node;
+        this.random = random;
+        environment = cluster.environment;
+        machine = node.machine;
+        index = identity.shardIndex();
+        Monitor monitor = cluster.monitor;
+        log = new ObservedLog(
+                SegmentedLog.open(openDirectory(getLogDirectory(index)), LogSettings.SIMULATION),
+                writeNumber -> monitor.observeDurableWrite(machine, writeNumber));
+        store = new ObservedStore(
+                SegmentStore.open(openDirectory("store-" + index), cluster.scenario.storeSettings()),
+                (digest, header) -> monitor.observeHeader(machine, digest, header));
+        Host host = new Host(machine.clock, random.split(), this, log, store, this::signBody);
+        shard = new Shard(identity, cluster.scenario.shardSettings(), host);
+    }
+
+    static String getLogDirectory(int shardIndex) {
+        return "log-" + shardIndex;
+    }
+
+    void start(Runnable onStartDurable) {
+        execute(() -> shard.start(onStartDurable));
+        environment.events.scheduleNanos(random.nextLong(Shard.TICK_MILLIS * EventQueue.NANOS_PER_MILLI), tickEvent);
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    void beginShutdown() {
+        execute(shard::beginShutdown);
+    }
+
+    boolean isLeading() {
+        return shard.isLeading();
+    }
+
+    ShardStatus getStatus() {
+        return shard.getStatus();
+    }
+
+    int getUnansweredCount() {
+        return unansweredCount;
+    }
+
+    /** Runs {@code task} on the shard's thread, unless the process ends first. */
+    void execute(Runnable task) {
+        if (machine.isPaused()) {
+            machine.runTask(() -> execute(task));
+        } else if (!stopped) {
+            try {
+                task.run();
+                requestFlush();
+            } catch (RuntimeException e) {
+                node.handleFatalError(e);
+            }
+        }
+    }
+
+    /** Must be called from a task of {@link #execute}. */
+    void receiveRequest(Request request, Consumer<Response> responder) {
+        boolean[] answered = {false};
+        unansweredCount++;
+        shard.receiveRequest(request, Role.ADMIN, response -> {
+            require(
+                    !answered[0] && response.getCallId() == request.getCallId(),
+                    Invariant.PROTOCOL,
+                    () -> machine + " answers call " + request.getCallId() + " twice or with another call id");
+            answered[0] = true;
+            unansweredCount--;
+            cluster.monitor.checkResponse(machine, request, response);
+            responder.accept(response);
+        });
+    }
+
+    @Override
+    public void sendPeerFrame(int nodeId, Lane lane, ByteString frame) {
+        sendFrame(cluster.nodes.get(nodeId), false, lane.ordinal(), frame);
+    }
+
+    @Override
+    public void sendBorderFrame(int nodeId, ByteString frame) {
+        sendFrame(cluster.nodes.get(nodeId), true, 0, frame);
+    }
+
+    private void sendFrame(SimulatedNode target, boolean crossesBorder, int lane, ByteString frame) {
+        Machine to = target.machine;
+        require(
+                crossesBorder == (to.jurisdiction != machine.jurisdiction) && to != machine,
+                Invariant.RESIDENCY,
+                () -> machine + " sends a " + (crossesBorder ? "border" : "peer") + " frame to " + to);
+        String text = frame.toString(ISO_8859_1);
+        environment.hashEvent(text.hashCode() + to.id);
+        cluster.monitor.residency.checkMessage(machine, to, text);
+        cluster.network.sendFrame(machine, to, lane, () -> {
+            SimulatedShard receiver = target.findShard(index);
+            if (receiver == null) {
+                return;
+            }
+            if (crossesBorder) {
+                cluster.monitor.residency.checkMessage(machine, to, text);
+            }
+            receiver.execute(() -> {
+                environment.trace(
+                        TraceLevel.FRAMES,
+                        () -> to + " receives from " + machine + " " + TraceText.describeFrame(frame, crossesBorder));
+                if (crossesBorder) {
+                    receiver.shard.receiveBorderFrame(machine.id, frame);
+                } else {
+                    receiver.shard.receivePeerFrame(machine.id, frame);
+                }
+            });
+        });
+    }
+
+    private void fireTimer() {
+        if (machine.isPaused()) {
+            machine.runTimer(tickEvent);
+        } else if (!stopped) {
+            environment.events.scheduleMillis(Shard.TICK_MILLIS, tickEvent);
+            execute(shard::tick);
+        }
+    }
+
+    private void requestFlush() {
+        int maxBatchNanos = cluster.scenario.maxBatchNanos();
+        if (maxBatchNanos == 0) {
+            shard.flush();
+        } else if (!flushScheduled) {
+            flushScheduled = true;
+            environment.events.scheduleNanos(random.nextInt(maxBatchNanos), () -> machine.runTask(this::flushBatch));
+        }
+    }
+
+    private void flushBatch() {
+        // While the flag is set, execute schedules no further flush.
+        execute(shard::flush);
+        flushScheduled = false;
+    }
+
+    private Disk openDirectory(String name) {
+        Device device = node.getDevice();
+        return new ObservedDisk(
+                device.disk.openDirectory(name, this::execute, node::handleFatalError),
+                text -> cluster.monitor.residency.checkDiskWrite(device, text));
+    }
+
+    /** Real signatures would take most of a run's time. The certificate names the signer. */
+    private Signed signBody(ByteString body) {
+        return Signed.newBuilder()
+                .setBody(body)
+                .setCertificate(ByteString.copyFromUtf8(machine.name))
+                .build();
+    }
+}

@@ -1,0 +1,112 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.Environment.require;
+
+import io.domicile.testing.history.Call;
+import io.domicile.testing.history.HistoryChecker;
+import io.domicile.testing.history.Violation;
+import io.domicile.testing.simulation.Environment.TraceLevel;
+import io.domicile.testing.simulation.InvariantViolation.Invariant;
+import java.io.PrintStream;
+import java.util.List;
+import java.util.Map;
+
+/** One run: the workload under faults, then healing and the demand for progress, then the history check. */
+final class Simulation {
+    /**
+     * How a run ended.
+     *
+     * @param failure null if every check passed
+     * @param eventHash covers the time and bytes of every message, and the number of events
+     */
+    record Result(
+            long seed,
+            Throwable failure,
+            long simulatedMillis,
+            long eventHash,
+            Map<String, Long> counters,
+            List<Call> history) {
+        String describeFailure() {
+            return "seed " + seed + " fails at " + simulatedMillis + " ms: " + failure
+                    + "\n  replay: bin/simulate --seeds " + seed + " --trace events";
+        }
+    }
+
+    private final Environment environment;
+    private final Recorder recorder;
+
+    private Simulation(Environment environment) {
+        this.environment = environment;
+        recorder = new Recorder(environment);
+    }
+
+    static Result runSeed(long seed, TraceLevel traceLevel, PrintStream traceOutput) {
+        Environment environment = new Environment(seed, traceLevel, traceOutput);
+        Simulation simulation = new Simulation(environment);
+        Throwable failure = null;
+        try {
+            LogCapture.runCapturing(simulation::checkLogLine, simulation::runPhases);
+        } catch (RuntimeException | AssertionError | StackOverflowError e) {
+            failure = e;
+        }
+        EventQueue events = environment.events;
+        environment.hashEvent((int) events.getEventCount());
+        environment.addCount("events", events.getEventCount());
+        environment.addCount("simulated_millis", events.getNowMillis());
+        return new Result(
+                seed,
+                failure,
+                events.getNowMillis(),
+                environment.getEventHash(),
+                environment.getCounters(),
+                simulation.recorder.getHistory());
+    }
+
+    private void runPhases() {
+        Scenario scenario = Scenario.drawScenario(environment.createRandom("scenario"));
+        environment.trace(TraceLevel.EVENTS, scenario::toString);
+        List<Customer> customers = Customer.drawCustomers(
+                environment.createRandom("customers"), scenario.load().customerCount());
+        customers.forEach(customer -> environment.trace(
+                TraceLevel.EVENTS,
+                () -> customer + " has digest " + customer.digest() + " and partition "
+                        + scenario.topology().getPartition(customer.digest())));
+        Cluster cluster = new Cluster(environment, scenario, new Monitor(environment, customers));
+        Workload workload = new Workload(cluster, recorder, customers);
+        FaultInjector faults = new FaultInjector(cluster);
+        LivenessChecker liveness = new LivenessChecker(cluster, recorder, workload, customers);
+
+        cluster.nodes.forEach(SimulatedNode::start);
+        workload.start();
+        faults.start();
+        environment.events.runForMillis(scenario.durationMillis());
+
+        environment.trace(TraceLevel.EVENTS, () -> "PHASE: all faults heal");
+        workload.stop();
+        faults.healAll();
+        liveness.awaitSettledCluster();
+        if (scenario.endsDegraded()) {
+            environment.trace(TraceLevel.EVENTS, () -> "PHASE: service under one fault per jurisdiction");
+            faults.degradeJurisdictions();
+            liveness.awaitService();
+            faults.healAll();
+        }
+
+        environment.trace(TraceLevel.EVENTS, () -> "PHASE: final calls");
+        liveness.awaitService();
+        liveness.awaitMoveReports();
+        liveness.awaitEqualReplicas();
+        liveness.awaitSettledCluster();
+        cluster.nodes.forEach(SimulatedNode::collectCounters);
+        List<Violation> violations = HistoryChecker.findViolations(recorder.getHistory());
+        require(
+                violations.isEmpty(),
+                Invariant.HISTORY,
+                () -> violations.getFirst().toString());
+    }
+
+    private void checkLogLine(String line) {
+        environment.trace(TraceLevel.EVENTS, () -> line);
+        require(Markers.findCustomers(line, true) == 0, Invariant.NO_CONTENTS_IN_LOGS, () -> line);
+    }
+}

@@ -1,0 +1,213 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.Draws.drawChance;
+import static io.domicile.testing.simulation.Draws.drawElement;
+import static io.domicile.testing.simulation.Draws.drawLogUniform;
+
+import io.domicile.protocol.MoveId;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.CreateCustomer;
+import io.domicile.protocol.wire.Empty;
+import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.MoveReference;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Rehome;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.StartMove;
+import io.domicile.testing.history.Call;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/**
+ * The applications and operators. Each worker has one call outstanding, and finds a customer only by hints, so it often
+ * asks a jurisdiction that the customer has left. Moves are not awaited, so they form chains and overlap.
+ */
+final class Workload {
+    private static final int MAX_RETRY_COUNT = 3;
+    private static final int MAX_POLL_MILLIS = 1_500;
+
+    private final Cluster cluster;
+    private final Recorder recorder;
+    private final List<Customer> customers;
+    private final Scenario.Load load;
+    private final EventQueue events;
+    private final SplittableRandom random;
+    private final List<RequestGenerator> generators = new ArrayList<>();
+    private int writeCount;
+    private boolean stopped;
+
+    Workload(Cluster cluster, Recorder recorder, List<Customer> customers) {
+        this.cluster = cluster;
+        this.recorder = recorder;
+        this.customers = customers;
+        load = cluster.scenario.load();
+        events = cluster.environment.events;
+        random = cluster.environment.createRandom("workload");
+        for (Customer customer : customers) {
+            generators.add(new RequestGenerator(customer, random.split(), load.maxValueBytes(), () -> writeCount++));
+        }
+    }
+
+    void start() {
+        for (Customer customer : customers) {
+            // A second creator races with the first, or finds that the customer has moved or been erased.
+            scheduleAction(random.nextInt(1_500), () -> createCustomer(customer));
+            scheduleAction(drawLogUniform(random, 500, 30_000), () -> createCustomer(customer));
+        }
+        for (int count = 0; count < load.recordWorkerCount(); count++) {
+            runRecordWorker(listIssuers());
+        }
+        for (int count = 0; count < load.moveWorkerCount(); count++) {
+            runMoveWorker(listIssuers());
+        }
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    RequestGenerator getGenerator(Customer customer) {
+        return generators.get(customer.index());
+    }
+
+    Request drawCreation(Customer customer) {
+        return customer.createRequest()
+                .setCreateCustomer(
+                        CreateCustomer.newBuilder().setCustomerId(customer.id()).setHome(drawHome()))
+                .build();
+    }
+
+    private int[] listIssuers() {
+        return customers.stream().mapToInt(Customer::issuer).toArray();
+    }
+
+    private void createCustomer(Customer customer) {
+        makeCall(customer.issuer(), customer, drawCreation(customer), call -> {
+            if (call.response().hasFailure() && getFailureCode(call) != FailureCode.FAILURE_CODE_CUSTOMER_EXISTS) {
+                scheduleAction(random.nextInt(300), () -> createCustomer(customer));
+            }
+        });
+    }
+
+    /** {@code locations} holds the jurisdiction in which this worker expects each customer. */
+    private void runRecordWorker(int[] locations) {
+        scheduleAction(random.nextInt(load.maxThinkMillis()), () -> {
+            Customer customer = drawElement(random, customers);
+            Request request;
+            if (drawChance(random, load.rehomeProbability())) {
+                Rehome.Builder rehome = Rehome.newBuilder().setHome(drawHome());
+                request = customer.createRequest()
+                        .setRehome(drawChance(random, 0.2) ? rehome.setPinned(random.nextBoolean()) : rehome)
+                        .build();
+            } else if (drawChance(random, 0.02)) {
+                request = customer.createRequest()
+                        .setLocate(Empty.getDefaultInstance())
+                        .build();
+            } else {
+                request = getGenerator(customer).drawRequest();
+            }
+            if (drawChance(random, 0.05)) {
+                locations[customer.index()] = drawJurisdiction();
+            }
+            followHints(locations, customer, request, MAX_RETRY_COUNT, call -> {
+                getGenerator(customer).observeCall(call);
+                runRecordWorker(locations);
+            });
+        });
+    }
+
+    private void runMoveWorker(int[] locations) {
+        scheduleAction(random.nextInt(load.maxMoveGapMillis()), () -> {
+            Customer customer = drawElement(random, customers);
+            StartMove.Builder move = StartMove.newBuilder();
+            if (!drawChance(random, load.eraseProbability())) {
+                int distance = random.nextInt(1, Scenario.JURISDICTIONS.size());
+                int destination = (locations[customer.index()] + distance) % Scenario.JURISDICTIONS.size();
+                move.setDestinationJurisdiction(Scenario.JURISDICTIONS.get(destination))
+                        .setDestinationHome(drawHome());
+            }
+            Request request = customer.createRequest().setStartMove(move).build();
+            followHints(locations, customer, request, MAX_RETRY_COUNT, call -> {
+                if (call.response().hasMove()) {
+                    watchMove(locations[customer.index()], customer, call);
+                    if (!call.isErase() && random.nextBoolean()) {
+                        locations[customer.index()] = Scenario.JURISDICTIONS.indexOf(move.getDestinationJurisdiction());
+                    }
+                }
+                runMoveWorker(locations);
+            });
+        });
+    }
+
+    private void watchMove(int source, Customer customer, Call start) {
+        MoveReference reference = MoveReference.newBuilder()
+                .setAttempt(MoveId.parse(start.response().getMove().getMoveId()).attempt())
+                .build();
+        if (drawChance(random, load.abortProbability())) {
+            Request abort = customer.createRequest().setAbortMove(reference).build();
+            scheduleAction(drawLogUniform(random, 10, 1_500) - 10, () -> makeCall(source, customer, abort, call -> {}));
+        }
+        pollMove(
+                source, customer, customer.createRequest().setGetMove(reference).build(), start);
+    }
+
+    private void pollMove(int source, Customer customer, Request poll, Call start) {
+        scheduleAction(
+                random.nextInt(MAX_POLL_MILLIS),
+                () -> makeCall(source, customer, poll, call -> {
+                    MoveState state = call.response().getMove().getState();
+                    if (start.isErase() && TrackedMove.isCommitted(state)) {
+                        recorder.recordEraseOutcome(start, call);
+                    }
+                    if (!TrackedMove.isFinished(state)) {
+                        pollMove(source, customer, poll, start);
+                    }
+                }));
+    }
+
+    /** Makes a call, and repeats it where a hint points or, if that is safe, after an unknown outcome. */
+    private void followHints(
+            int[] locations, Customer customer, Request request, int retryCount, Consumer<Call> callback) {
+        makeCall(locations[customer.index()], customer, request, call -> {
+            Failure failure = call.response().getFailure();
+            boolean isElsewhere = getFailureCode(call) == FailureCode.FAILURE_CODE_WRONG_JURISDICTION;
+            if (isElsewhere) {
+                int hint = Scenario.JURISDICTIONS.indexOf(failure.getHintJurisdiction());
+                locations[customer.index()] = hint < 0 ? customer.issuer() : hint;
+            }
+            boolean mayRepeat = call.getOutcome() == Call.Outcome.UNKNOWN && RequestGenerator.isRepeatable(request);
+            if ((isElsewhere || mayRepeat) && retryCount > 0 && !stopped) {
+                followHints(locations, customer, request, retryCount - 1, callback);
+            } else {
+                callback.accept(call);
+            }
+        });
+    }
+
+    private void makeCall(int jurisdiction, Customer customer, Request request, Consumer<Call> callback) {
+        recorder.makeCall(drawElement(random, cluster.listClients(jurisdiction)), customer, request, callback);
+    }
+
+    private void scheduleAction(int delayMillis, Runnable action) {
+        events.scheduleMillis(delayMillis, () -> {
+            if (!stopped) {
+                action.run();
+            }
+        });
+    }
+
+    private int drawHome() {
+        return random.nextInt(Topology.REGION_COUNT);
+    }
+
+    private int drawJurisdiction() {
+        return random.nextInt(Scenario.JURISDICTIONS.size());
+    }
+
+    private static FailureCode getFailureCode(Call call) {
+        return call.response().getFailure().getCode();
+    }
+}
