@@ -111,6 +111,13 @@ public final class CertificateAuthority {
         return issueCredential(region, role, userName, List.of(), validity);
     }
 
+    /** Returns whether {@code certificate} names itself the authority of this cluster and jurisdiction. */
+    public static boolean isAuthorityOf(X509Certificate certificate, String clusterId, String jurisdiction) {
+        return certificate.getBasicConstraints() >= 0
+                && getSubjectAttribute(certificate, BCStyle.O).equals(clusterId)
+                && getSubjectAttribute(certificate, BCStyle.ST).equals(jurisdiction);
+    }
+
     /** Returns the value of one subject attribute, or the empty string unless it occurs exactly once. */
     static String getSubjectAttribute(X509Certificate certificate, ASN1ObjectIdentifier attribute) {
         RDN[] names = getSubject(certificate).getRDNs(attribute);

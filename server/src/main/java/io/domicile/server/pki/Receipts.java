@@ -77,8 +77,7 @@ public final class Receipts {
                 "format_version must be " + FORMAT_VERSION + ", not " + receipt.getFormatVersion());
         require(convertToJson(signed).equals(json), "the readable fields differ from the signed bytes");
         require(
-                receipt.getClusterId().equals(getSubjectAttribute(authority, BCStyle.O))
-                        && receipt.getSourceJurisdiction().equals(getSubjectAttribute(authority, BCStyle.ST)),
+                CertificateAuthority.isAuthorityOf(authority, receipt.getClusterId(), receipt.getSourceJurisdiction()),
                 "the authority is not that of the receipt's cluster and source jurisdiction");
         verifyHolders(receipt, authority);
     }

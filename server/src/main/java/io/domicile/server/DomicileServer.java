@@ -1,0 +1,235 @@
+package io.domicile.server;
+
+import io.domicile.client.DomicileClient;
+import io.domicile.protocol.wire.ShardStatus;
+import io.domicile.server.http.HttpApi;
+import io.domicile.server.metrics.Logging;
+import io.domicile.server.metrics.NodeMetrics;
+import io.domicile.server.metrics.NodeMonitor;
+import io.domicile.server.net.ShardConnections;
+import io.domicile.storage.DataDirectory;
+import io.domicile.transport.Acceptor;
+import io.domicile.transport.Connection;
+import io.domicile.transport.ConnectionListener;
+import io.domicile.transport.EventLoops;
+import io.domicile.transport.TlsContexts;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running node. It owns its process: it configures the log, stops on SIGTERM, and halts on a fatal error. */
+public final class DomicileServer implements AutoCloseable {
+    private static final long HANDOVER_TIMEOUT_MILLIS = 2_000;
+    private static final long HANDOVER_POLL_MILLIS = 10;
+
+    /** Lets the last responses and frames leave. */
+    private static final long DRAIN_MILLIS = 200;
+
+    private static final long LOOP_STOP_TIMEOUT_MILLIS = 3_000;
+    private static final Logger LOG = LoggerFactory.getLogger(DomicileServer.class);
+
+    private final NodeSetup setup;
+    private final DataDirectory directory;
+    private final NodeMetrics metrics;
+    private final EventLoopGroup shardLoops;
+    private final EventLoopGroup handshakeLoops = EventLoops.createGroup("handshake", 1);
+    private final EventLoopGroup httpLoops;
+    private final List<ShardRunner> shards = new ArrayList<>();
+    private final CountDownLatch terminated = new CountDownLatch(1);
+    private @Nullable NodeMonitor monitor;
+    private @Nullable DomicileClient gatewayClient;
+
+    private DomicileServer(NodeSetup setup, DataDirectory directory) {
+        this.setup = setup;
+        this.directory = directory;
+        this.metrics = new NodeMetrics(
+                setup.location.regionIndex(),
+                setup.credential.certificate().getNotAfter().toInstant());
+        this.shardLoops = EventLoops.createGroup("shard", setup.topology.shardCount());
+        this.httpLoops = EventLoops.createGroup("http", Math.ceilDiv(setup.topology.shardCount(), 2));
+    }
+
+    /**
+     * Starts a node, and returns once all its ports listen. It opens no port unless the certificate and the data
+     * directory belong to the configured node. Every exception has a message for the operator.
+     *
+     * @param restored the data directory may have been rolled back, so the node recovers before it votes or answers
+     */
+    public static DomicileServer start(NodeConfig config, boolean restored) throws IOException {
+        Logging.configureLog(config.logFile(), config.logLevel());
+        NodeSetup setup = new NodeSetup(config);
+        DataDirectory.Stamp stamp = new DataDirectory.Stamp(
+                setup.topology.clusterId(),
+                setup.location.jurisdiction().name(),
+                setup.node.name(),
+                setup.topology.shardCount());
+        DomicileServer server = new DomicileServer(setup, DataDirectory.open(config.dataDirectory(), stamp, restored));
+        try {
+            server.startShards();
+            server.openPorts();
+        } catch (IOException | RuntimeException e) {
+            server.releaseResources();
+            throw e;
+        }
+        Runtime.getRuntime().addShutdownHook(new Thread(server::stopProcess, "shutdown"));
+        LOG.info(
+                "Node {} listens on {}: port {}, border port {}, HTTP port {}",
+                setup.node.name(),
+                setup.node.host(),
+                setup.node.port(),
+                setup.node.borderPort(),
+                setup.node.httpPort());
+        return server;
+    }
+
+    /** Waits until the node has stopped. */
+    public void awaitTermination() throws InterruptedException {
+        terminated.await();
+    }
+
+    /** Hands the leaderships over, waiting at most 2 s, and stops the node. */
+    @Override
+    public synchronized void close() {
+        if (terminated.getCount() == 0) {
+            return;
+        }
+        LOG.info("Stopping: handing leadership over");
+        if (monitor != null) {
+            monitor.markStopping();
+        }
+        shards.forEach(ShardRunner::beginShutdown);
+        if (!awaitHandover()) {
+            LOG.warn("Some groups found no other leader within {} ms", HANDOVER_TIMEOUT_MILLIS);
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(DRAIN_MILLIS));
+        releaseResources();
+        LOG.info("Stopped");
+        terminated.countDown();
+    }
+
+    private void stopProcess() {
+        close();
+        Logging.closeLog();
+    }
+
+    private void startShards() throws IOException {
+        LOG.info("Opening {} shards of {}", setup.topology.shardCount(), setup.config.dataDirectory());
+        if (directory.isUntrusted()) {
+            LOG.warn("The disk is new or may be an old copy: the node recovers from both peers before it serves");
+        }
+        List<CompletableFuture<ShardRunner>> opening = new ArrayList<>();
+        for (int index = 0; index < setup.topology.shardCount(); index++) {
+            int shardIndex = index;
+            EventLoop loop = shardLoops.next();
+            opening.add(CompletableFuture.supplyAsync(
+                    () -> new ShardRunner(setup, directory, shardIndex, loop, metrics), loop));
+        }
+        CompletionException failure = null;
+        for (CompletableFuture<ShardRunner> shard : opening) {
+            try {
+                shards.add(shard.join());
+            } catch (CompletionException e) {
+                failure = e;
+            }
+        }
+        if (failure != null) {
+            throw new IOException("cannot open the shards of " + setup.config.dataDirectory() + ": "
+                    + Logging.describeWithoutContents(failure));
+        }
+        shards.stream().map(ShardRunner::start).toList().forEach(CompletableFuture::join);
+        directory.markTrusted();
+    }
+
+    private void openPorts() throws IOException {
+        bindShardPort("port", setup.node.port(), setup.tls.local(), ShardConnections::acceptLocalConnection);
+        TlsContexts borderTls = setup.tls.border();
+        if (borderTls != null) {
+            bindShardPort("border_port", setup.node.borderPort(), borderTls, ShardConnections::acceptBorderConnection);
+        }
+        monitor = new NodeMonitor(
+                shards.stream()
+                        .<Supplier<CompletableFuture<ShardStatus>>>map(shard -> shard::requestStatus)
+                        .toList(),
+                httpLoops);
+        gatewayClient = DomicileClient.builder()
+                .setCredentials(setup.config.caFile(), setup.config.certFile(), setup.config.keyFile())
+                .setTopology(setup.dialTopology, setup.clusterSecret)
+                .setEventLoopGroup(httpLoops)
+                .setRequestTimeout(HttpApi.REQUEST_TIMEOUT)
+                .build();
+        HttpApi api = new HttpApi(setup.tls.local(), gatewayClient, setup.clusterSecret, monitor, metrics);
+        bindPort("http_port", setup.node.httpPort(), address -> api.bind(httpLoops, address));
+    }
+
+    private void bindShardPort(
+            String name, int port, TlsContexts tls, BiFunction<ShardConnections, Connection, ConnectionListener> accept)
+            throws IOException {
+        Acceptor acceptor = new Acceptor(
+                tls,
+                setup.topology,
+                setup.clusterSecret,
+                shardIndex -> shards.get(shardIndex).getLoop(),
+                connection -> accept.apply(
+                        shards.get(connection.getHello().getShardIndex()).getConnections(), connection));
+        bindPort(name, port, address -> acceptor.bind(handshakeLoops, address));
+    }
+
+    private void bindPort(String name, int port, Function<InetSocketAddress, ChannelFuture> binder) throws IOException {
+        ChannelFuture binding =
+                binder.apply(new InetSocketAddress(setup.node.host(), port)).awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on " + setup.node.host() + ":" + port + " (" + name + "): " + binding.cause(),
+                    binding.cause());
+        }
+    }
+
+    /** Returns whether every shard stopped leading within the timeout. */
+    private boolean awaitHandover() {
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(HANDOVER_TIMEOUT_MILLIS);
+        for (ShardRunner shard : shards) {
+            while (shard.isLeading()
+                    .completeOnTimeout(true, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+                    .join()) {
+                if (System.nanoTime() - deadlineNanos >= 0) {
+                    return false;
+                }
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(HANDOVER_POLL_MILLIS));
+            }
+        }
+        return true;
+    }
+
+    private void releaseResources() {
+        stopLoops(handshakeLoops, 0);
+        if (gatewayClient != null) {
+            gatewayClient.close();
+        }
+        stopLoops(httpLoops, HANDOVER_POLL_MILLIS);
+        shards.forEach(ShardRunner::close);
+        // A shard that is stuck on its disk may still write, so it keeps the directory's lock until the process exits.
+        if (stopLoops(shardLoops, 0)) {
+            directory.close();
+        }
+    }
+
+    private static boolean stopLoops(EventLoopGroup loops, long quietPeriodMillis) {
+        return loops.shutdownGracefully(quietPeriodMillis, LOOP_STOP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .awaitUninterruptibly(LOOP_STOP_TIMEOUT_MILLIS);
+    }
+}

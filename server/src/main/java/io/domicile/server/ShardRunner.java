@@ -1,0 +1,202 @@
+package io.domicile.server;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.MalformedFrameException;
+import io.domicile.core.Shard;
+import io.domicile.core.host.Host;
+import io.domicile.core.host.Responder;
+import io.domicile.core.host.ShardIdentity;
+import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.Clock;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.ShardStatus;
+import io.domicile.server.metrics.NodeMetrics;
+import io.domicile.server.net.ShardConnections;
+import io.domicile.server.net.ShardInput;
+import io.domicile.storage.DataDirectory;
+import io.netty.channel.EventLoop;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives one shard on its event loop: it delivers events, flushes once after each batch of them, and stops the process
+ * if the shard throws. Methods that return a future may be called from any thread.
+ */
+final class ShardRunner implements ShardInput {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardRunner.class);
+
+    private final EventLoop loop;
+    private final ShardConnections connections;
+    private final ShardStorage storage;
+    private final Shard shard;
+    private final Runnable flushTask = this::flushBatch;
+    private boolean isFlushPending;
+    private boolean closed;
+
+    /** Opens the shard's files and replays its log. It must be called on {@code loop}. */
+    ShardRunner(NodeSetup setup, DataDirectory directory, int shardIndex, EventLoop loop, NodeMetrics metrics) {
+        this.loop = loop;
+        connections = new ShardConnections(loop, setup.dialTopology, shardIndex, setup.tls, metrics, this);
+        long memoryBytes = ((long) setup.config.memoryMib() << 20) / setup.topology.shardCount();
+        storage = ShardStorage.open(directory, shardIndex, memoryBytes, this::postEvent);
+        try {
+            shard = new Shard(
+                    new ShardIdentity(
+                            setup.topology,
+                            setup.node.id(),
+                            shardIndex,
+                            directory.getDiskId(),
+                            directory.isUntrusted(),
+                            directory.getRetiredDiskIds()),
+                    ShardSettings.DEFAULT,
+                    new Host(
+                            Clock.SYSTEM,
+                            new SplittableRandom(new SecureRandom().nextLong()),
+                            connections,
+                            storage.log(),
+                            storage.store(),
+                            setup.credential));
+        } catch (RuntimeException e) {
+            closed = true;
+            storage.close();
+            throw e;
+        }
+    }
+
+    EventLoop getLoop() {
+        return loop;
+    }
+
+    ShardConnections getConnections() {
+        return connections;
+    }
+
+    /** Starts the shard and its timer. The future completes once the boot state is durable. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with the loop, and runEvent handles its errors.
+    CompletableFuture<Boolean> start() {
+        CompletableFuture<Boolean> durable = new CompletableFuture<>();
+        postEvent(() -> {
+            shard.start(() -> durable.complete(true));
+            // A fixed rate would run a burst of ticks after a pause.
+            loop.scheduleWithFixedDelay(
+                    () -> runEvent(this::tick), Shard.TICK_MILLIS, Shard.TICK_MILLIS, TimeUnit.MILLISECONDS);
+        });
+        return durable;
+    }
+
+    CompletableFuture<ShardStatus> requestStatus() {
+        return callOnLoop(() -> shard.getStatus().toBuilder()
+                .putAllCounters(connections.getCounters())
+                .build());
+    }
+
+    /** Starts to hand over every leadership. */
+    void beginShutdown() {
+        postEvent(shard::beginShutdown);
+    }
+
+    CompletableFuture<Boolean> isLeading() {
+        return callOnLoop(shard::isLeading);
+    }
+
+    /** Stops delivering events, and closes the files without making anything durable. */
+    void close() {
+        postEvent(() -> {
+            closed = true;
+            storage.close();
+        });
+    }
+
+    @Override
+    public void receiveRequest(Request request, Role role, Responder responder) {
+        // Called only from flushBatch, which handles errors.
+        shard.receiveRequest(request, role, responder);
+    }
+
+    @Override
+    public boolean receivePeerFrame(int fromNodeId, ByteString frame) {
+        return deliverFrame(() -> shard.receivePeerFrame(fromNodeId, frame));
+    }
+
+    @Override
+    public boolean receiveBorderFrame(int fromNodeId, ByteString frame) {
+        return deliverFrame(() -> shard.receiveBorderFrame(fromNodeId, frame));
+    }
+
+    @Override
+    public void requestFlush() {
+        if (!isFlushPending && !closed) {
+            isFlushPending = true;
+            // The loop runs the task after it has handled every socket of the current poll.
+            loop.execute(flushTask);
+        }
+    }
+
+    private void tick() {
+        connections.tick();
+        shard.tick();
+    }
+
+    private void flushBatch() {
+        if (closed) {
+            return;
+        }
+        try {
+            connections.runClientRequests();
+            shard.flush();
+            // Cleared before the sockets are flushed, since that can make more requests runnable.
+            isFlushPending = false;
+            connections.flush();
+        } catch (Throwable error) {
+            FatalErrors.haltProcess(error);
+        }
+    }
+
+    private boolean deliverFrame(Runnable delivery) {
+        try {
+            if (!closed) {
+                delivery.run();
+            }
+        } catch (MalformedFrameException e) {
+            return false;
+        } catch (Throwable error) {
+            FatalErrors.haltProcess(error);
+        } finally {
+            requestFlush();
+        }
+        return true;
+    }
+
+    private void runEvent(Runnable event) {
+        try {
+            if (!closed) {
+                event.run();
+                requestFlush();
+            }
+        } catch (Throwable error) {
+            FatalErrors.haltProcess(error);
+        }
+    }
+
+    private void postEvent(Runnable event) {
+        try {
+            loop.execute(() -> runEvent(event));
+        } catch (RejectedExecutionException e) {
+            LOG.debug("Dropped an event because the shard has stopped");
+        }
+    }
+
+    /** The future never completes if the shard has stopped. */
+    private <T> CompletableFuture<T> callOnLoop(Supplier<T> query) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        postEvent(() -> result.complete(query.get()));
+        return result;
+    }
+}

@@ -1,0 +1,34 @@
+package io.domicile.server;
+
+import io.domicile.storage.DataDirectory;
+import io.domicile.storage.RecordStore;
+import io.domicile.storage.WriteAheadLog;
+import io.domicile.storage.disk.FileDisk;
+import io.domicile.storage.rocksdb.RocksDbRecordStore;
+import io.domicile.storage.wal.LogSettings;
+import io.domicile.storage.wal.SegmentedLog;
+import java.util.concurrent.Executor;
+
+/** The log and record store of one shard. This is the only class that chooses their implementations. */
+record ShardStorage(WriteAheadLog log, RecordStore store) implements AutoCloseable {
+    /** Opens both. {@code completionExecutor} runs their callbacks on the shard's thread. */
+    static ShardStorage open(DataDirectory directory, int shardIndex, long memoryBytes, Executor completionExecutor) {
+        FileDisk logDisk =
+                new FileDisk(directory.getLogDirectory(shardIndex), completionExecutor, FatalErrors::haltProcess);
+        FileDisk storeDisk =
+                new FileDisk(directory.getStoreDirectory(shardIndex), completionExecutor, FatalErrors::haltProcess);
+        WriteAheadLog log = SegmentedLog.open(logDisk, LogSettings.DEFAULT);
+        try {
+            return new ShardStorage(log, RocksDbRecordStore.open(storeDisk, memoryBytes));
+        } catch (RuntimeException e) {
+            log.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public void close() {
+        log.close();
+        store.close();
+    }
+}

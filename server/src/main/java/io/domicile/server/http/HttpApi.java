@@ -1,0 +1,99 @@
+package io.domicile.server.http;
+
+import io.domicile.client.DomicileClient;
+import io.domicile.protocol.Role;
+import io.domicile.server.metrics.NodeMetrics;
+import io.domicile.server.metrics.NodeMonitor;
+import io.domicile.transport.HandshakeException;
+import io.domicile.transport.TlsContexts;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the HTTP API over mutual TLS. A caller's role comes from its certificate. */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of a close.
+public final class HttpApi {
+    /** The timeout for the gateway's client. It leaves time to respond within 5 s. */
+    public static final Duration REQUEST_TIMEOUT = Duration.ofMillis(4_300);
+
+    private static final int MAX_CONNECTIONS = 10_000;
+    private static final int MAX_BUFFERED_BODY_BYTES =
+            Math.clamp(Runtime.getRuntime().maxMemory() / 16, 2 * Endpoint.MAX_TRANSACTION_BODY_BYTES, 1 << 30);
+    private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
+
+    private final TlsContexts tls;
+    private final Gateway gateway;
+    private final NodeMetrics metrics;
+    private final Semaphore connectionBudget = new Semaphore(MAX_CONNECTIONS);
+    private final Semaphore bodyByteBudget = new Semaphore(MAX_BUFFERED_BODY_BYTES);
+
+    /** Creates the API of a node, whose {@code client} has the node's certificate. */
+    public HttpApi(
+            TlsContexts tls, DomicileClient client, byte[] clusterSecret, NodeMonitor monitor, NodeMetrics metrics) {
+        this.tls = tls;
+        this.gateway = new Gateway(client, clusterSecret, monitor, metrics);
+        this.metrics = metrics;
+    }
+
+    /** Listens on {@code address} until {@code group} shuts down. */
+    public ChannelFuture bind(EventLoopGroup group, InetSocketAddress address) {
+        return new ServerBootstrap()
+                .group(group)
+                .channel(EpollServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        acceptChannel(channel);
+                    }
+                })
+                .bind(address);
+    }
+
+    private void acceptChannel(Channel channel) {
+        if (!connectionBudget.tryAcquire()) {
+            LOG.warn("Refused an HTTP connection: {} are open", MAX_CONNECTIONS);
+            channel.close();
+            return;
+        }
+        channel.closeFuture().addListener(closed -> connectionBudget.release());
+        channel.pipeline().addLast(tls.getServerContext().newHandler(channel.alloc()), new Authenticator());
+    }
+
+    /** Replaces itself with the HTTP handlers once the TLS handshake has identified the caller. */
+    private final class Authenticator extends ChannelInboundHandlerAdapter {
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) throws HandshakeException {
+            if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
+                Role role = tls.authenticatePeer(context.pipeline().get(SslHandler.class))
+                        .role();
+                new HttpConnection(role, gateway, bodyByteBudget, metrics).addToPipeline(context.pipeline());
+                context.pipeline().remove(this);
+            }
+        }
+
+        /** The exception's message may quote a request that was sent without TLS. */
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+            LOG.debug(
+                    "The TLS handshake with {} failed: {}",
+                    context.channel().remoteAddress(),
+                    error.getClass().getName());
+            context.close();
+        }
+    }
+}

@@ -1,0 +1,219 @@
+package io.domicile.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.protobuf.ByteString;
+import io.domicile.client.Condition;
+import io.domicile.client.Contents;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
+import io.domicile.client.RequestOptions;
+import io.domicile.client.ScanQuery;
+import io.domicile.protocol.Limits;
+import io.domicile.server.json.ScanCursors;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The routed and decoded request line and headers. Malformed input is a {@link DomicileException} that quotes none of it.
+ *
+ * <p>Netty maps each byte of the head to one character. Escapes are decoded the same way, and the resulting bytes are
+ * then checked as UTF-8, because a lenient decoder would map distinct keys to the same replacement character.
+ */
+final class RequestHead {
+    private static final Pattern ENTITY_TAG = Pattern.compile("(\"?)([0-9]{1,18})\\1");
+    private static final Pattern SCAN_LIMIT = Pattern.compile("[0-9]{1,9}");
+    private static final int MAX_QUERY_PARAMETERS = 64;
+
+    private final Endpoint endpoint;
+    private final String customerId;
+    private final String resourceName;
+    private final Map<String, List<String>> parameters;
+    private final RequestOptions options;
+    private final Condition condition;
+
+    private RequestHead(Endpoint endpoint, Matcher path, QueryStringDecoder target, HttpHeaders headers) {
+        this.endpoint = endpoint;
+        this.customerId = path.groupCount() < 1 ? "" : decodePathComponent("customer id", path.group(1));
+        this.resourceName = path.groupCount() < 2 ? "" : decodePathComponent("record key or move id", path.group(2));
+        this.parameters = parseParameters(endpoint, target);
+        this.options = new RequestOptions(parseIdempotencyKey(endpoint, headers), parseQuorumRead());
+        this.condition = parseCondition(endpoint, headers);
+        String encoding = getHeader(headers, "Content-Encoding");
+        if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
+            throw reportInvalid("Content-Encoding is not supported");
+        }
+    }
+
+    /** Parses {@code request}, or throws a {@link RouteException} if no endpoint matches. */
+    static RequestHead parse(HttpRequest request) {
+        if (request.uri().indexOf('#') >= 0) {
+            throw reportInvalid("'#' in a path or query must be encoded as %23");
+        }
+        QueryStringDecoder target = new QueryStringDecoder(request.uri(), ISO_8859_1, true, MAX_QUERY_PARAMETERS, true);
+        String rawPath = target.rawPath();
+        List<String> allowedMethods = new ArrayList<>();
+        for (Endpoint endpoint : Endpoint.values()) {
+            Matcher path = endpoint.createMatcher(rawPath);
+            if (path.matches()) {
+                if (endpoint.getMethodName().equals(request.method().name())) {
+                    return new RequestHead(endpoint, path, target, request.headers());
+                }
+                allowedMethods.add(endpoint.getMethodName());
+            }
+        }
+        throw new RouteException(allowedMethods);
+    }
+
+    Endpoint getEndpoint() {
+        return endpoint;
+    }
+
+    String getCustomerId() {
+        return customerId;
+    }
+
+    /** Returns the record key or the move id. */
+    String getResourceName() {
+        return resourceName;
+    }
+
+    RequestOptions getOptions() {
+        return options;
+    }
+
+    Condition getCondition() {
+        return condition;
+    }
+
+    ScanQuery parseScanQuery() {
+        ScanQuery query = ScanQuery.ofPrefix(decodeUtf8("prefix", getParameter("prefix")))
+                .withReverse(parseFlag("reverse"))
+                .withKeysOnly(parseFlag("keys_only"));
+        String limit = getParameter("limit");
+        if (!limit.isEmpty()) {
+            if (!SCAN_LIMIT.matcher(limit).matches()) {
+                throw reportInvalid("limit must be an integer from 1 to " + Limits.MAX_SCAN_RECORDS);
+            }
+            query = query.withLimit(Integer.parseInt(limit));
+        }
+        String cursor = getParameter("cursor");
+        return cursor.isEmpty() ? query : ScanCursors.applyCursor(query, cursor);
+    }
+
+    /** An empty parameter is the same as an absent one. */
+    private String getParameter(String name) {
+        return parameters.getOrDefault(name, List.of("")).getFirst();
+    }
+
+    private boolean parseFlag(String name) {
+        return switch (getParameter(name)) {
+            case "true", "1" -> true;
+            case "false", "0", "" -> false;
+            default -> throw reportInvalid(name + " must be true or false");
+        };
+    }
+
+    private boolean parseQuorumRead() {
+        return switch (getParameter("consistency")) {
+            case "quorum" -> true;
+            case "lease", "" -> false;
+            default -> throw reportInvalid("consistency must be lease or quorum");
+        };
+    }
+
+    private static Map<String, List<String>> parseParameters(Endpoint endpoint, QueryStringDecoder target) {
+        Map<String, List<String>> parameters;
+        try {
+            parameters = target.parameters();
+        } catch (IllegalArgumentException quotesContents) {
+            throw reportInvalid("the query has a malformed percent escape");
+        }
+        parameters.forEach((name, values) -> {
+            if (!endpoint.listQueryParameters().contains(name)) {
+                throw reportInvalid("the query has an unknown parameter; this endpoint accepts "
+                        + endpoint.listQueryParameters() + ", and '?' in a key must be encoded as %3F");
+            }
+            if (values.size() > 1) {
+                throw reportInvalid("query parameter " + name + " is repeated");
+            }
+        });
+        return parameters;
+    }
+
+    private static Contents parseIdempotencyKey(Endpoint endpoint, HttpHeaders headers) {
+        String key = getHeader(headers, "Idempotency-Key");
+        if (key == null || endpoint.getMethodName().equals("GET")) {
+            return Contents.EMPTY;
+        }
+        if (key.isEmpty()) {
+            throw reportInvalid("Idempotency-Key is empty");
+        }
+        return Contents.copyOf(key.getBytes(ISO_8859_1));
+    }
+
+    private static Condition parseCondition(Endpoint endpoint, HttpHeaders headers) {
+        String ifMatch = getHeader(headers, "If-Match");
+        String ifNoneMatch = getHeader(headers, "If-None-Match");
+        if ((ifMatch == null && ifNoneMatch == null) || endpoint.getMethodName().equals("GET")) {
+            return Condition.NONE;
+        }
+        if (endpoint != Endpoint.PUT_RECORD && endpoint != Endpoint.DELETE_RECORD) {
+            throw reportInvalid("If-Match and If-None-Match apply only to PUT and DELETE of a record");
+        }
+        if (ifNoneMatch != null && !ifNoneMatch.equals("*")) {
+            throw reportInvalid("If-None-Match must be *");
+        }
+        if (ifMatch == null) {
+            return Condition.IF_ABSENT;
+        }
+        if (ifNoneMatch != null) {
+            throw reportInvalid("If-Match contradicts If-None-Match");
+        }
+        if (ifMatch.equals("*")) {
+            return Condition.IF_PRESENT;
+        }
+        Matcher tag = ENTITY_TAG.matcher(ifMatch);
+        if (!tag.matches()) {
+            throw reportInvalid("If-Match must be * or one version, such as \"7\"");
+        }
+        return new Condition(OptionalLong.of(Long.parseLong(tag.group(2))), false, false);
+    }
+
+    private static @Nullable String getHeader(HttpHeaders headers, String name) {
+        List<String> values = headers.getAll(name);
+        if (values.size() > 1) {
+            throw reportInvalid("header " + name + " is repeated");
+        }
+        return values.isEmpty() ? null : values.getFirst();
+    }
+
+    private static String decodePathComponent(String name, String encoded) {
+        try {
+            // '+' means a space only in a query.
+            return decodeUtf8(name, QueryStringDecoder.decodeComponent(encoded.replace("+", "%2B"), ISO_8859_1));
+        } catch (IllegalArgumentException quotesContents) {
+            throw reportInvalid("the " + name + " has a malformed percent escape");
+        }
+    }
+
+    private static String decodeUtf8(String name, String latin1) {
+        ByteString bytes = ByteString.copyFrom(latin1, ISO_8859_1);
+        if (!bytes.isValidUtf8()) {
+            throw reportInvalid("the " + name + " is not valid UTF-8");
+        }
+        return bytes.toStringUtf8();
+    }
+
+    private static DomicileException reportInvalid(String detail) {
+        return new DomicileException(ErrorCode.INVALID_ARGUMENT, detail);
+    }
+}

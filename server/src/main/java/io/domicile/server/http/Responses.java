@@ -1,0 +1,94 @@
+package io.domicile.server.http;
+
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
+import io.domicile.server.json.InvalidJsonException;
+import io.domicile.server.json.ProblemJson;
+import io.domicile.server.json.StrictJson;
+import io.domicile.server.metrics.Logging;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Builds HTTP responses, and maps errors to statuses and problem documents. */
+final class Responses {
+    private static final Logger LOG = LoggerFactory.getLogger(Responses.class);
+
+    private Responses() {}
+
+    static FullHttpResponse createResponse(HttpResponseStatus status, String contentType, ByteBuffer body) {
+        FullHttpResponse response =
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+        response.headers()
+                .set("Content-Type", contentType)
+                .setInt("Content-Length", response.content().readableBytes())
+                .set("Cache-Control", "no-store")
+                .set("X-Content-Type-Options", "nosniff");
+        return response;
+    }
+
+    static FullHttpResponse createEmptyResponse(HttpResponseStatus status) {
+        return new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.EMPTY_BUFFER);
+    }
+
+    static FullHttpResponse createJsonResponse(HttpResponseStatus status, Object body) {
+        return createResponse(status, "application/json", ByteBuffer.wrap(StrictJson.encode(body)));
+    }
+
+    static FullHttpResponse createErrorResponse(Throwable error) {
+        return switch (error) {
+            case CompletionException wrapper
+            when wrapper.getCause() instanceof Throwable cause -> createErrorResponse(cause);
+            case DomicileException failure -> createProblem(getStatus(failure.getCode()), ProblemJson.of(failure));
+            case InvalidJsonException invalid ->
+                createErrorResponse(new DomicileException(
+                        invalid.isTooLarge() ? ErrorCode.TOO_LARGE : ErrorCode.INVALID_ARGUMENT,
+                        "request body: " + invalid.getMessage()));
+            case RouteException route -> createRouteProblem(route.getAllowedMethods());
+            default -> {
+                LOG.error("An HTTP request failed unexpectedly: {}", Logging.describeWithoutContents(error));
+                yield createErrorResponse(
+                        new DomicileException(ErrorCode.OUTCOME_UNKNOWN, "internal error; see the node's log"));
+            }
+        };
+    }
+
+    static HttpResponseStatus getStatus(ErrorCode code) {
+        return switch (code) {
+            case INVALID_ARGUMENT -> HttpResponseStatus.BAD_REQUEST;
+            case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
+            case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+            case RECORD_NOT_FOUND, CUSTOMER_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
+            case CUSTOMER_EXISTS, MOVE_IN_PROGRESS -> HttpResponseStatus.CONFLICT;
+            case CONDITION_FAILED -> HttpResponseStatus.PRECONDITION_FAILED;
+            case IDEMPOTENCY_MISMATCH -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
+            case WRONG_JURISDICTION -> HttpResponseStatus.MISDIRECTED_REQUEST;
+            case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
+            case MOVING, UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+            case OUTCOME_UNKNOWN -> HttpResponseStatus.GATEWAY_TIMEOUT;
+        };
+    }
+
+    private static FullHttpResponse createRouteProblem(String allowedMethods) {
+        if (allowedMethods.isEmpty()) {
+            String detail = "the path is unknown; paths start with /v1/customers/{id}";
+            return createProblem(
+                    HttpResponseStatus.NOT_FOUND, new ProblemJson("path_not_found", detail, false, null, null, null));
+        }
+        FullHttpResponse response = createProblem(
+                HttpResponseStatus.METHOD_NOT_ALLOWED,
+                new ProblemJson("method_not_allowed", "the path accepts " + allowedMethods, false, null, null, null));
+        response.headers().set("Allow", allowedMethods);
+        return response;
+    }
+
+    private static FullHttpResponse createProblem(HttpResponseStatus status, ProblemJson problem) {
+        return createResponse(status, "application/problem+json", ByteBuffer.wrap(StrictJson.encode(problem)));
+    }
+}

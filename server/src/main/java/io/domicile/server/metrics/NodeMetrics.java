@@ -1,0 +1,135 @@
+package io.domicile.server.metrics;
+
+import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.ShardStatus;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.prometheus.metrics.model.snapshots.Unit;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The Prometheus metrics of one node. Labels never hold contents. Thread-safe. */
+public final class NodeMetrics {
+    public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+    private static final double[] LATENCY_BUCKETS_SECONDS = {
+        0.0001, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5
+    };
+
+    private final int regionIndex;
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final Histogram httpLatency = createHistogram(
+                    "domicile_http_request_duration_seconds", "Time from an HTTP request's headers to its response")
+            .labelNames("endpoint", "status")
+            .register(registry);
+    private final Histogram shardLatency = createHistogram(
+                    "domicile_request_duration_seconds", "Time that a sample of requests spent in a shard")
+            .labelNames("shard", "kind")
+            .register(registry);
+
+    /**
+     * Creates the metrics.
+     *
+     * @param regionIndex the index of the node's region in its jurisdiction
+     */
+    public NodeMetrics(int regionIndex, Instant certificateExpiry) {
+        this.regionIndex = regionIndex;
+        createGauge("domicile_certificate_expiry_timestamp_seconds", "End of the node certificate's validity")
+                .register(registry)
+                .set((double) certificateExpiry.getEpochSecond());
+    }
+
+    public void recordHttpRequest(String endpoint, int status, long durationNanos) {
+        httpLatency.labelValues(endpoint, Integer.toString(status)).observe(Unit.nanosToSeconds(durationNanos));
+    }
+
+    /** Returns the histogram, in seconds, of a shard's reads or writes. */
+    public DistributionDataPoint getRequestLatency(int shardIndex, boolean write) {
+        return shardLatency.labelValues(Integer.toString(shardIndex), write ? "write" : "read");
+    }
+
+    /** Renders all metrics in the text format, given the result of {@link NodeMonitor#collectStatuses}. */
+    public byte[] renderText(List<Optional<ShardStatus>> statuses) {
+        MetricSnapshots snapshots =
+                new MetricSnapshots(Stream.concat(registry.scrape().stream(), convertStatuses(statuses).stream())
+                        .toList());
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(text, snapshots);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return text.toByteArray();
+    }
+
+    private MetricSnapshots convertStatuses(List<Optional<ShardStatus>> statuses) {
+        PrometheusRegistry current = new PrometheusRegistry();
+        Gauge up = createGauge("domicile_shard_up", "1 if the shard's thread responded within 1 s")
+                .labelNames("shard")
+                .register(current);
+        Gauge groups = createGauge("domicile_groups", "Raft groups by the state of the local replica")
+                .labelNames("shard", "state")
+                .register(current);
+        Gauge moves = createGauge("domicile_unfinished_moves", "Unfinished moves that the shard drives")
+                .labelNames("shard")
+                .register(current);
+        Counter events = Counter.builder()
+                .name("domicile_shard_events_total")
+                .help("Events since the process started")
+                .labelNames("shard", "event")
+                .withoutExemplars()
+                .register(current);
+        for (int index = 0; index < statuses.size(); index++) {
+            String shard = Integer.toString(index);
+            up.labelValues(shard).set(statuses.get(index).isPresent() ? 1 : 0);
+            statuses.get(index).ifPresent(status -> {
+                groups.initLabelValues(shard, "leading");
+                groups.initLabelValues(shard, "following");
+                groups.initLabelValues(shard, "behind");
+                groups.initLabelValues(shard, "leaderless");
+                groups.initLabelValues(shard, "recovering");
+                status.getGroupsList()
+                        .forEach(group ->
+                                groups.labelValues(shard, classifyGroup(group)).inc());
+                moves.labelValues(shard).set(status.getMovesCount());
+                status.getCountersMap()
+                        .forEach(
+                                (name, count) -> events.labelValues(shard, name).inc(count));
+            });
+        }
+        return current.scrape();
+    }
+
+    private String classifyGroup(GroupStatus group) {
+        if (group.getRecovering()) {
+            return "recovering";
+        } else if (!group.hasLeaderRegion()) {
+            return "leaderless";
+        } else if (group.getLeaderRegion() == regionIndex) {
+            return "leading";
+        }
+        return group.getCaughtUp() ? "following" : "behind";
+    }
+
+    private static Gauge.Builder createGauge(String name, String help) {
+        return Gauge.builder().name(name).help(help).withoutExemplars();
+    }
+
+    private static Histogram.Builder createHistogram(String name, String help) {
+        return Histogram.builder()
+                .name(name)
+                .help(help)
+                .classicOnly()
+                .classicUpperBounds(LATENCY_BUCKETS_SECONDS)
+                .withoutExemplars();
+    }
+}

@@ -1,0 +1,5 @@
+/** Health, readiness, Prometheus metrics and logging. None of them holds contents. */
+@NullMarked
+package io.domicile.server.metrics;
+
+import org.jspecify.annotations.NullMarked;

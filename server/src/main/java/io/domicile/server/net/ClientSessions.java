@@ -1,0 +1,111 @@
+package io.domicile.server.net;
+
+import io.domicile.core.host.Responder;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.wire.Request;
+import io.domicile.server.metrics.NodeMetrics;
+import io.domicile.transport.Connection;
+import io.domicile.transport.ConnectionListener;
+import io.netty.channel.EventLoop;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
+import io.prometheus.metrics.model.snapshots.Unit;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs the requests of a shard's clients round-robin, in bounded time slices. Between two slices the event loop polls
+ * its sockets and timers, so no client load can starve heartbeats or replication.
+ */
+final class ClientSessions {
+    private static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final int REQUESTS_PER_TURN = 16;
+
+    /** A prime, so that the sample does not lock onto a periodic mix of requests. */
+    private static final int LATENCY_SAMPLE_INTERVAL = 61;
+
+    private final EventLoop loop;
+    private final ShardInput shard;
+    private final DistributionDataPoint readLatency;
+    private final DistributionDataPoint writeLatency;
+    private final List<ClientSession> sessions = new ArrayList<>();
+    private final ArrayDeque<ClientSession> runQueue = new ArrayDeque<>();
+    private final ArrayDeque<ClientSession> flushQueue = new ArrayDeque<>();
+    private boolean awaitsPoll;
+    private long requestCount;
+    private long exhaustedSliceCount;
+
+    ClientSessions(EventLoop loop, ShardInput shard, NodeMetrics metrics, int shardIndex) {
+        this.loop = loop;
+        this.shard = shard;
+        this.readLatency = metrics.getRequestLatency(shardIndex, false);
+        this.writeLatency = metrics.getRequestLatency(shardIndex, true);
+    }
+
+    ConnectionListener acceptClient(Connection connection) {
+        ClientSession session = new ClientSession(connection, this);
+        sessions.add(session);
+        return session;
+    }
+
+    /** Runs waiting requests for one time slice. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The scheduled task cannot fail.
+    void runRequests() {
+        long deadlineNanos = System.nanoTime() + TIME_SLICE_NANOS;
+        while (!awaitsPoll && !runQueue.isEmpty()) {
+            runQueue.remove().runRequests(REQUESTS_PER_TURN);
+            if (!runQueue.isEmpty() && System.nanoTime() - deadlineNanos >= 0) {
+                awaitsPoll = true;
+                exhaustedSliceCount++;
+                runQueue.forEach(ClientSession::updateAutoRead);
+                // Unlike execute, schedule puts the task after the loop's next poll.
+                loop.schedule(this::resumeRequests, 0, TimeUnit.NANOSECONDS);
+            }
+        }
+    }
+
+    void flush() {
+        while (!flushQueue.isEmpty()) {
+            flushQueue.remove().flush();
+        }
+    }
+
+    void tick() {
+        sessions.removeIf(ClientSession::isClosed);
+        sessions.forEach(ClientSession::tick);
+    }
+
+    void addCounters(Map<String, Long> counters) {
+        counters.put("client_requests", requestCount);
+        counters.put("client_time_slices_exhausted", exhaustedSliceCount);
+    }
+
+    void queueToRun(ClientSession session) {
+        runQueue.add(session);
+        shard.requestFlush();
+    }
+
+    void queueToFlush(ClientSession session) {
+        flushQueue.add(session);
+        shard.requestFlush();
+    }
+
+    void submitRequest(Request request, Role role, boolean isWrite, Responder responder) {
+        if (requestCount++ % LATENCY_SAMPLE_INTERVAL != 0) {
+            shard.receiveRequest(request, role, responder);
+            return;
+        }
+        long startNanos = System.nanoTime();
+        shard.receiveRequest(request, role, response -> {
+            (isWrite ? writeLatency : readLatency).observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
+            responder.respond(response);
+        });
+    }
+
+    private void resumeRequests() {
+        awaitsPoll = false;
+        shard.requestFlush();
+    }
+}

@@ -1,0 +1,85 @@
+package io.domicile.server.net;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UInt64Value;
+import io.domicile.transport.Connection;
+import io.domicile.transport.ConnectionListener;
+import io.domicile.transport.Frames;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.epoll.EpollChannelOption;
+import java.net.ProtocolException;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The receiving end of an {@link OutboundLink}. It sends back only the cumulative count of received frames. */
+final class InboundLink implements ConnectionListener {
+    /** Acknowledging every frame would double the socket writes. */
+    private static final int ACKNOWLEDGEMENT_INTERVAL_TICKS = 10;
+
+    private static final int MAX_UNACKNOWLEDGED_BYTES = 1 << 20;
+    private static final Logger LOG = LoggerFactory.getLogger(InboundLink.class);
+
+    private final Connection connection;
+    private final Predicate<ByteString> receiver;
+    private final LinkCounters counters;
+    private long receivedCount;
+    private long acknowledgedCount;
+    private long unacknowledgedBytes;
+    private int ticksSinceAcknowledgement;
+    private boolean closed;
+
+    /** Creates a link whose {@code receiver} returns false for a malformed frame. */
+    InboundLink(Connection connection, Predicate<ByteString> receiver, LinkCounters counters) {
+        this.connection = connection;
+        this.receiver = receiver;
+        this.counters = counters;
+        connection
+                .getChannel()
+                .config()
+                .setOption(EpollChannelOption.TCP_USER_TIMEOUT, OutboundLink.DELIVERY_TIMEOUT_MILLIS);
+    }
+
+    @Override
+    public void receiveFrame(ByteBuf frame) throws ProtocolException {
+        receivedCount++;
+        unacknowledgedBytes += frame.readableBytes();
+        if (!receiver.test(Frames.copyBytes(frame))) {
+            counters.malformedFrames++;
+            LOG.warn(
+                    "Closing a connection of node {} after a malformed frame of {} bytes",
+                    connection.getPeer().name(),
+                    frame.readableBytes());
+            throw new ProtocolException("malformed frame");
+        }
+        if (unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES) {
+            sendAcknowledgement();
+        }
+    }
+
+    @Override
+    public void handleClose(@Nullable Throwable cause) {
+        closed = true;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void tick() {
+        if (receivedCount > acknowledgedCount && ++ticksSinceAcknowledgement >= ACKNOWLEDGEMENT_INTERVAL_TICKS) {
+            sendAcknowledgement();
+        }
+    }
+
+    private void sendAcknowledgement() {
+        if (connection.isWritable()) {
+            acknowledgedCount = receivedCount;
+            unacknowledgedBytes = 0;
+            ticksSinceAcknowledgement = 0;
+            connection.send(UInt64Value.of(receivedCount));
+            connection.flush();
+        }
+    }
+}

@@ -1,0 +1,13 @@
+package io.domicile.server.net;
+
+import io.domicile.transport.TlsContexts;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The two trust domains of a node. They share no authority, so a connection of one kind cannot be opened to or from a
+ * node that needs the other kind.
+ *
+ * @param local for clients, HTTP callers and peers
+ * @param border for nodes of other jurisdictions; null if the cluster has only one
+ */
+public record NodeTls(TlsContexts local, @Nullable TlsContexts border) {}

@@ -1,0 +1,228 @@
+package io.domicile.server.net;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UInt64Value;
+import io.domicile.protocol.Clock;
+import io.domicile.transport.Connection;
+import io.domicile.transport.ConnectionListener;
+import io.domicile.transport.Frames;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.util.concurrent.Future;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends frames to one shard of another node, over a connection that it dials whenever it has something to send.
+ *
+ * <p>The receiver acknowledges frames by their cumulative count (see {@link InboundLink}). TCP alone would not reveal a
+ * paused process or a silent network for minutes, and would deliver the frames afterwards.
+ */
+final class OutboundLink {
+    static final int DELIVERY_TIMEOUT_MILLIS = 1_500;
+
+    /** Leaves a frame that waited for a connection enough of the delivery timeout to be acknowledged. */
+    static final int QUEUE_TIMEOUT_MILLIS = 700;
+
+    /** A dial that takes longer gets a second one beside it, since it may be stuck in a silent network. */
+    static final int PARALLEL_DIAL_MILLIS = 1_000;
+
+    private static final int MIN_BACKOFF_MILLIS = 20;
+    private static final int MAX_BACKOFF_MILLIS = 320;
+    private static final Logger LOG = LoggerFactory.getLogger(OutboundLink.class);
+
+    /** Opens a new connection to the link's destination. */
+    interface Dialer {
+        Future<Connection> dial(Function<Connection, ConnectionListener> listenerFactory);
+    }
+
+    private record QueuedFrame(ByteString bytes, long deadlineNanos) {}
+
+    private record SentFrame(int byteCount, long deadlineNanos) {}
+
+    private final String name;
+    private final long maxPendingBytes;
+    private final Dialer dialer;
+    private final Clock clock;
+    private final LinkCounters counters;
+    private final ArrayDeque<QueuedFrame> queuedFrames = new ArrayDeque<>();
+    private final ArrayDeque<SentFrame> unacknowledgedFrames = new ArrayDeque<>();
+    private @Nullable Connection connection;
+    private long acknowledgedCount;
+    private long pendingBytes;
+    private long nextDialNanos;
+    private int backoffMillis = MIN_BACKOFF_MILLIS;
+    private boolean needsFlush;
+    private boolean reportedDown;
+
+    OutboundLink(String name, long maxPendingBytes, Dialer dialer, Clock clock, LinkCounters counters) {
+        this.name = name;
+        this.maxPendingBytes = maxPendingBytes;
+        this.dialer = dialer;
+        this.clock = clock;
+        this.counters = counters;
+        this.nextDialNanos = clock.getMonotonicNanos();
+    }
+
+    /** Sends {@code frame} at the next {@link #flush}, or drops it if too many bytes are unacknowledged. */
+    void sendFrame(ByteString frame) {
+        if (pendingBytes >= maxPendingBytes) {
+            counters.droppedFrames++;
+            return;
+        }
+        pendingBytes += frame.size();
+        long deadlineNanos = getNanosAfter(DELIVERY_TIMEOUT_MILLIS);
+        if (connection == null) {
+            queuedFrames.add(new QueuedFrame(frame, deadlineNanos));
+            dialIfDue();
+        } else {
+            writeFrame(connection, frame, deadlineNanos);
+        }
+    }
+
+    void flush() {
+        if (needsFlush && connection != null) {
+            needsFlush = false;
+            connection.flush();
+        }
+    }
+
+    void tick() {
+        SentFrame oldest = unacknowledgedFrames.peek();
+        if (oldest != null && clock.getMonotonicNanos() - oldest.deadlineNanos() >= 0) {
+            counters.deliveryTimeouts++;
+            disconnect("no acknowledgement within " + DELIVERY_TIMEOUT_MILLIS + " ms");
+        }
+        dropExpiredFrames();
+        if (!queuedFrames.isEmpty()) {
+            dialIfDue();
+        }
+    }
+
+    private void writeFrame(Connection target, ByteString frame, long deadlineNanos) {
+        unacknowledgedFrames.add(new SentFrame(frame.size(), deadlineNanos));
+        counters.sentFrames++;
+        counters.sentBytes += frame.size();
+        needsFlush = true;
+        target.send(frame);
+    }
+
+    private void dropExpiredFrames() {
+        long minDeadlineNanos = getNanosAfter(DELIVERY_TIMEOUT_MILLIS - QUEUE_TIMEOUT_MILLIS);
+        while (!queuedFrames.isEmpty() && queuedFrames.element().deadlineNanos() - minDeadlineNanos <= 0) {
+            pendingBytes -= queuedFrames.remove().bytes().size();
+            counters.droppedFrames++;
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // addListener returns the future that the listener observes.
+    private void dialIfDue() {
+        if (clock.getMonotonicNanos() - nextDialNanos < 0) {
+            return;
+        }
+        long parallelDialNanos = getNanosAfter(PARALLEL_DIAL_MILLIS);
+        nextDialNanos = parallelDialNanos;
+        counters.dials++;
+        Future<Connection> attempt = dialer.dial(AcknowledgementListener::new);
+        attempt.addListener(done -> {
+            if (attempt.isSuccess()) {
+                adoptConnection(attempt.getNow());
+            } else if (connection == null) {
+                reportDown(attempt.cause().toString());
+                boolean isLatestAttempt = nextDialNanos == parallelDialNanos;
+                if (isLatestAttempt && getNanosAfter(backoffMillis) - nextDialNanos < 0) {
+                    scheduleDial();
+                }
+            }
+        });
+    }
+
+    private void adoptConnection(Connection opened) {
+        if (connection != null || !opened.getChannel().isActive()) {
+            opened.close();
+            return;
+        }
+        // The kernel enforces the timeout too, so that it holds while this process is paused.
+        opened.getChannel().config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, DELIVERY_TIMEOUT_MILLIS);
+        connection = opened;
+        acknowledgedCount = 0;
+        dropExpiredFrames();
+        while (!queuedFrames.isEmpty()) {
+            QueuedFrame frame = queuedFrames.remove();
+            writeFrame(opened, frame.bytes(), frame.deadlineNanos());
+        }
+        flush();
+    }
+
+    private void disconnect(String reason) {
+        Connection closing = connection;
+        if (closing != null) {
+            connection = null;
+            unacknowledgedFrames.clear();
+            pendingBytes = 0;
+            closing.close();
+            reportDown(reason);
+            scheduleDial();
+        }
+    }
+
+    private void scheduleDial() {
+        nextDialNanos = getNanosAfter(backoffMillis);
+        backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+    }
+
+    private void reportDown(String reason) {
+        if (!reportedDown) {
+            reportedDown = true;
+            LOG.warn("The {} is down and will be redialled: {}", name, reason);
+        }
+    }
+
+    private void receiveAcknowledgement(long frameCount) {
+        if (frameCount < acknowledgedCount || frameCount - acknowledgedCount > unacknowledgedFrames.size()) {
+            disconnect("the receiver acknowledged " + frameCount + " frames, which is out of range");
+            return;
+        }
+        for (; acknowledgedCount < frameCount; acknowledgedCount++) {
+            pendingBytes -= unacknowledgedFrames.remove().byteCount();
+        }
+        backoffMillis = MIN_BACKOFF_MILLIS;
+        if (reportedDown) {
+            reportedDown = false;
+            LOG.info("The {} is up", name);
+        }
+    }
+
+    private long getNanosAfter(int millis) {
+        return clock.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(millis);
+    }
+
+    /** Ignores a connection that the link has replaced or never adopted. */
+    private final class AcknowledgementListener implements ConnectionListener {
+        private final Connection source;
+
+        AcknowledgementListener(Connection source) {
+            this.source = source;
+        }
+
+        @Override
+        public void receiveFrame(ByteBuf frame) throws InvalidProtocolBufferException {
+            if (source.equals(connection)) {
+                receiveAcknowledgement(
+                        Frames.parseMessage(UInt64Value.parser(), frame).getValue());
+            }
+        }
+
+        @Override
+        public void handleClose(@Nullable Throwable cause) {
+            if (source.equals(connection)) {
+                disconnect("the connection closed");
+            }
+        }
+    }
+}

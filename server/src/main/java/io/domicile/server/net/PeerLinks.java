@@ -1,0 +1,29 @@
+package io.domicile.server.net;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.host.Network.Lane;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ConnectionKind;
+import io.domicile.transport.Connection;
+import io.domicile.transport.ConnectionListener;
+import io.netty.channel.EventLoop;
+
+/** A shard's links to nodes of its own jurisdiction, one per node and lane. They trust only the own authority. */
+final class PeerLinks extends LinkSet {
+    PeerLinks(EventLoop loop, Topology topology, int shardIndex, NodeTls tls) {
+        super(ConnectionKind.CONNECTION_KIND_PEER, loop, topology, shardIndex, tls.local());
+    }
+
+    void sendPeerFrame(int nodeId, Lane lane, ByteString frame) {
+        // The second number bounds the unacknowledged bytes.
+        switch (lane) {
+            case HEARTBEAT -> sendFrame(nodeId, 0, 2 << 20, frame);
+            case REPLICATION -> sendFrame(nodeId, 1, 32 << 20, frame);
+            case BULK -> sendFrame(nodeId, 2, 16 << 20, frame);
+        }
+    }
+
+    ConnectionListener acceptPeer(Connection connection, ShardInput shard) {
+        return acceptConnection(connection, shard::receivePeerFrame);
+    }
+}

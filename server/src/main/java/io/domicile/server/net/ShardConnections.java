@@ -1,0 +1,94 @@
+package io.domicile.server.net;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.host.Network;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ConnectionKind;
+import io.domicile.server.metrics.NodeMetrics;
+import io.domicile.transport.Connection;
+import io.domicile.transport.ConnectionListener;
+import io.domicile.transport.TlsContexts;
+import io.netty.channel.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** All connections of one shard. Only the shard's event loop calls it. */
+public final class ShardConnections implements Network {
+    private final ShardInput shard;
+    private final ClientSessions clients;
+    private final PeerLinks peers;
+    private final @Nullable BorderLinks border;
+
+    /** Creates the connections of a shard, which dial the addresses in {@code topology}. */
+    public ShardConnections(
+            EventLoop loop, Topology topology, int shardIndex, NodeTls tls, NodeMetrics metrics, ShardInput shard) {
+        TlsContexts borderTls = tls.border();
+        this.shard = shard;
+        this.clients = new ClientSessions(loop, shard, metrics, shardIndex);
+        this.peers = new PeerLinks(loop, topology, shardIndex, tls);
+        this.border = borderTls == null ? null : new BorderLinks(loop, topology, shardIndex, borderTls);
+    }
+
+    @Override
+    public void sendPeerFrame(int nodeId, Lane lane, ByteString frame) {
+        peers.sendPeerFrame(nodeId, lane, frame);
+    }
+
+    @Override
+    public void sendBorderFrame(int nodeId, ByteString frame) {
+        getBorder().sendBorderFrame(nodeId, frame);
+    }
+
+    /** Accepts a connection to the port of the own jurisdiction. */
+    public ConnectionListener acceptLocalConnection(Connection connection) {
+        return connection.getHello().getKind() == ConnectionKind.CONNECTION_KIND_CLIENT
+                ? clients.acceptClient(connection)
+                : peers.acceptPeer(connection, shard);
+    }
+
+    /** Accepts a connection to the border port. */
+    public ConnectionListener acceptBorderConnection(Connection connection) {
+        return getBorder().acceptBorder(connection, shard);
+    }
+
+    /** Passes waiting client requests to the shard, for a bounded time. */
+    public void runClientRequests() {
+        clients.runRequests();
+    }
+
+    /** Writes everything that was sent since the last call, with one socket flush per connection. */
+    public void flush() {
+        peers.flush();
+        clients.flush();
+        if (border != null) {
+            border.flush();
+        }
+    }
+
+    /** Drives timeouts, acknowledgements and redialling. Called every 10 ms. */
+    public void tick() {
+        peers.tick();
+        clients.tick();
+        if (border != null) {
+            border.tick();
+        }
+    }
+
+    public Map<String, Long> getCounters() {
+        Map<String, Long> counters = new HashMap<>();
+        clients.addCounters(counters);
+        peers.addCounters(counters);
+        if (border != null) {
+            border.addCounters(counters);
+        }
+        return counters;
+    }
+
+    private BorderLinks getBorder() {
+        if (border == null) {
+            throw new IllegalStateException("a cluster with one jurisdiction has no border links");
+        }
+        return border;
+    }
+}

@@ -1,0 +1,20 @@
+package io.domicile.server.net;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.host.Responder;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.wire.Request;
+
+/** Where the connections of a shard deliver what they receive. */
+public interface ShardInput {
+    void receiveRequest(Request request, Role role, Responder responder);
+
+    /** Returns false if the frame is malformed. */
+    boolean receivePeerFrame(int fromNodeId, ByteString frame);
+
+    /** Returns false if the frame is malformed. */
+    boolean receiveBorderFrame(int fromNodeId, ByteString frame);
+
+    /** Asks for one run of the shard's flush after the current batch of events. */
+    void requestFlush();
+}

@@ -1,0 +1,72 @@
+package io.domicile.server;
+
+import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
+import io.domicile.server.json.StrictJson;
+import io.domicile.server.net.NodeTls;
+import io.domicile.server.pki.CertificateAuthority;
+import io.domicile.transport.Credentials;
+import io.domicile.transport.TlsContexts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The files of a cluster with jurisdictions eu (node ids 0 to 2) and us (3 to 5), and one app user in each. */
+public final class TestCluster {
+    private final Path directory;
+    private final Topology topology;
+
+    public TestCluster(Path directory) throws IOException {
+        this.directory = directory;
+        List<Topology.Jurisdiction> jurisdictions = new ArrayList<>();
+        int nodeId = 0;
+        for (String name : List.of("eu", "us")) {
+            CertificateAuthority authority = CertificateAuthority.create("test", name);
+            authority.write(getFile(name + "-ca.pem"), getFile(name + "-ca.key"));
+            authority
+                    .issueUserCredential(name + "-1", Role.APP, "app", CertificateAuthority.DEFAULT_VALIDITY)
+                    .write(getFile(name + "-app.pem"), getFile(name + "-app.key"));
+            List<Topology.Region> regions = new ArrayList<>();
+            for (int index = 1; index <= Topology.REGION_COUNT; index++) {
+                String region = name + "-" + index;
+                String node = region + "-0";
+                authority
+                        .issueNodeCredential(region, node, List.of("127.0.0.1"), CertificateAuthority.DEFAULT_VALIDITY)
+                        .write(getFile(node + ".pem"), getFile(node + ".key"));
+                // Port 0 cannot be dialled. Tests that connect substitute the port of their own listener.
+                regions.add(
+                        new Topology.Region(region, List.of(new Topology.Node(nodeId++, node, "127.0.0.1", 0, 0, 0))));
+            }
+            jurisdictions.add(new Topology.Jurisdiction(name, regions));
+        }
+        topology = new Topology("test", 1, 1, jurisdictions, List.of());
+        Files.write(getFile("topology.json"), StrictJson.encode(topology));
+        Files.writeString(getFile("cluster.secret"), "ab".repeat(32) + "\n");
+    }
+
+    public Topology getTopology() {
+        return topology;
+    }
+
+    public Path getFile(String name) {
+        return directory.resolve(name);
+    }
+
+    /** Returns the TLS contexts of a node, or of user {@code eu-app} or {@code us-app}. */
+    public NodeTls createTls(String name) {
+        Credentials credentials = Credentials.load(
+                getFile(name.substring(0, 2) + "-ca.pem"), getFile(name + ".pem"), getFile(name + ".key"));
+        return new NodeTls(
+                TlsContexts.createLocal(credentials),
+                TlsContexts.createBorder(credentials, Map.of("eu", getFile("eu-ca.pem"), "us", getFile("us-ca.pem"))));
+    }
+
+    /** Returns the topology in which {@code nodeName} has {@code port} as both its port and its border port. */
+    public Topology createTopologyWithPort(String nodeName, int port) {
+        return NodeSetup.applyOverrides(
+                topology, Map.of(nodeName, new NodeConfig.AddressOverride(null, port, port, null)));
+    }
+}

@@ -1,0 +1,217 @@
+package io.domicile.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.Role;
+import io.domicile.server.metrics.NodeMetrics;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HttpConnectionTest {
+    private static final String PUT = "PUT /v1/customers/eu:1/records/k HTTP/1.1\r\n";
+    private static final String GET = "GET /v1/customers/eu:1/records/k HTTP/1.1\r\n\r\n";
+    private static final int BUDGET_BYTES = 5 << 20;
+
+    private record Call(Endpoint endpoint, String body, CompletableFuture<FullHttpResponse> result) {}
+
+    private final List<Call> calls = new ArrayList<>();
+    private final Semaphore budget = new Semaphore(BUDGET_BYTES);
+    private final EmbeddedChannel channel = new EmbeddedChannel();
+
+    @BeforeEach
+    void openConnection() {
+        channel.freezeTime();
+        RequestExecutor executor = (head, body) -> {
+            calls.add(new Call(head.getEndpoint(), new String(body, ISO_8859_1), new CompletableFuture<>()));
+            return calls.getLast().result();
+        };
+        new HttpConnection(Role.APP, executor, budget, new NodeMetrics(0, Instant.EPOCH))
+                .addToPipeline(channel.pipeline());
+    }
+
+    @AfterEach
+    void checkThatTheBudgetIsReturned() {
+        channel.finishAndReleaseAll();
+        assertThat(budget.availablePermits()).isEqualTo(BUDGET_BYTES);
+    }
+
+    @Test
+    void executesPipelinedRequestsOneAtATime() {
+        sendText(PUT + "Content-Length: 2\r\n\r\nv1" + "GET /nothing HTTP/1.1\r\n\r\n" + GET);
+        assertThat(calls).extracting(Call::body).containsExactly("v1");
+
+        assertThat(completeLastCall()).containsSubsequence("HTTP/1.1 204", "HTTP/1.1 404", "path_not_found");
+        assertThat(calls).extracting(Call::endpoint).containsExactly(Endpoint.PUT_RECORD, Endpoint.GET_RECORD);
+        assertThat(completeLastCall()).startsWith("HTTP/1.1 204");
+        assertThat(channel.isOpen()).isTrue();
+    }
+
+    @Test
+    void answersALongPipelineOfRefusals() {
+        assertThat(sendText("GET /nothing HTTP/1.1\r\n\r\n".repeat(100)).split("HTTP/1.1 404"))
+                .hasSize(101);
+    }
+
+    @Test
+    void joinsChunksAfterSendingContinue() {
+        assertThat(sendText(PUT + "Transfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n"))
+                .startsWith("HTTP/1.1 100");
+        sendText("2\r\nab\r\n1\r\nc\r\n0\r\n\r\n");
+
+        assertThat(calls.getLast().body()).isEqualTo("abc");
+        assertThat(completeLastCall()).startsWith("HTTP/1.1 204");
+    }
+
+    @Test
+    void refusesAnOversizedBodyBeforeItArrives() {
+        String length = "Content-Length: " + (Limits.MAX_VALUE_BYTES + 1);
+
+        assertThat(sendText(PUT + length + "\r\nExpect: 100-continue\r\n\r\n"))
+                .startsWith("HTTP/1.1 413")
+                .contains("too_large", "Connection: close");
+        assertThat(sendText("x".repeat(Limits.MAX_VALUE_BYTES + 1) + GET)).isEmpty();
+        assertThat(calls).isEmpty();
+        advanceSeconds(5);
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void refusesChunksOnceTheyPassTheLimit() {
+        String chunk = "100000\r\n" + "x".repeat(1 << 20) + "\r\n";
+
+        assertThat(sendText(PUT + "Transfer-Encoding: chunked\r\n\r\n" + chunk.repeat(4)))
+                .isEmpty();
+        assertThat(sendText("1\r\nx\r\n")).startsWith("HTTP/1.1 413");
+    }
+
+    @Test
+    void shedsBodiesBeyondTheSharedBudget() {
+        assertThat(sendText("POST /v1/customers/eu:1/transactions HTTP/1.1\r\nContent-Length: 6000000\r\n\r\n"
+                        + " ".repeat(6_000_000)))
+                .startsWith("HTTP/1.1 429");
+    }
+
+    @Test
+    void refusesAStalledBody() {
+        sendText(PUT + "Content-Length: 5\r\n\r\nab");
+
+        assertThat(advanceSeconds(HttpConnection.BODY_TIMEOUT_SECONDS))
+                .startsWith("HTTP/1.1 400")
+                .contains("incomplete");
+        assertThat(calls).isEmpty();
+    }
+
+    @Test
+    void discardsATruncatedBody() {
+        sendText(PUT + "Content-Length: 5\r\n\r\nab");
+        channel.close();
+
+        assertThat(calls).isEmpty();
+    }
+
+    @Test
+    void closesAnIdleConnection() {
+        advanceSeconds(HttpConnection.IDLE_TIMEOUT_SECONDS);
+
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void closesAfterTheResponseIfAsked() {
+        sendText("GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n" + GET);
+
+        assertThat(completeLastCall()).contains("Connection: close");
+        assertThat(channel.isOpen()).isFalse();
+        assertThat(calls).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DELETE,''", "POST,/moves", "GET,/moves/m", "POST,/moves/m/abort"})
+    void deniesAdminEndpointsToAnApp(String method, String suffix) {
+        assertThat(sendText(method + " /v1/customers/eu:1" + suffix + " HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}"))
+                .startsWith("HTTP/1.1 403")
+                .doesNotContain("Connection: close");
+        assertThat(calls).isEmpty();
+    }
+
+    @Test
+    void listsTheAllowedMethods() {
+        assertThat(sendText("POST /v1/customers/eu:1 HTTP/1.1\r\n\r\n"))
+                .startsWith("HTTP/1.1 405")
+                .contains("Allow: PUT, GET, DELETE");
+    }
+
+    @Test
+    void refusesMalformedHttp() {
+        assertThat(sendText(PUT + "Content-Length: SECRET\r\n\r\n"))
+                .startsWith("HTTP/1.1 400")
+                .doesNotContain("SECRET");
+    }
+
+    @Test
+    void refusesAnOversizedRequestLine() {
+        assertThat(sendText("GET /" + "x".repeat(10_000))).startsWith("HTTP/1.1 413");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "INVALID_ARGUMENT,400,false", "PERMISSION_DENIED,403,false", "TOO_LARGE,413,false",
+        "RECORD_NOT_FOUND,404,false", "CUSTOMER_NOT_FOUND,404,false", "CUSTOMER_EXISTS,409,false",
+        "MOVE_IN_PROGRESS,409,false", "CONDITION_FAILED,412,false", "IDEMPOTENCY_MISMATCH,422,false",
+        "WRONG_JURISDICTION,421,false", "OVERLOADED,429,true", "MOVING,503,true",
+        "UNAVAILABLE,503,true", "OUTCOME_UNKNOWN,504,true"
+    })
+    void mapsErrorsToProblems(ErrorCode code, int status, boolean retryable) {
+        sendText(GET);
+        calls.getLast().result().completeExceptionally(new DomicileException(code, "cause"));
+
+        assertThat(readOutput())
+                .startsWith("HTTP/1.1 " + status)
+                .contains("Content-Type: application/problem+json")
+                .endsWith("{\"code\":\"%s\",\"detail\":\"cause\",\"retryable\":%s}"
+                        .formatted(code.getCodeName(), retryable));
+    }
+
+    private String completeLastCall() {
+        calls.getLast().result().complete(Responses.createEmptyResponse(HttpResponseStatus.NO_CONTENT));
+        return readOutput();
+    }
+
+    private String advanceSeconds(int seconds) {
+        channel.advanceTimeBy(seconds, TimeUnit.SECONDS);
+        return readOutput();
+    }
+
+    private String sendText(String text) {
+        channel.writeInbound(Unpooled.copiedBuffer(text, ISO_8859_1));
+        return readOutput();
+    }
+
+    private String readOutput() {
+        channel.runPendingTasks();
+        StringBuilder output = new StringBuilder();
+        for (ByteBuf bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
+            output.append(bytes.toString(ISO_8859_1));
+            bytes.release();
+        }
+        return output.toString();
+    }
+}

@@ -1,0 +1,103 @@
+package io.domicile.server.net;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.host.Responder;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.ScanResult;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.server.metrics.NodeMetrics;
+import io.domicile.transport.Acceptor;
+import io.domicile.transport.EventLoops;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/** The connections of one shard on loopback. It records frames, and answers a scan with {@code limit} KiB. */
+final class TestNode implements ShardInput, AutoCloseable {
+    static final ByteString MALFORMED = ByteString.copyFromUtf8("malformed");
+
+    final EventLoopGroup group = EventLoops.createGroup("test", 1);
+    final EventLoop loop = group.next();
+    final BlockingQueue<String> receivedFrames = new LinkedBlockingQueue<>();
+    final ShardConnections connections;
+    private final Topology topology;
+    private final NodeTls tls;
+
+    TestNode(Topology topology, NodeTls tls) {
+        this.topology = topology;
+        this.tls = tls;
+        connections = new ShardConnections(loop, topology, 0, tls, new NodeMetrics(0, Instant.EPOCH), this);
+    }
+
+    /** Listens on a free port, and returns it. */
+    int bindPort(boolean border) {
+        Acceptor acceptor = border
+                ? new Acceptor(tls.border(), topology, new byte[0], index -> loop, connections::acceptBorderConnection)
+                : new Acceptor(tls.local(), topology, new byte[0], index -> loop, connections::acceptLocalConnection);
+        InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        return ((InetSocketAddress) acceptor.bind(group, address)
+                        .syncUninterruptibly()
+                        .channel()
+                        .localAddress())
+                .getPort();
+    }
+
+    <T> T callOnLoop(Callable<T> task) {
+        return loop.submit(task).syncUninterruptibly().getNow();
+    }
+
+    void runOnLoop(Runnable task) {
+        loop.submit(task).syncUninterruptibly();
+    }
+
+    long getCounter(String name) {
+        return callOnLoop(() -> connections.getCounters().get(name));
+    }
+
+    String takeFrame() throws InterruptedException {
+        return receivedFrames.poll(30, TimeUnit.SECONDS);
+    }
+
+    @Override
+    public void receiveRequest(Request request, Role role, Responder responder) {
+        ByteString value = ByteString.copyFrom(new byte[request.getScan().getLimit() << 10]);
+        responder.respond(Response.newBuilder()
+                .setCallId(request.getCallId())
+                .setScan(ScanResult.newBuilder()
+                        .addRecords(StoredRecord.newBuilder().setValue(value)))
+                .build());
+    }
+
+    @Override
+    public boolean receivePeerFrame(int fromNodeId, ByteString frame) {
+        receivedFrames.add("peer " + fromNodeId + " " + frame.toStringUtf8());
+        return !frame.equals(MALFORMED);
+    }
+
+    @Override
+    public boolean receiveBorderFrame(int fromNodeId, ByteString frame) {
+        return receivedFrames.add("border " + fromNodeId + " " + frame.toStringUtf8());
+    }
+
+    @Override
+    public void requestFlush() {
+        loop.execute(() -> {
+            connections.runClientRequests();
+            connections.flush();
+        });
+    }
+
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+}

@@ -1,0 +1,163 @@
+package io.domicile.server.pki;
+
+import static io.domicile.server.pki.CertificateAuthority.DEFAULT_VALIDITY;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.wire.ErasureStatement;
+import io.domicile.protocol.wire.Receipt;
+import io.domicile.protocol.wire.ReceiptHolder;
+import io.domicile.protocol.wire.Signed;
+import io.domicile.server.json.StrictJson;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReceiptsTest {
+    private static final String MOVE_ID = "0".repeat(32) + "-1";
+    private static final CertificateAuthority AUTHORITY = CertificateAuthority.create("test", "eu");
+    private static final Credential ADMIN =
+            AUTHORITY.issueUserCredential("eu-1", Role.ADMIN, "eu-1-0", DEFAULT_VALIDITY);
+    private static final List<Credential> NODES = IntStream.rangeClosed(1, 3)
+            .mapToObj(index -> AUTHORITY.issueNodeCredential(
+                    "eu-" + index, "eu-" + index + "-0", List.of("localhost"), DEFAULT_VALIDITY))
+            .toList();
+
+    @Test
+    void acceptsACompleteReceiptAfterARoundTripThroughJson() {
+        ReceiptJson json = Receipts.parseJson(StrictJson.encode(Receipts.convertToJson(signReceipt(createReceipt()))));
+
+        Receipts.verifyReceipt(json, AUTHORITY.getCertificate());
+        assertThat(json.signedBy()).isEqualTo("eu-1-0");
+        assertThat(json.holders()).extracting(ReceiptJson.HolderJson::node).contains("eu-1-0", "eu-2-0", "eu-3-0");
+    }
+
+    @Test
+    void acceptsARetiredDiskInPlaceOfAStatement() {
+        Receipt.Builder receipt = createReceipt();
+        receipt.getHoldersBuilder(2).clearStatement().setRetired(true);
+
+        assertThatCode(() -> verifySigned(signReceipt(receipt))).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"\"us\",\"br\"", "eu-3-0,eu-3-1", "0000000000000001,0000000000000002", "false,true", "test,prod"})
+    void rejectsAnAlteredReadableField(String original, String replacement) {
+        String json = new String(StrictJson.encode(Receipts.convertToJson(signReceipt(createReceipt()))), UTF_8);
+        byte[] altered = json.replaceFirst(original, replacement).getBytes(UTF_8);
+
+        assertThatThrownBy(() -> Receipts.verifyReceipt(Receipts.parseJson(altered), AUTHORITY.getCertificate()))
+                .hasMessageContaining("readable fields differ");
+    }
+
+    @Test
+    void rejectsAnAlteredBody() {
+        ByteString body =
+                createReceipt().setDestinationJurisdiction("br").build().toByteString();
+
+        assertRejected(signReceipt(createReceipt()).toBuilder().setBody(body).build(), "does not match its signature");
+    }
+
+    @Test
+    void rejectsAnotherAuthorityOfTheSameName() {
+        ReceiptJson json = Receipts.convertToJson(signReceipt(createReceipt()));
+
+        assertThatThrownBy(() -> Receipts.verifyReceipt(
+                        json, CertificateAuthority.create("test", "eu").getCertificate()))
+                .hasMessageContaining("was not issued by");
+    }
+
+    @Test
+    void rejectsAReceiptForAnotherSource() {
+        assertRejected(signReceipt(createReceipt().setSourceJurisdiction("br")), "authority is not that of");
+    }
+
+    @Test
+    void rejectsAMissingOrRepeatedHolder() {
+        assertRejected(signReceipt(createReceipt().removeHolders(2)), "a holder is missing");
+
+        Receipt.Builder repeated = createReceipt();
+        assertRejected(signReceipt(repeated.setHolders(2, repeated.getHolders(1))), "listed twice");
+
+        Receipt.Builder unconfirmed = createReceipt();
+        unconfirmed.getHoldersBuilder(2).clearStatement();
+        assertRejected(signReceipt(unconfirmed), "must either have a statement or be retired");
+    }
+
+    @Test
+    void rejectsAStatementAboutSomethingElse() {
+        assertStatementRejected(createStatement(0).setMoveId("0".repeat(32) + "-2"), NODES.get(0), "another move");
+        assertStatementRejected(createStatement(0).setDiskId(2), NODES.get(0), "another disk");
+        assertStatementRejected(createStatement(0).setClusterId("prod"), NODES.get(0), "another cluster");
+        assertStatementRejected(createStatement(1), NODES.get(1), "is for another node");
+        assertStatementRejected(createStatement(0).setErasedAtMillis(1), NODES.get(0), "outside the validity");
+    }
+
+    @Test
+    void rejectsSignersOtherThanTheNode() {
+        assertStatementRejected(createStatement(0), NODES.get(1), "signed by another node");
+        assertStatementRejected(createStatement(0), ADMIN, "not signed by a node");
+        assertRejected(ADMIN.sign(createReceipt().build().toByteString()), "not signed by a node");
+    }
+
+    @Test
+    void rejectsMalformedJson() {
+        assertThatThrownBy(() -> Receipts.parseJson("{}".getBytes(UTF_8)))
+                .isInstanceOf(InvalidReceiptException.class)
+                .hasMessageContaining("is missing");
+    }
+
+    private static void assertStatementRejected(
+            ErasureStatement.Builder statement, Credential signer, String expectedMessage) {
+        Receipt.Builder receipt = createReceipt();
+        receipt.getHoldersBuilder(0).setStatement(signer.sign(statement.build().toByteString()));
+        assertRejected(signReceipt(receipt), expectedMessage);
+    }
+
+    private static void assertRejected(Signed receipt, String expectedMessage) {
+        assertThatThrownBy(() -> verifySigned(receipt))
+                .isInstanceOf(InvalidReceiptException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    private static void verifySigned(Signed receipt) {
+        Receipts.verifyReceipt(Receipts.convertToJson(receipt), AUTHORITY.getCertificate());
+    }
+
+    private static Signed signReceipt(Receipt.Builder receipt) {
+        return NODES.getFirst().sign(receipt.build().toByteString());
+    }
+
+    private static Receipt.Builder createReceipt() {
+        Receipt.Builder receipt = Receipt.newBuilder()
+                .setFormatVersion(1)
+                .setClusterId("test")
+                .setMoveId(MOVE_ID)
+                .setSourceJurisdiction("eu")
+                .setDestinationJurisdiction("us");
+        for (int index = 0; index < NODES.size(); index++) {
+            ErasureStatement statement = createStatement(index).build();
+            receipt.addHolders(ReceiptHolder.newBuilder()
+                    .setNode(statement.getNode())
+                    .setDiskId(1)
+                    .setStatement(NODES.get(index).sign(statement.toByteString())));
+        }
+        return receipt;
+    }
+
+    private static ErasureStatement.Builder createStatement(int nodeIndex) {
+        return ErasureStatement.newBuilder()
+                .setFormatVersion(1)
+                .setClusterId("test")
+                .setNode("eu-" + (nodeIndex + 1) + "-0")
+                .setDiskId(1)
+                .setMoveId(MOVE_ID)
+                .setErasedAtMillis(System.currentTimeMillis());
+    }
+}
