@@ -1,0 +1,54 @@
+package io.domicile.bench;
+
+import io.domicile.bench.load.BenchRun;
+import io.domicile.bench.report.BenchReport;
+import io.domicile.bench.workload.Workload;
+import io.domicile.bench.workload.WorkloadReader;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Loads a cluster with new customers, runs a workload with its faults, and checks every answer. */
+public final class Bench {
+    private Bench() {}
+
+    public static List<String> listBuiltInWorkloads() {
+        return WorkloadReader.BUILT_IN_NAMES;
+    }
+
+    /**
+     * Runs the benchmark. It resumes or restarts every node that it stopped, also when it fails or is interrupted.
+     *
+     * @throws IllegalArgumentException for an invalid workload or option, before anything is written
+     * @throws IOException if the data cannot be loaded or a fault cannot be injected
+     */
+    public static BenchReport run(BenchCluster cluster, BenchOptions options, ProgressListener progress)
+            throws IOException, InterruptedException {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        Workload original = WorkloadReader.readWorkload(options.workload());
+        Workload workload =
+                original.applyOverrides(coreCount, options.customers(), options.rate(), options.durationSeconds());
+        List<String> notes = new ArrayList<>();
+        if (original.getCoreFactor(coreCount) < 1) {
+            notes.add(String.format(
+                    Locale.ROOT,
+                    "This machine has %d cores and the workload is stated for %d, so customers and rates that were not"
+                            + " overridden are scaled by %.3f.",
+                    coreCount,
+                    original.referenceCores(),
+                    original.getCoreFactor(coreCount)));
+        }
+        if (workload.durationSeconds() != original.durationSeconds()
+                && !workload.faults().isEmpty()) {
+            notes.add(String.format(
+                    Locale.ROOT,
+                    "The fault timeline is scaled by %.3f.",
+                    workload.durationSeconds() / original.durationSeconds()));
+        }
+        try (BenchRun run = new BenchRun(cluster, workload, new SecureRandom().nextLong(), coreCount, progress)) {
+            return run.execute(notes);
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package io.domicile.bench;
+
+import io.domicile.client.DomicileClient;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
+import java.io.IOException;
+import java.util.List;
+
+/** The running cluster under test. Several threads call it. */
+public interface BenchCluster {
+    Topology getTopology();
+
+    /** Returns a new client with the certificate of {@code region} and {@code role}. The caller closes it. */
+    DomicileClient openClient(String region, Role role, int ioThreadCount) throws IOException;
+
+    boolean canInjectFaults();
+
+    /** Applies {@code action} to a node, a region or a jurisdiction, and returns once it has taken effect. */
+    void injectFault(FaultAction action, String target) throws IOException, InterruptedException;
+
+    /** Returns the nodes that run on this machine. It is called about once a second. */
+    List<LocalNode> listLocalNodes() throws IOException;
+}

@@ -1,0 +1,16 @@
+package io.domicile.bench;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects a workload and overrides its size. A null field keeps the workload's value.
+ *
+ * @param workload the name of a built-in workload, or the path of a workload file
+ * @param rate operations per second
+ * @param durationSeconds the measured time; windows, ramps and the fault timeline scale in proportion
+ */
+public record BenchOptions(
+        String workload,
+        @Nullable Integer customers,
+        @Nullable Double rate,
+        @Nullable Double durationSeconds) {}

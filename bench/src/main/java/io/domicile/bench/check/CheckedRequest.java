@@ -1,0 +1,37 @@
+package io.domicile.bench.check;
+
+import io.domicile.client.DomicileClient;
+import io.domicile.client.RequestTrace;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One operation on a customer, with the check of each possible outcome. It takes its snapshot when it is created.
+ *
+ * <p>After any number of attempts, the caller ends it with one of {@link #checkResult}, {@link #checkFailedCondition}
+ * and {@link #reject}.
+ */
+public sealed interface CheckedRequest<T> permits GetRequest, LedgerScanRequest, PaymentRequest, RecordWriteRequest {
+    boolean isWrite();
+
+    CompletableFuture<T> sendAttempt(DomicileClient client);
+
+    RequestTrace getTrace(T result);
+
+    String getJurisdiction(T result);
+
+    @Nullable
+    Violation checkResult(T result);
+
+    default @Nullable Violation checkFailedCondition(int operationIndex) {
+        return new Violation(Violation.Kind.WRONG_CONDITION, "a read failed with condition_failed");
+    }
+
+    /** Records that the latest attempt may take effect at any later time. */
+    default void noteUnknownOutcome() {}
+
+    /** Records that no further attempt follows a failed one. */
+    default @Nullable Violation reject() {
+        return null;
+    }
+}

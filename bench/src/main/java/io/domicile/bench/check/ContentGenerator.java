@@ -1,0 +1,122 @@
+package io.domicile.bench.check;
+
+import io.domicile.bench.workload.Cohort;
+import io.domicile.bench.workload.Distribution;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * Derives all contents of a run from its seed, so that a check needs no stored copy.
+ *
+ * <p>A customer's <i>marker</i> is 6 characters that name the run, then the customer's index in 6 base-32 digits. It is
+ * part of the customer's id, idempotency keys, ledger keys and values. A value is the marker, a 4-byte write id, and
+ * pseudorandom bytes that depend on the customer, the record and the write id.
+ */
+public final class ContentGenerator {
+    public static final int MARKER_BYTES = 12;
+
+    /** The result of {@link #parseWriteId} and {@link #parseMarker} for bytes that this run did not generate. */
+    public static final int INVALID = -1;
+
+    private static final int RUN_ID_BYTES = 6;
+    private static final String RUN_ID_ALPHABET = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
+    private static final int INDEX_RADIX = 32;
+    private static final long GOLDEN_GAMMA = 0x9E37_79B9_7F4A_7C15L;
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private final long seed;
+    private final byte[] runId = new byte[RUN_ID_BYTES];
+
+    public ContentGenerator(long seed) {
+        this.seed = mixBits(seed);
+        for (int index = 0; index < RUN_ID_BYTES; index++) {
+            long bits = getWord(this.seed, index);
+            runId[index] = (byte) RUN_ID_ALPHABET.charAt(Math.floorMod(bits, RUN_ID_ALPHABET.length()));
+        }
+    }
+
+    /** Returns 64 pseudorandom bits that depend only on the seed and the arguments. */
+    public long deriveBits(int customerIndex, int slot, int writeId) {
+        return getWord(getWord(seed, customerIndex), ((long) slot << 32) + writeId);
+    }
+
+    public String createMarker(int customerIndex) {
+        byte[] marker = new byte[MARKER_BYTES];
+        writeMarker(marker, customerIndex);
+        return new String(marker, StandardCharsets.US_ASCII);
+    }
+
+    /** Returns the index of the customer whose marker starts at {@code offset}, or {@link #INVALID}. */
+    public int parseMarker(byte[] bytes, int offset) {
+        if (bytes[offset] != runId[0] || !Arrays.equals(bytes, offset, offset + RUN_ID_BYTES, runId, 0, RUN_ID_BYTES)) {
+            return INVALID;
+        }
+        int customerIndex = 0;
+        for (int position = RUN_ID_BYTES; position < MARKER_BYTES; position++) {
+            int character = bytes[offset + position];
+            int digit = Character.digit(character, INDEX_RADIX);
+            if (digit < 0 || Character.forDigit(digit, INDEX_RADIX) != character) {
+                return INVALID;
+            }
+            customerIndex = customerIndex * INDEX_RADIX + digit;
+        }
+        return customerIndex;
+    }
+
+    public byte[] createValue(int customerIndex, int slot, int writeId, Distribution sizes) {
+        long bits = deriveBits(customerIndex, slot, writeId);
+        byte[] value = new byte[sizes.sampleValue(bits)];
+        writeMarker(value, customerIndex);
+        INTS.set(value, MARKER_BYTES, writeId);
+        int offset = Cohort.MIN_VALUE_BYTES;
+        for (; offset + Long.BYTES <= value.length; offset += Long.BYTES) {
+            LONGS.set(value, offset, getWord(bits, offset));
+        }
+        for (; offset < value.length; offset++) {
+            value[offset] = (byte) getWord(bits, offset);
+        }
+        return value;
+    }
+
+    /** Returns the write id for which {@link #createValue} gives exactly {@code value}, or {@link #INVALID}. */
+    public int parseWriteId(int customerIndex, int slot, byte[] value, Distribution sizes) {
+        if (value.length < Cohort.MIN_VALUE_BYTES || parseMarker(value, 0) != customerIndex) {
+            return INVALID;
+        }
+        int writeId = (int) INTS.get(value, MARKER_BYTES);
+        long bits = deriveBits(customerIndex, slot, writeId);
+        long difference = value.length ^ sizes.sampleValue(bits);
+        int offset = Cohort.MIN_VALUE_BYTES;
+        for (; offset + Long.BYTES <= value.length; offset += Long.BYTES) {
+            difference |= (long) LONGS.get(value, offset) ^ getWord(bits, offset);
+        }
+        for (; offset < value.length; offset++) {
+            difference |= value[offset] ^ (byte) getWord(bits, offset);
+        }
+        return difference == 0 && writeId >= 0 ? writeId : INVALID;
+    }
+
+    private void writeMarker(byte[] target, int customerIndex) {
+        System.arraycopy(runId, 0, target, 0, RUN_ID_BYTES);
+        int remainder = customerIndex;
+        for (int position = MARKER_BYTES - 1; position >= RUN_ID_BYTES; position--) {
+            target[position] = (byte) Character.forDigit(remainder % INDEX_RADIX, INDEX_RADIX);
+            remainder /= INDEX_RADIX;
+        }
+    }
+
+    /** Returns element {@code index} of a SplitMix64 sequence. The JDK's generators offer no random access. */
+    private static long getWord(long sequenceSeed, long index) {
+        return mixBits(sequenceSeed + index * GOLDEN_GAMMA);
+    }
+
+    private static long mixBits(long input) {
+        long bits = (input ^ (input >>> 30)) * 0xBF58_476D_1CE4_E5B9L;
+        bits = (bits ^ (bits >>> 27)) * 0x94D0_49BB_1331_11EBL;
+        return bits ^ (bits >>> 31);
+    }
+}

@@ -1,0 +1,165 @@
+package io.domicile.bench.check;
+
+import io.domicile.bench.check.Violation.Kind;
+import io.domicile.bench.workload.Cohort;
+import io.domicile.bench.workload.Distribution;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One customer's keys, values and model. A <i>slot</i> is the index of a mutable record among all of the customer's
+ * mutable records, which are ordered by kind.
+ */
+public final class Customer {
+    public static final String LEDGER_PREFIX = Cohort.LEDGER + "/";
+
+    private static final int LEDGER_SLOT = -1;
+    private static final int SHAPE_SLOT = -3;
+
+    private final ContentGenerator contents;
+    private final int index;
+    private final Cohort cohort;
+    private final int issuer;
+    private final String marker;
+    private final String id;
+    private final Residence residence;
+
+    /** The first slot of each record kind, then the slot count. */
+    private final int[] firstSlots;
+
+    private final RecordHistory[] histories;
+    private @Nullable Account account;
+
+    public Customer(ContentGenerator contents, int index, Cohort cohort, String issuerName, Residence residence) {
+        this.contents = contents;
+        this.index = index;
+        this.cohort = cohort;
+        this.residence = residence;
+        issuer = residence.getJurisdiction();
+        marker = contents.createMarker(index);
+        id = issuerName + ":" + marker;
+        firstSlots = new int[cohort.records().size() + 1];
+        for (int kind = 0; kind < cohort.records().size(); kind++) {
+            long bits = contents.deriveBits(index, SHAPE_SLOT, kind + 1);
+            firstSlots[kind + 1] =
+                    firstSlots[kind] + cohort.records().get(kind).count().sampleValue(bits);
+        }
+        histories = new RecordHistory[firstSlots[firstSlots.length - 1]];
+    }
+
+    public int getIndex() {
+        return index;
+    }
+
+    public String getId() {
+        return id;
+    }
+
+    public int getIssuer() {
+        return issuer;
+    }
+
+    public Residence getResidence() {
+        return residence;
+    }
+
+    public boolean hasLedger() {
+        return cohort.ledger() != null;
+    }
+
+    public int getInitialEntryCount() {
+        Cohort.Ledger ledger = cohort.ledger();
+        return ledger == null ? 0 : ledger.count().sampleValue(contents.deriveBits(index, SHAPE_SLOT, 0));
+    }
+
+    /** Starts the model of a record that the loader has written. */
+    public void initializeRecord(int slot, long version) {
+        histories[slot] = new RecordHistory(version);
+    }
+
+    /** Starts the model of the balance that the loader has written. */
+    public void initializeAccount(long version) {
+        account = new Account(contents, index, getInitialEntryCount(), version);
+    }
+
+    public Account getAccount() {
+        return Objects.requireNonNull(account);
+    }
+
+    public RecordHistory getHistory(int slot) {
+        return histories[slot];
+    }
+
+    public int getSlotCount() {
+        return histories.length;
+    }
+
+    /** Returns the slot of a kind's record that {@code uniform}, in [0, 1), selects. */
+    public int selectSlot(int kind, double uniform) {
+        return firstSlots[kind] + (int) (uniform * (firstSlots[kind + 1] - firstSlots[kind]));
+    }
+
+    public String formatRecordKey(int slot) {
+        int kind = findKind(slot);
+        return cohort.records().get(kind).name() + "/" + (slot - firstSlots[kind]);
+    }
+
+    public String formatLedgerKey(int sequence) {
+        return LEDGER_PREFIX + HexFormat.of().toHexDigits(sequence) + "/" + marker;
+    }
+
+    /** Returns an idempotency key that is unique for each {@code purpose} and {@code number}. */
+    public String formatIdempotencyKey(char purpose, int number) {
+        return marker + purpose + number;
+    }
+
+    public byte[] createRecordValue(int slot, int writeId) {
+        return contents.createValue(index, slot, writeId, getRecordSizes(slot));
+    }
+
+    public byte[] createLedgerValue(int sequence) {
+        return contents.createValue(index, LEDGER_SLOT, sequence, getLedgerSizes());
+    }
+
+    /** Checks a read of a mutable record. {@code version} is 0 if the record is absent. */
+    public @Nullable Violation checkRecord(RecordHistory.Snapshot snapshot, int slot, long version, byte[] value) {
+        if (version == 0) {
+            return histories[slot].checkAbsent(snapshot);
+        }
+        int writeId = contents.parseWriteId(index, slot, value, getRecordSizes(slot));
+        return writeId == ContentGenerator.INVALID
+                ? new Violation(Kind.CORRUPT_VALUE, "version " + version + " has a value that was never written there")
+                : histories[slot].checkPresent(snapshot, writeId, version);
+    }
+
+    /** Returns the sequence number of a ledger entry, or {@link ContentGenerator#INVALID} for a wrong key or value. */
+    public int parseLedgerEntry(String key, byte[] value) {
+        int sequence = contents.parseWriteId(index, LEDGER_SLOT, value, getLedgerSizes());
+        return key.equals(formatLedgerKey(sequence)) ? sequence : ContentGenerator.INVALID;
+    }
+
+    /** Returns the balance in {@code value}, or -1 if it is not a non-negative decimal integer. */
+    public static long parseBalance(byte[] value) {
+        try {
+            return Math.max(-1, Long.parseLong(new String(value, StandardCharsets.US_ASCII)));
+        } catch (NumberFormatException exception) {
+            return -1;
+        }
+    }
+
+    private int findKind(int slot) {
+        int position = Arrays.binarySearch(firstSlots, slot);
+        return position >= 0 ? position : -position - 2;
+    }
+
+    private Distribution getRecordSizes(int slot) {
+        return cohort.records().get(findKind(slot)).bytes();
+    }
+
+    private Distribution getLedgerSizes() {
+        return Objects.requireNonNull(cohort.ledger()).bytes();
+    }
+}

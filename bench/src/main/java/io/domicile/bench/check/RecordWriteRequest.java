@@ -1,0 +1,85 @@
+package io.domicile.bench.check;
+
+import io.domicile.client.Condition;
+import io.domicile.client.Contents;
+import io.domicile.client.DomicileClient;
+import io.domicile.client.Operation;
+import io.domicile.client.RequestTrace;
+import io.domicile.client.TransactionResult;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts or deletes one record. It has no idempotency key, so the attempt after an unknown outcome is a new write, with
+ * its own value.
+ */
+public final class RecordWriteRequest implements CheckedRequest<TransactionResult> {
+    private final Customer customer;
+    private final int slot;
+    private final boolean isConditional;
+    private final RecordHistory history;
+    private RecordHistory.Snapshot snapshot;
+    private RecordHistory.Write write;
+
+    public RecordWriteRequest(Customer customer, int slot, boolean isDelete, boolean isConditional) {
+        this.customer = customer;
+        this.slot = slot;
+        this.isConditional = isConditional;
+        history = customer.getHistory(slot);
+        snapshot = history.takeSnapshot();
+        write = history.beginWrite(isDelete, isConditional);
+    }
+
+    @Override
+    public boolean isWrite() {
+        return true;
+    }
+
+    @Override
+    public CompletableFuture<TransactionResult> sendAttempt(DomicileClient client) {
+        String key = customer.formatRecordKey(slot);
+        Operation operation = write.isDelete()
+                ? Operation.delete(key)
+                : Operation.put(key, Contents.copyOf(customer.createRecordValue(slot, write.getId())));
+        if (isConditional) {
+            operation = operation.withCondition(
+                    write.isIfAbsent() ? Condition.IF_ABSENT : Condition.ifVersion(write.getIfVersion()));
+        }
+        return client.transact(customer.getId(), List.of(operation));
+    }
+
+    @Override
+    public RequestTrace getTrace(TransactionResult result) {
+        return result.trace();
+    }
+
+    @Override
+    public String getJurisdiction(TransactionResult result) {
+        return result.jurisdiction();
+    }
+
+    @Override
+    public @Nullable Violation checkResult(TransactionResult result) {
+        return history.acknowledgeWrite(snapshot, write, result.version());
+    }
+
+    @Override
+    public @Nullable Violation checkFailedCondition(int operationIndex) {
+        Violation violation = history.checkFailedCondition(snapshot, write);
+        Violation rejection = reject();
+        return violation != null ? violation : rejection;
+    }
+
+    @Override
+    public void noteUnknownOutcome() {
+        history.abandonWrite(write);
+        snapshot = history.takeSnapshot();
+        write = history.beginWrite(write.isDelete(), isConditional);
+    }
+
+    @Override
+    public @Nullable Violation reject() {
+        return history.rejectWrite(write);
+    }
+}

@@ -1,0 +1,142 @@
+package io.domicile.bench.load;
+
+import io.domicile.bench.BenchCluster;
+import io.domicile.bench.LocalNode;
+import io.domicile.bench.ProgressListener;
+import io.domicile.bench.check.ContentGenerator;
+import io.domicile.bench.check.ViolationLog;
+import io.domicile.bench.report.BenchReport;
+import io.domicile.bench.report.LimitCheck;
+import io.domicile.bench.report.StatisticsCollector;
+import io.domicile.bench.workload.Workload;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** One run of a workload, from loading the customers to the report. Closing it closes its clients. */
+public final class BenchRun implements AutoCloseable {
+    private static final int RATE_PER_WORKER = 150_000;
+    private static final int WORKERS_PER_IO_THREAD = 4;
+
+    /** The model's heap use per customer, with a margin for requests in flight. */
+    private static final long HEAP_BYTES_PER_CUSTOMER = 512;
+
+    private final BenchCluster cluster;
+    private final Workload workload;
+    private final int coreCount;
+    private final int workerCount;
+    private final ProgressListener progress;
+    private final SplittableRandom random;
+    private final ContentGenerator contents;
+    private final RegionMap regions;
+    private final ClientPool clients;
+    private final ViolationLog violations = new ViolationLog();
+
+    /**
+     * Prepares a run whose customer ids and traffic derive from {@code seed}.
+     *
+     * @throws IllegalArgumentException if the workload does not fit the cluster
+     */
+    public BenchRun(BenchCluster cluster, Workload workload, long seed, int coreCount, ProgressListener progress) {
+        workload.requireJurisdictions(cluster.getTopology());
+        workload.faults().forEach(fault -> FaultRunner.Target.resolve(cluster.getTopology(), fault.target()));
+        if (!workload.faults().isEmpty() && !cluster.canInjectFaults()) {
+            throw new IllegalArgumentException("workload " + workload.name()
+                    + " has faults, which need a local cluster; use a workload without faults, such as bank-steady");
+        }
+        if (workload.customers() > Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CUSTOMER) {
+            throw new IllegalArgumentException(
+                    "the model of " + workload.customers() + " customers does not fit a heap of "
+                            + (Runtime.getRuntime().maxMemory() >> 20) + " MiB; lower customers or raise -Xmx");
+        }
+        this.cluster = cluster;
+        this.workload = workload;
+        this.coreCount = coreCount;
+        this.progress = progress;
+        workerCount = workload.concurrency() > 0
+                ? Math.clamp(coreCount / 4, 1, Math.max(1, workload.concurrency() / 64))
+                : Math.clamp((long) Math.ceil(workload.rate() / RATE_PER_WORKER), 1, Math.max(1, coreCount / 2));
+        random = new SplittableRandom(seed);
+        contents = new ContentGenerator(seed);
+        regions = new RegionMap(cluster.getTopology());
+        clients = new ClientPool(regions);
+    }
+
+    /** Runs all phases. {@code initialNotes} start the report's notes. */
+    public BenchReport execute(List<String> initialNotes) throws IOException, InterruptedException {
+        clients.openClients(cluster, Math.ceilDiv(workerCount, WORKERS_PER_IO_THREAD));
+        Population population = new Population(workload, contents, regions, random);
+        long loadStartNanos = System.nanoTime();
+        CustomerSweep.visitCustomers(
+                population.getCustomers(),
+                "loaded",
+                progress,
+                customer -> CustomerLoader.loadCustomer(clients, customer));
+        double loadSeconds = (System.nanoTime() - loadStartNanos) / 1e9;
+
+        // The assignments take long to compute, so the clock starts after them.
+        List<Worker.Assignment> assignments = IntStream.range(0, workerCount)
+                .parallel()
+                .mapToObj(index -> Worker.Assignment.create(workload, population, index, workerCount))
+                .toList();
+        StatisticsCollector collector = new StatisticsCollector(workload, regions.getRegionNames());
+        RunClock clock = new RunClock(System.nanoTime() + RunClock.toNanos(workload.warmupSeconds()));
+        RunContext context = new RunContext(workload, clock, regions, clients, violations);
+        List<Worker> workers = assignments.stream()
+                .map(assignment -> new Worker(context, assignment, collector, random.split()))
+                .toList();
+        Measurement measurement = new Measurement(cluster, context, workers, collector, progress);
+        measurement.execute();
+
+        FinalVerifier verifier = new FinalVerifier(context, population.getCustomers(), progress);
+        verifier.verifyRecords();
+        List<LocalNode> localNodes = cluster.listLocalNodes();
+        BenchReport.ByteSearch byteSearch =
+                localNodes.isEmpty() ? null : verifier.searchFiles(cluster.getTopology(), contents, localNodes);
+
+        BenchReport.Traffic traffic = collector.summarize();
+        BenchReport.Faults faults = measurement.summarizeFaults();
+        List<String> failedLimits = LimitCheck.listFailedLimits(workload.limits(), traffic, faults);
+        List<String> notes = new ArrayList<>(initialNotes);
+        if (localNodes.isEmpty()) {
+            notes.add("The nodes are remote, so their files were not searched and their CPU time was not measured.");
+        }
+        if (traffic.generatorLag().p99Millis() > workload.limits().readP99Millis() / 2) {
+            notes.add("The generator sent requests late, so the latencies include its own delay. Give it more cores.");
+        }
+        double serverCpuSeconds = measurement.getServerCpuSeconds();
+        return new BenchReport(
+                BenchReport.FORMAT_VERSION,
+                failedLimits.isEmpty() && violations.getTotalCount() == 0,
+                traffic.total().goodputPerSecond(),
+                violations.getTotalCount(),
+                violations.getCounts(),
+                violations.getExamples(),
+                failedLimits,
+                notes,
+                new BenchReport.Settings(
+                        workload.name(),
+                        workload.customers(),
+                        workload.rate(),
+                        workload.concurrency(),
+                        workload.warmupSeconds(),
+                        workload.durationSeconds(),
+                        coreCount,
+                        workerCount),
+                loadSeconds,
+                serverCpuSeconds > 0 ? serverCpuSeconds : null,
+                serverCpuSeconds > 0 ? traffic.total().answerCount() / serverCpuSeconds : null,
+                measurement.getGeneratorCpuSeconds(),
+                measurement.summarizePlacements(),
+                faults,
+                byteSearch,
+                traffic);
+    }
+
+    @Override
+    public void close() {
+        clients.close();
+    }
+}

@@ -1,0 +1,76 @@
+package io.domicile.bench.load;
+
+import io.domicile.bench.ProgressListener;
+import io.domicile.bench.check.Customer;
+import io.domicile.client.DomicileException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/** Runs a blocking task for every customer, on a bounded number of virtual threads. */
+final class CustomerSweep {
+    private static final int THREAD_COUNT = 1024;
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+    private static final int MAX_BACKOFF_MILLIS = 100;
+
+    /** The work for one customer. An exception ends the whole sweep. */
+    interface CustomerTask {
+        void visitCustomer(Customer customer) throws IOException, InterruptedException;
+    }
+
+    private CustomerSweep() {}
+
+    static void visitCustomers(List<Customer> customers, String verb, ProgressListener progress, CustomerTask task)
+            throws IOException, InterruptedException {
+        AtomicInteger nextIndex = new AtomicInteger();
+        AtomicInteger finishedCount = new AtomicInteger();
+        List<Future<?>> futures = new ArrayList<>();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int thread = 0; thread < Math.min(THREAD_COUNT, customers.size()); thread++) {
+                futures.add(executor.submit(() -> {
+                    for (int index; (index = nextIndex.getAndIncrement()) < customers.size(); ) {
+                        task.visitCustomer(customers.get(index));
+                        finishedCount.incrementAndGet();
+                    }
+                    return null;
+                }));
+            }
+            try {
+                boolean isFinished;
+                do {
+                    isFinished = Futures.awaitAll(futures);
+                    progress.reportProgress(verb + " " + finishedCount + " of " + customers.size() + " customers");
+                } while (!isFinished);
+            } finally {
+                executor.shutdownNow();
+            }
+        }
+    }
+
+    /** Repeats a call while it fails with a retryable error, and throws the last error after a timeout. */
+    static <T> T callWithRetries(Supplier<CompletableFuture<T>> call) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        while (true) {
+            try {
+                return call.get().get();
+            } catch (ExecutionException exception) {
+                if (!(exception.getCause() instanceof DomicileException error)) {
+                    throw new IllegalStateException("the client failed with an unexpected exception", exception);
+                }
+                if (!error.isRetryable() || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
+                    throw error;
+                }
+                Thread.sleep(ThreadLocalRandom.current().nextInt(MAX_BACKOFF_MILLIS));
+            }
+        }
+    }
+}

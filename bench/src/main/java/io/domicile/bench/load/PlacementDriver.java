@@ -1,0 +1,316 @@
+package io.domicile.bench.load;
+
+import io.domicile.bench.check.Customer;
+import io.domicile.bench.check.PaymentRequest;
+import io.domicile.bench.check.Residence;
+import io.domicile.bench.check.Violation;
+import io.domicile.bench.check.Violation.Kind;
+import io.domicile.bench.report.PlacementStatistics;
+import io.domicile.client.DomicileClient;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
+import io.domicile.client.Move;
+import io.domicile.client.Placement;
+import io.domicile.protocol.Topology;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Re-homes and moves one worker's customers. A customer has at most one unfinished change. */
+final class PlacementDriver {
+    private static final int MAX_DRAWS = 16;
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long PAYMENT_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MAX_POLL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** A move is polled after this fraction of its age, which bounds the error of its time to done. */
+    private static final int POLL_AGE_DIVISOR = 20;
+
+    private final RunContext context;
+    private final TaskQueue tasks;
+    private final RequestRunner runner;
+    private final RandomGenerator random;
+    private final PlacementStatistics statistics = new PlacementStatistics();
+    private final Set<Integer> rehomingCustomers = new HashSet<>();
+    private final Map<Integer, MoveExecution> unfinishedMoves = new HashMap<>();
+
+    PlacementDriver(RunContext context, TaskQueue tasks, RequestRunner runner, RandomGenerator random) {
+        this.context = context;
+        this.tasks = tasks;
+        this.runner = runner;
+        this.random = random;
+    }
+
+    PlacementStatistics getStatistics() {
+        return statistics;
+    }
+
+    int getUnfinishedCount() {
+        return rehomingCustomers.size() + unfinishedMoves.size();
+    }
+
+    void startRehome(Population.Slice slice) {
+        Customer customer = sampleIdleCustomer(slice);
+        if (customer != null) {
+            rehomingCustomers.add(customer.getIndex());
+            new RehomeExecution(customer).sendAttempt();
+        }
+    }
+
+    void startMove(Population.Slice slice) {
+        Customer customer = sampleIdleCustomer(slice);
+        if (customer != null) {
+            MoveExecution move = new MoveExecution(customer);
+            unfinishedMoves.put(customer.getIndex(), move);
+            move.beginAttempt();
+        }
+    }
+
+    /** Records a violation for each move that has not reached {@code done}. */
+    void reportUnfinishedMoves() {
+        unfinishedMoves
+                .values()
+                .forEach(move -> addViolation(move.customer, Kind.UNFINISHED_MOVE, move.formatStatus()));
+    }
+
+    private @Nullable Customer sampleIdleCustomer(Population.Slice slice) {
+        for (int draw = 0; draw < MAX_DRAWS; draw++) {
+            Customer customer = slice.sampleCustomer(random);
+            int index = customer.getIndex();
+            if (!customer.getResidence().isChanging()
+                    && !customer.getResidence().isMoving()
+                    && !rehomingCustomers.contains(index)
+                    && !unfinishedMoves.containsKey(index)) {
+                return customer;
+            }
+        }
+        statistics.countSkippedChange();
+        return null;
+    }
+
+    private void addViolation(Customer customer, Kind kind, String detail) {
+        context.violations().addResult(customer.getIndex(), new Violation(kind, detail));
+    }
+
+    private String getRegionName(int jurisdiction, int home) {
+        return context.regions().getRegionNames().get(RegionMap.getRegion(jurisdiction, home));
+    }
+
+    /** Sends one payment after another during a change, and one after it. The longest latency is the stall. */
+    private final class StallProbe {
+        private final Customer customer;
+        private final boolean isMove;
+        private final LongConsumer stallRecorder;
+        private final long startNanos = context.clock().getNanos();
+        private boolean isChangeFinished;
+        private long longestNanos;
+
+        StallProbe(Customer customer, boolean isMove) {
+            this.customer = customer;
+            this.isMove = isMove;
+            stallRecorder = isMove ? statistics::recordMoveStall : statistics::recordRehomeStall;
+            customer.getResidence().beginChange(isMove);
+            sendPayment();
+        }
+
+        private boolean isFinished() {
+            return isChangeFinished || (isMove && !customer.getResidence().isMoving());
+        }
+
+        private void sendPayment() {
+            long nowNanos = context.clock().getNanos();
+            boolean isLast = isFinished()
+                    || nowNanos > RunClock.toNanos(context.workload().durationSeconds());
+            runner.startRequest(
+                    new PaymentRequest(customer),
+                    customer,
+                    context.workload().streams().size(),
+                    RequestRunner.getHomeRegion(customer),
+                    nowNanos,
+                    latencyNanos -> handlePayment(latencyNanos, isLast));
+        }
+
+        private void handlePayment(long latencyNanos, boolean isLast) {
+            longestNanos = Math.max(longestNanos, latencyNanos);
+            if (isLast) {
+                customer.getResidence().endChange();
+                if (startNanos >= 0) {
+                    stallRecorder.accept(longestNanos);
+                }
+            } else if (isFinished()) {
+                sendPayment();
+            } else {
+                tasks.scheduleTask(PAYMENT_GAP_NANOS, this::sendPayment);
+            }
+        }
+    }
+
+    private final class RehomeExecution implements TaskQueue.ResponseHandler<Placement> {
+        private final Customer customer;
+        private final Residence residence;
+        private final int newHome;
+        private final StallProbe probe;
+
+        RehomeExecution(Customer customer) {
+            this.customer = customer;
+            residence = customer.getResidence();
+            newHome = StreamGenerator.sampleOther(random, residence.getHome(), Topology.REGION_COUNT);
+            probe = new StallProbe(customer, false);
+        }
+
+        void sendAttempt() {
+            int jurisdiction = residence.getJurisdiction();
+            DomicileClient client = context.clients().getLiveAppClient(jurisdiction, residence.getHome());
+            tasks.awaitResponse(client.rehome(customer.getId(), getRegionName(jurisdiction, newHome)), this);
+        }
+
+        @Override
+        public void handleResult(Placement placement, long receivedNanos) {
+            String expectedHome = getRegionName(residence.getJurisdiction(), newHome);
+            if (!placement.home().equals(expectedHome)) {
+                addViolation(
+                        customer,
+                        Kind.WRONG_PLACEMENT,
+                        "a re-home to " + expectedHome + " returned home " + placement.home());
+            }
+            residence.setHome(newHome);
+            finishRehome(true);
+        }
+
+        @Override
+        public void handleError(DomicileException error, long receivedNanos) {
+            if (!error.isRetryable()) {
+                addViolation(customer, Kind.UNEXPECTED_ERROR, "re-home: " + error.getMessage());
+                finishRehome(false);
+            } else if (receivedNanos - probe.startNanos >= RequestRunner.REQUEST_TIMEOUT_NANOS) {
+                finishRehome(false);
+            } else {
+                tasks.scheduleTask(RETRY_DELAY_NANOS, this::sendAttempt);
+            }
+        }
+
+        private void finishRehome(boolean isSuccess) {
+            if (probe.startNanos >= 0) {
+                statistics.countRehome(isSuccess);
+            }
+            probe.isChangeFinished = true;
+            rehomingCustomers.remove(customer.getIndex());
+        }
+    }
+
+    /** Follows a move until it is done. Like an operator, it requests an aborted move again. */
+    private final class MoveExecution implements TaskQueue.ResponseHandler<Move> {
+        private final Customer customer;
+        private final Residence residence;
+        private final int source;
+        private final int sourceHome;
+        private final int destination;
+        private final int destinationHome = random.nextInt(Topology.REGION_COUNT);
+        private final long startNanos = context.clock().getNanos();
+        private @Nullable StallProbe probe;
+        private @Nullable Move status;
+
+        MoveExecution(Customer customer) {
+            this.customer = customer;
+            residence = customer.getResidence();
+            source = residence.getJurisdiction();
+            sourceHome = residence.getHome();
+            destination = StreamGenerator.sampleOther(
+                    random, source, context.regions().getJurisdictionNames().size());
+        }
+
+        void beginAttempt() {
+            if (residence.isChanging()) {
+                tasks.scheduleTask(RETRY_DELAY_NANOS, this::beginAttempt);
+                return;
+            }
+            status = null;
+            residence.beginMove(destination, destinationHome);
+            probe = new StallProbe(customer, true);
+            sendRequest();
+        }
+
+        String formatStatus() {
+            return status == null
+                    ? "the move request has no answer"
+                    : "move " + status.moveId() + " is " + status.state().getStateName() + " and waits for "
+                            + status.waitingFor();
+        }
+
+        @Override
+        public void handleResult(Move move, long receivedNanos) {
+            status = move;
+            switch (move.state()) {
+                case COPYING, CUTTING_OVER -> schedulePoll(receivedNanos);
+                case ERASING -> {
+                    residence.commitMove();
+                    schedulePoll(receivedNanos);
+                }
+                case ABORTING -> {
+                    stopProbe();
+                    schedulePoll(receivedNanos);
+                }
+                case ABORTED -> {
+                    statistics.countAbortedMove();
+                    stopProbe();
+                    residence.finishMove();
+                    tasks.scheduleTask(MIN_POLL_NANOS, this::beginAttempt);
+                }
+                case DONE -> finishMove(move, receivedNanos);
+            }
+        }
+
+        @Override
+        public void handleError(DomicileException error, long receivedNanos) {
+            if (error.isRetryable() || error.getCode() == ErrorCode.MOVE_IN_PROGRESS) {
+                schedulePoll(receivedNanos);
+            } else {
+                addViolation(customer, Kind.UNEXPECTED_ERROR, "move: " + error.getMessage() + "; " + formatStatus());
+                stopProbe();
+                // The outcome is unknown, so the model keeps allowing both jurisdictions.
+                unfinishedMoves.remove(customer.getIndex());
+            }
+        }
+
+        private void sendRequest() {
+            DomicileClient client = context.clients().getLiveAdminClient(source, sourceHome);
+            tasks.awaitResponse(
+                    status == null
+                            ? client.startMove(customer.getId(), getRegionName(destination, destinationHome))
+                            : client.getMove(status.moveId()),
+                    this);
+        }
+
+        private void schedulePoll(long nowNanos) {
+            long delayNanos = Math.clamp((nowNanos - startNanos) / POLL_AGE_DIVISOR, MIN_POLL_NANOS, MAX_POLL_NANOS);
+            tasks.scheduleTask(delayNanos, this::sendRequest);
+        }
+
+        private void stopProbe() {
+            if (probe != null) {
+                probe.isChangeFinished = true;
+            }
+        }
+
+        private void finishMove(Move move, long doneNanos) {
+            if (move.receipt().isEmpty()) {
+                addViolation(customer, Kind.UNFINISHED_MOVE, "move " + move.moveId() + " is done but has no receipt");
+            }
+            residence.commitMove();
+            residence.finishMove();
+            unfinishedMoves.remove(customer.getIndex());
+            if (startNanos >= 0) {
+                RegionMap regions = context.regions();
+                statistics.recordDoneMove(
+                        doneNanos - startNanos,
+                        regions.isHealthySince(source, startNanos) && regions.isHealthySince(destination, startNanos));
+            }
+        }
+    }
+}

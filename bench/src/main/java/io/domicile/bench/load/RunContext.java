@@ -1,0 +1,7 @@
+package io.domicile.bench.load;
+
+import io.domicile.bench.check.ViolationLog;
+import io.domicile.bench.workload.Workload;
+
+/** What all threads of the measurement share. */
+record RunContext(Workload workload, RunClock clock, RegionMap regions, ClientPool clients, ViolationLog violations) {}

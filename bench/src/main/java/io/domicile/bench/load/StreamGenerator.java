@@ -1,0 +1,113 @@
+package io.domicile.bench.load;
+
+import io.domicile.bench.check.CheckedRequest;
+import io.domicile.bench.check.Customer;
+import io.domicile.bench.check.GetRequest;
+import io.domicile.bench.check.LedgerScanRequest;
+import io.domicile.bench.check.PaymentRequest;
+import io.domicile.bench.check.RecordWriteRequest;
+import io.domicile.bench.check.Residence;
+import io.domicile.bench.workload.Cohort;
+import io.domicile.bench.workload.RequestStream;
+import io.domicile.bench.workload.RequestStream.OperationMix;
+import io.domicile.bench.workload.RequestStream.OperationType;
+import io.domicile.bench.workload.WeightedSampler;
+import io.domicile.protocol.Topology;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+
+/** Draws the customer, operation and entry region of one stream's requests, for one worker. */
+final class StreamGenerator {
+    private final int streamIndex;
+    private final RequestStream stream;
+    private final Population.Slice slice;
+    private final RequestRunner runner;
+    private final RandomGenerator random;
+    private final int jurisdictionCount;
+    private final WeightedSampler operationSampler;
+    private final WeightedSampler entrySampler;
+
+    /** For each operation, the indexes of its record kinds. The balance is negative. */
+    private final int[][] recordKinds;
+
+    StreamGenerator(
+            RunContext context, int streamIndex, Population.Slice slice, RequestRunner runner, RandomGenerator random) {
+        this.streamIndex = streamIndex;
+        this.slice = slice;
+        this.runner = runner;
+        this.random = random;
+        stream = context.workload().streams().get(streamIndex);
+        jurisdictionCount = context.regions().getJurisdictionNames().size();
+        operationSampler = WeightedSampler.create(stream.operations(), OperationMix::weight);
+        entrySampler = new WeightedSampler(
+                stream.entry().home(),
+                stream.entry().jurisdiction(),
+                stream.entry().abroad());
+        Cohort cohort = context.workload().getCohort(stream.cohort());
+        recordKinds = stream.operations().stream()
+                .map(operation -> operation.records().stream()
+                        .mapToInt(cohort::findRecordKind)
+                        .toArray())
+                .toArray(int[][]::new);
+    }
+
+    /** Returns an index below {@code count} other than {@code excluded}. */
+    static int sampleOther(RandomGenerator random, int excluded, int count) {
+        return (excluded + 1 + random.nextInt(count - 1)) % count;
+    }
+
+    RequestStream getStream() {
+        return stream;
+    }
+
+    /** Returns the weight of this worker's part of the stream. */
+    double getWeight() {
+        return stream.weight() * slice.share();
+    }
+
+    /** Starts a request, or drops it if too many are outstanding or it is already past its timeout. */
+    void startRequest(long scheduledNanos, long nowNanos, LongConsumer onFinished) {
+        Customer customer = slice.sampleCustomer(random);
+        int operationIndex = operationSampler.sampleIndex(random.nextDouble());
+        OperationMix operation = stream.operations().get(operationIndex);
+        if (!runner.hasCapacity(customer) || nowNanos - scheduledNanos >= RequestRunner.REQUEST_TIMEOUT_NANOS) {
+            boolean isRead = operation.type() == OperationType.GET || operation.type() == OperationType.SCAN_LEDGER;
+            runner.dropRequest(customer, streamIndex, !isRead, nowNanos);
+            return;
+        }
+        int[] kinds = recordKinds[operationIndex];
+        CheckedRequest<?> request = switch (operation.type()) {
+            case GET -> {
+                int[] slots = new int[operation.count()];
+                for (int index = 0; index < slots.length; index++) {
+                    slots[index] = sampleSlot(customer, kinds);
+                }
+                yield new GetRequest(customer, slots);
+            }
+            case SCAN_LEDGER -> new LedgerScanRequest(customer, operation.count());
+            case PAYMENT -> new PaymentRequest(customer);
+            case PUT -> new RecordWriteRequest(customer, sampleSlot(customer, kinds), false, false);
+            case CONDITIONAL_PUT -> new RecordWriteRequest(customer, sampleSlot(customer, kinds), false, true);
+            case CONDITIONAL_DELETE -> new RecordWriteRequest(customer, sampleSlot(customer, kinds), true, true);
+        };
+        runner.startRequest(
+                request, customer, streamIndex, sampleEntryRegion(customer.getResidence()), scheduledNanos, onFinished);
+    }
+
+    private int sampleSlot(Customer customer, int[] kinds) {
+        int kind = kinds[random.nextInt(kinds.length)];
+        return kind < 0 ? GetRequest.BALANCE_SLOT : customer.selectSlot(kind, random.nextDouble());
+    }
+
+    private int sampleEntryRegion(Residence residence) {
+        int jurisdiction = residence.getJurisdiction();
+        return switch (entrySampler.sampleIndex(random.nextDouble())) {
+            case 0 -> RegionMap.getRegion(jurisdiction, residence.getHome());
+            case 1 ->
+                RegionMap.getRegion(jurisdiction, sampleOther(random, residence.getHome(), Topology.REGION_COUNT));
+            default ->
+                RegionMap.getRegion(
+                        sampleOther(random, jurisdiction, jurisdictionCount), random.nextInt(Topology.REGION_COUNT));
+        };
+    }
+}

@@ -1,0 +1,67 @@
+package io.domicile.bench.load;
+
+import io.domicile.client.DomicileException;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The responses and timers of one worker, which polls it. Polling spares the clients' I/O threads a wake-up per
+ * response. The worker's limit on outstanding requests bounds both queues.
+ */
+final class TaskQueue {
+    private static final int MAX_TASKS_PER_POLL = 1024;
+
+    private final RunClock clock;
+    private final Queue<Runnable> responses = new ConcurrentLinkedQueue<>();
+    private final Queue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
+
+    /** Receives the outcome of a client call on the worker's thread, with the time at which it arrived. */
+    interface ResponseHandler<T> {
+        void handleResult(T result, long receivedNanos);
+
+        void handleError(DomicileException error, long receivedNanos);
+    }
+
+    private record Timer(long dueNanos, Runnable task) {}
+
+    TaskQueue(RunClock clock) {
+        this.clock = clock;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback only enqueues, and cannot fail.
+    <T> void awaitResponse(CompletableFuture<T> future, ResponseHandler<T> handler) {
+        future.handle((result, error) -> {
+            long receivedNanos = clock.getNanos();
+            return responses.add(() -> dispatchResponse(handler, result, error, receivedNanos));
+        });
+    }
+
+    void scheduleTask(long delayNanos, Runnable task) {
+        timers.add(new Timer(clock.getNanos() + delayNanos, task));
+    }
+
+    /** Runs a bounded number of ready tasks, and returns whether there was any. */
+    boolean runReadyTasks(long nowNanos) {
+        int taskCount = 0;
+        for (Runnable response; taskCount < MAX_TASKS_PER_POLL && (response = responses.poll()) != null; taskCount++) {
+            response.run();
+        }
+        for (Timer timer; (timer = timers.peek()) != null && timer.dueNanos() <= nowNanos; taskCount++) {
+            timers.remove().task().run();
+        }
+        return taskCount > 0;
+    }
+
+    private static <T> void dispatchResponse(
+            ResponseHandler<T> handler, T result, @Nullable Throwable error, long receivedNanos) {
+        switch (error) {
+            case null -> handler.handleResult(result, receivedNanos);
+            case DomicileException failure -> handler.handleError(failure, receivedNanos);
+            default -> throw new IllegalStateException("the client failed with an unexpected exception", error);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package io.domicile.bench.report;
+
+import io.domicile.bench.FaultAction;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a run. Jackson maps it to JSON, and docs/benchmark.md describes the fields.
+ *
+ * @param passed there is no violation and no failed limit
+ * @param violationCount the number of wrong answers and broken promises
+ * @param serverCpuSeconds null if the nodes are remote
+ * @param byteSearch null if the nodes are remote
+ */
+public record BenchReport(
+        int formatVersion,
+        boolean passed,
+        double goodputPerSecond,
+        long violationCount,
+        Map<String, Long> violationCounts,
+        List<String> violationExamples,
+        List<String> failedLimits,
+        List<String> notes,
+        Settings settings,
+        double loadSeconds,
+        @Nullable Double serverCpuSeconds,
+        @Nullable Double operationsPerServerCpuSecond,
+        double generatorCpuSeconds,
+        Placements placements,
+        Faults faults,
+        @Nullable ByteSearch byteSearch,
+        Traffic traffic) {
+    public static final int FORMAT_VERSION = 1;
+
+    /** The size of the run, after overrides and scaling. */
+    public record Settings(
+            String workload,
+            int customers,
+            double rate,
+            int concurrency,
+            double warmupSeconds,
+            double durationSeconds,
+            int coreCount,
+            int workerCount) {}
+
+    /** Percentiles of durations. All are 0 if {@code count} is 0. */
+    public record Percentiles(long count, double p50Millis, double p99Millis, double p999Millis, double maxMillis) {}
+
+    /**
+     * The figures of a set of requests.
+     *
+     * @param missCount requests without a final answer, dropped ones included
+     * @param dropCount requests that the generator did not send
+     * @param readOverFloor latency minus the floor, without the requests that the outage and stall limits judge
+     */
+    public record Figures(
+            double goodputPerSecond,
+            long answerCount,
+            long missCount,
+            long dropCount,
+            Percentiles readLatency,
+            Percentiles writeLatency,
+            Percentiles readOverFloor,
+            Percentiles writeOverFloor,
+            double longestWriteOutageMillis,
+            double longestMoveStallMillis) {}
+
+    /** The requests that finished in one time window. The last window also has those that finished after the end. */
+    public record Window(
+            double startSeconds,
+            Percentiles generatorLag,
+            Figures total,
+            Map<String, Figures> streams,
+            Map<String, Figures> regions) {}
+
+    /**
+     * All measured requests.
+     *
+     * @param regions by the customer's home region
+     * @param generatorLag the time from a request's scheduled time until the generator sent it
+     * @param retryCounts the generator's retries by error code, without those inside the client
+     */
+    public record Traffic(
+            Figures total,
+            Map<String, Figures> streams,
+            Map<String, Figures> regions,
+            Percentiles generatorLag,
+            Map<String, Long> retryCounts,
+            List<Window> windows) {}
+
+    /**
+     * Re-homes and moves.
+     *
+     * @param skippedCount changes that were due while nearly every customer already had one
+     * @param timeToDone of the moves during which both jurisdictions had no fault
+     */
+    public record Placements(
+            long rehomeCount,
+            long failedRehomeCount,
+            long doneMoveCount,
+            long abortedMoveCount,
+            long skippedCount,
+            Percentiles rehomeStall,
+            Percentiles moveStall,
+            Percentiles timeToDone,
+            Percentiles timeToDoneUnderFault) {}
+
+    /** A step of the fault timeline, with the time at which it was taken. */
+    public record FaultStep(double atSeconds, FaultAction action, String target) {}
+
+    /** The time from a resume or restart until the target had caught up, or until the limit. */
+    public record CatchUp(String target, double seconds, boolean caughtUp) {}
+
+    /** What happened in the intervals in which a jurisdiction had no fault. */
+    public record Elections(long electionCount, long handoverCount, int unreachableShardCount) {}
+
+    /** The faults and the cluster's reactions. */
+    public record Faults(List<FaultStep> steps, List<CatchUp> catchUps, Elections withoutFault) {}
+
+    /** The extent of the search. {@code residentsFound} counts the customers that it found where they may be. */
+    public record ByteSearch(int nodeCount, long byteCount, int residentsFound) {}
+
+    public String renderText() {
+        return new TextReport(this).render();
+    }
+}

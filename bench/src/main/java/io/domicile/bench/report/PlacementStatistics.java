@@ -1,0 +1,65 @@
+package io.domicile.bench.report;
+
+/** The counters and histograms of re-homes and moves. Not thread-safe. */
+public final class PlacementStatistics {
+    private final DurationHistogram rehomeStall = new DurationHistogram();
+    private final DurationHistogram moveStall = new DurationHistogram();
+    private final DurationHistogram timeToDone = new DurationHistogram();
+    private final DurationHistogram timeToDoneUnderFault = new DurationHistogram();
+    private long rehomeCount;
+    private long failedRehomeCount;
+    private long doneMoveCount;
+    private long abortedMoveCount;
+    private long skippedCount;
+
+    public void countRehome(boolean isSuccess) {
+        rehomeCount += isSuccess ? 1 : 0;
+        failedRehomeCount += isSuccess ? 0 : 1;
+    }
+
+    public void countAbortedMove() {
+        abortedMoveCount++;
+    }
+
+    public void countSkippedChange() {
+        skippedCount++;
+    }
+
+    public void recordRehomeStall(long nanos) {
+        rehomeStall.recordNanos(nanos);
+    }
+
+    public void recordMoveStall(long nanos) {
+        moveStall.recordNanos(nanos);
+    }
+
+    public void recordDoneMove(long nanos, boolean isFaultFree) {
+        (isFaultFree ? timeToDone : timeToDoneUnderFault).recordNanos(nanos);
+        doneMoveCount++;
+    }
+
+    public void addAll(PlacementStatistics other) {
+        rehomeStall.addAll(other.rehomeStall);
+        moveStall.addAll(other.moveStall);
+        timeToDone.addAll(other.timeToDone);
+        timeToDoneUnderFault.addAll(other.timeToDoneUnderFault);
+        rehomeCount += other.rehomeCount;
+        failedRehomeCount += other.failedRehomeCount;
+        doneMoveCount += other.doneMoveCount;
+        abortedMoveCount += other.abortedMoveCount;
+        skippedCount += other.skippedCount;
+    }
+
+    public BenchReport.Placements summarize() {
+        return new BenchReport.Placements(
+                rehomeCount,
+                failedRehomeCount,
+                doneMoveCount,
+                abortedMoveCount,
+                skippedCount,
+                rehomeStall.summarize(),
+                moveStall.summarize(),
+                timeToDone.summarize(),
+                timeToDoneUnderFault.summarize());
+    }
+}

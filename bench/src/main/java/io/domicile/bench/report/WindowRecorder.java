@@ -1,0 +1,97 @@
+package io.domicile.bench.report;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One worker's statistics of the current time window. It hands each finished window to the collector. */
+public final class WindowRecorder {
+    static final int WARMUP_WINDOW = -1;
+    private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final StatisticsCollector collector;
+    private Batch batch;
+    private long publishedAnswerCount;
+    private long nextProgressNanos = Long.MIN_VALUE;
+
+    /** What one worker recorded in one window. {@code cells} is indexed by stream and region. */
+    static final class Batch {
+        final int window;
+        final @Nullable RequestStatistics[][] cells;
+        final DurationHistogram generatorLag = new DurationHistogram();
+        final Map<String, Long> retryCounts = new HashMap<>();
+
+        Batch(int window, int streamCount, int regionCount) {
+            this.window = window;
+            cells = new RequestStatistics[streamCount][regionCount];
+        }
+    }
+
+    WindowRecorder(StatisticsCollector collector) {
+        this.collector = collector;
+        batch = collector.createBatch(WARMUP_WINDOW);
+    }
+
+    /** Returns whether an answer at {@code nanos} of run time is before the end of the run. */
+    public boolean isMeasured(long nanos) {
+        return nanos < collector.getEndNanos();
+    }
+
+    /** Returns the statistics for a request that finished at {@code nanos} of run time. */
+    public RequestStatistics getStatistics(long nanos, int stream, int region) {
+        advanceWindow(nanos);
+        RequestStatistics cell = batch.cells[stream][region];
+        if (cell == null) {
+            cell = new RequestStatistics();
+            batch.cells[stream][region] = cell;
+        }
+        return cell;
+    }
+
+    public void recordLag(long nanos, long lagNanos) {
+        advanceWindow(nanos);
+        batch.generatorLag.recordNanos(lagNanos);
+    }
+
+    public void countRetry(long nanos, String errorCode) {
+        advanceWindow(nanos);
+        batch.retryCounts.merge(errorCode, 1L, Long::sum);
+    }
+
+    /** Adds the new answers to the collector's progress counter, at most every few milliseconds. */
+    public void publishProgress(long nowNanos) {
+        if (nowNanos >= nextProgressNanos) {
+            nextProgressNanos = nowNanos + PROGRESS_INTERVAL_NANOS;
+            publishAnswerCount();
+        }
+    }
+
+    /** Hands the current window to the collector. */
+    public void publishWindow() {
+        publishAnswerCount();
+        publishedAnswerCount = 0;
+        collector.publishBatch(batch);
+        batch = collector.createBatch(batch.window);
+    }
+
+    private void publishAnswerCount() {
+        long answerCount = 0;
+        for (int stream = 0; stream < batch.cells.length - 1; stream++) {
+            for (RequestStatistics cell : batch.cells[stream]) {
+                answerCount += cell == null ? 0 : cell.getAnswerCount();
+            }
+        }
+        collector.addProgress(answerCount - publishedAnswerCount);
+        publishedAnswerCount = answerCount;
+    }
+
+    /** A window never reopens: a response that waited in the worker's queue across a boundary joins the next one. */
+    private void advanceWindow(long nanos) {
+        int window = collector.getWindow(nanos);
+        if (window > batch.window) {
+            publishWindow();
+            batch = collector.createBatch(window);
+        }
+    }
+}
