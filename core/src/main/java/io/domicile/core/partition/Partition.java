@@ -145,7 +145,8 @@ public final class Partition implements StateMachine {
     public boolean isHolder(Peer peer) {
         for (RaftGroup group : groups) {
             Holder holder = group.getState().getHolders().find(peer.getNodeId(), peer.getDiskId());
-            if (holder == null || holder.getRetired()) {
+            // A restarted leader may not know that a holder entry is committed, and needs that holder to find out.
+            if (holder == null ? !peer.isConfirmedHolder(index) : holder.getRetired()) {
                 return false;
             }
         }

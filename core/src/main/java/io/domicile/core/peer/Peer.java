@@ -9,6 +9,7 @@ import io.domicile.protocol.wire.PeerDisk;
 import io.domicile.protocol.wire.PeerFrame;
 import io.domicile.protocol.wire.PeerMessage;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** The shard of the same index on another node of this jurisdiction, and the messages that wait to go to it. */
@@ -21,6 +22,8 @@ public final class Peer {
     private final int region;
     private final List<PeerMessage> replicationMessages = new ArrayList<>();
     private final List<PeerMessage> bulkMessages = new ArrayList<>();
+
+    private final BitSet confirmedHolderPartitions = new BitSet();
 
     /** The established session, or 0. */
     private long session;
@@ -75,6 +78,15 @@ public final class Peer {
         return hasCapacity;
     }
 
+    /** Notes that the disk of this session has already received data of {@code partition}. */
+    public void confirmHolder(int partition) {
+        confirmedHolderPartitions.set(partition);
+    }
+
+    public boolean isConfirmedHolder(int partition) {
+        return confirmedHolderPartitions.get(partition);
+    }
+
     /** Returns whether a new session trusts a disk that lacks something that the peer once reported durable. */
     public boolean isStale(long newSession, HeartbeatReply reply) {
         return knownSession != 0
@@ -96,6 +108,7 @@ public final class Peer {
 
     public void closeSession() {
         session = 0;
+        confirmedHolderPartitions.clear();
         replicationMessages.clear();
         bulkMessages.clear();
     }

@@ -101,6 +101,9 @@ public final class Leader {
     /** Processes the answer to a claim of this term. */
     public void receiveClaimReply(Peer from, ClaimReply reply, HeartbeatReply heartbeat) {
         getReplicator(from).receiveClaimReply(reply);
+        if (reply.getHolder()) {
+            from.confirmHolder(group.getPartition());
+        }
         if (reply.getSupported() && heartbeat.getRound() > confirmedRound) {
             long leaseMillis = (long) (context.getSettings().supportMillis() * LEASE_FRACTION);
             confirmedRound = heartbeat.getRound();

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import io.domicile.testing.simulation.Environment.TraceLevel;
 import java.util.function.Supplier;
 
 /** Demands progress once the faults have healed. Each method runs the simulation until its condition holds. */
@@ -158,9 +159,18 @@ final class LivenessChecker {
         long deadlineMillis = events.getNowMillis() + timeoutMillis;
         for (String obstacle = obstacleFinder.get(); obstacle != null; obstacle = obstacleFinder.get()) {
             if (events.getNowMillis() >= deadlineMillis) {
+                traceStatuses();
                 throw new InvariantViolation(Invariant.LIVENESS, "after " + timeoutMillis + " ms, " + obstacle);
             }
             events.runForMillis(POLL_MILLIS);
+        }
+    }
+
+    private void traceStatuses() {
+        for (SimulatedNode node : cluster.nodes) {
+            for (SimulatedShard shard : node.getShards()) {
+                cluster.environment.trace(TraceLevel.EVENTS, () -> node.machine + " has status " + TraceText.describeMessage(shard.getStatus().toBuilder().clearCounters()));
+            }
         }
     }
 
