@@ -1,0 +1,150 @@
+package io.domicile.cli;
+
+import io.domicile.cli.bench.BenchCommand;
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.Console;
+import io.domicile.cli.console.Problems;
+import io.domicile.cli.data.CustomerCommand;
+import io.domicile.cli.data.DeleteCommand;
+import io.domicile.cli.data.GetCommand;
+import io.domicile.cli.data.PutCommand;
+import io.domicile.cli.data.ScanCommand;
+import io.domicile.cli.data.TransactionCommand;
+import io.domicile.cli.demo.DemoCommand;
+import io.domicile.cli.deploy.CertCommand;
+import io.domicile.cli.deploy.InitCommand;
+import io.domicile.cli.deploy.ServerCommand;
+import io.domicile.cli.local.LocalCommand;
+import io.domicile.cli.operator.DiskCommand;
+import io.domicile.cli.operator.MoveCommand;
+import io.domicile.cli.operator.NodeCommand;
+import io.domicile.cli.operator.ReceiptCommand;
+import io.domicile.cli.operator.StatusCommand;
+import io.domicile.cli.transfer.ExportCommand;
+import io.domicile.cli.transfer.ImportCommand;
+import io.domicile.server.json.ProblemJson;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code domicile} command. The exit code is 0 on success, 1 on a failure and 2 on a syntax error. */
+@Command(
+        name = "domicile",
+        description = "A replicated record store that keeps each customer's data in one jurisdiction.",
+        scope = ScopeType.INHERIT,
+        mixinStandardHelpOptions = true,
+        versionProvider = Main.VersionProvider.class,
+        abbreviateSynopsis = true,
+        sortOptions = false,
+        usageHelpWidth = 100)
+public final class Main {
+    private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {
+                "domicile " + Objects.toString(Main.class.getPackage().getImplementationVersion(), "(not packaged)")
+            };
+        }
+    }
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        // Results are UTF-8 in every locale.
+        Console console = new Console(
+                System.in,
+                new PrintStream(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8),
+                System.err);
+        System.exit(runCommand(console, arguments));
+    }
+
+    /** Runs one command on the streams of {@code console}, and returns its exit code. */
+    public static int runCommand(Console console, String... arguments) {
+        CommandLine commandLine = new CommandLine(new Main()).addMixin("console", console);
+        createCommands(console).forEach(commandLine::addSubcommand);
+        int exitCode = commandLine
+                // A value may start with '@'.
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setOut(new PrintWriter(console.getOutput(), true, StandardCharsets.UTF_8))
+                .setErr(new PrintWriter(console.getErrorOutput(), true, StandardCharsets.UTF_8))
+                .setExecutionStrategy(parseResult -> {
+                    requireDecoded(parseResult.commandSpec().commandLine(), arguments);
+                    return new CommandLine.RunLast().execute(parseResult);
+                })
+                .setParameterExceptionHandler((error, _) -> reportSyntaxError(console, error))
+                .setExecutionExceptionHandler((error, _, _) -> reportFailure(console, error))
+                .execute(arguments);
+        if (exitCode == ExitCode.OK && console.getOutput().checkError()) {
+            console.printError(Problems.create("io_error", "cannot write to standard output"));
+            return ExitCode.SOFTWARE;
+        }
+        return exitCode;
+    }
+
+    private static List<Object> createCommands(Console console) {
+        return List.of(
+                new DemoCommand(console),
+                new LocalCommand(console),
+                new InitCommand(console),
+                new ServerCommand(),
+                new CertCommand(console),
+                new CustomerCommand(console),
+                new GetCommand(console),
+                new PutCommand(console),
+                new DeleteCommand(console),
+                new ScanCommand(console),
+                new TransactionCommand(console),
+                new ImportCommand(console),
+                new ExportCommand(console),
+                new StatusCommand(console),
+                new NodeCommand(console),
+                new DiskCommand(console),
+                new MoveCommand(console),
+                new ReceiptCommand(console),
+                new BenchCommand(console));
+    }
+
+    /** The JVM replaces bytes that it cannot decode, which would store a key or value other than the one given. */
+    private static void requireDecoded(CommandLine commandLine, String[] arguments) {
+        if (Arrays.stream(arguments).anyMatch(argument -> argument.indexOf(REPLACEMENT_CHARACTER) >= 0)) {
+            throw new ParameterException(
+                    commandLine, "an argument is not valid text in this locale; pass binary values with --file");
+        }
+    }
+
+    private static int reportSyntaxError(Console console, ParameterException error) {
+        CommandLine command = error.getCommandLine();
+        console.printError(Problems.create(CommandException.INVALID_ARGUMENT, String.valueOf(error.getMessage())));
+        if (!console.isJson() && !UnmatchedArgumentException.printSuggestions(error, command.getErr())) {
+            if (command.getSubcommands().isEmpty()) {
+                console.printProgress("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+            } else {
+                command.usage(command.getErr());
+            }
+        }
+        return ExitCode.USAGE;
+    }
+
+    private static int reportFailure(Console console, Exception error) {
+        ProblemJson problem = Problems.create(error);
+        console.printError(problem);
+        if (problem.code().equals(Problems.INTERNAL)) {
+            error.printStackTrace(console.getErrorOutput());
+        }
+        return ExitCode.SOFTWARE;
+    }
+}

@@ -1,0 +1,98 @@
+package io.domicile.cli.bench;
+
+import io.domicile.bench.Bench;
+import io.domicile.bench.BenchOptions;
+import io.domicile.bench.report.BenchReport;
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.Console;
+import io.domicile.cli.console.ShutdownGuard;
+import io.domicile.cli.deploy.ClusterDirectory;
+import io.domicile.cli.local.LocalCluster;
+import io.domicile.cli.local.LocalOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+/** The {@code bench} command. */
+@Command(
+        name = "bench",
+        description = "Load data, run a workload with its faults, and check every answer.",
+        footer = {
+            "",
+            "For remote nodes, DIR is the directory that 'init' wrote, or a copy of its cluster.json and credentials/."
+                    + " The exit code is 1 unless the run passes."
+        })
+public final class BenchCommand implements Callable<Integer> {
+    private final Console console;
+
+    @Option(
+            names = "--dir",
+            required = true,
+            paramLabel = "DIR",
+            defaultValue = "${env:DOMICILE_DIR}",
+            description = "The cluster directory. A local cluster that is missing or stopped is started for the run."
+                    + " [DOMICILE_DIR]")
+    private Path root;
+
+    @Option(
+            names = "--workload",
+            paramLabel = "FILE",
+            defaultValue = "bank",
+            description = "A workload file, or a built-in one: bank (default), bank-steady or kv.")
+    private String workload;
+
+    @Option(names = "--customers", paramLabel = "N", description = "Overrides the workload's customer count.")
+    private @Nullable Integer customerCount;
+
+    @Option(names = "--rate", paramLabel = "OPS", description = "Overrides its operations per second.")
+    private @Nullable Double rate;
+
+    @Option(names = "--duration", paramLabel = "SECONDS", description = "Overrides its duration.")
+    private @Nullable Double durationSeconds;
+
+    public BenchCommand(Console console) {
+        this.console = console;
+    }
+
+    @Override
+    public Integer call() throws Exception {
+        BenchOptions options = new BenchOptions(workload, customerCount, rate, durationSeconds);
+        BenchReport report = ShutdownGuard.callInterruptibly(() -> runWorkload(options));
+        console.printResult(report, report::renderText);
+        if (!report.passed()) {
+            throw new CommandException(
+                    CommandException.CHECK_FAILED,
+                    "the run did not pass (violation_count %d); the report names the failed limits"
+                            .formatted(report.violationCount()));
+        }
+        return ExitCode.OK;
+    }
+
+    private BenchReport runWorkload(BenchOptions options) throws IOException, InterruptedException {
+        if (ClusterDirectory.exists(root) && !LocalCluster.exists(root)) {
+            return Bench.run(
+                    new DirectoryBenchCluster(ClusterDirectory.open(root), null), options, console::printProgress);
+        }
+        LocalCluster local = LocalCluster.exists(root)
+                ? LocalCluster.open(root, console::printProgress)
+                : LocalCluster.create(root, LocalOptions.createOnFreePorts(1, true), console::printProgress);
+        boolean wasStopped = local.getStatus().nodes().stream().allMatch(node -> node.pid() == null);
+        try {
+            if (wasStopped) {
+                console.printProgress("starting the local cluster for this run");
+                local.start();
+            }
+            return Bench.run(new DirectoryBenchCluster(local.getDirectory(), local), options, console::printProgress);
+        } finally {
+            if (wasStopped) {
+                // A pending interrupt would cut the shutdown short.
+                Thread.interrupted();
+                local.stop();
+            }
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package io.domicile.cli.bench;
+
+import io.domicile.bench.BenchCluster;
+import io.domicile.bench.FaultAction;
+import io.domicile.bench.LocalNode;
+import io.domicile.cli.deploy.ClusterDirectory;
+import io.domicile.cli.local.LocalCluster;
+import io.domicile.client.DomicileClient;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The load generator's view of a cluster directory.
+ *
+ * @param local null if the nodes run on other machines, where their processes and files are out of reach
+ */
+public record DirectoryBenchCluster(
+        ClusterDirectory directory, @Nullable LocalCluster local) implements BenchCluster {
+    @Override
+    public Topology getTopology() {
+        return directory.topology();
+    }
+
+    @Override
+    public DomicileClient openClient(String region, Role role, int ioThreadCount) {
+        return directory
+                .createClientBuilder(region, role)
+                .setIoThreadCount(ioThreadCount)
+                .build();
+    }
+
+    @Override
+    public boolean canInjectFaults() {
+        return local != null;
+    }
+
+    @Override
+    public void injectFault(FaultAction action, String target) throws IOException {
+        if (local == null) {
+            throw new IllegalStateException("faults can be injected only into a local cluster");
+        }
+        switch (action) {
+            case PAUSE -> local.pause(target);
+            case RESUME -> local.resume(target);
+            case KILL -> local.kill(target);
+            case RESTART -> local.restart(target);
+        }
+    }
+
+    @Override
+    public List<LocalNode> listLocalNodes() {
+        return local == null
+                ? List.of()
+                : local.getStatus().nodes().stream()
+                        .map(node -> new LocalNode(node.name(), node.directory(), node.pid()))
+                        .toList();
+    }
+}

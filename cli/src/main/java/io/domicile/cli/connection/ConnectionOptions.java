@@ -1,0 +1,107 @@
+package io.domicile.cli.connection;
+
+import static io.domicile.cli.console.CommandException.requireArgument;
+
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.deploy.ClusterDirectory;
+import io.domicile.cli.deploy.CredentialFiles;
+import io.domicile.client.ClientBuilder;
+import io.domicile.protocol.Role;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The options that say which cluster a command talks to, and as whom. A picocli mixin. */
+public final class ConnectionOptions {
+    private static final int FIRST_ORDER = 100;
+
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
+
+    @Option(
+            names = "--dir",
+            order = FIRST_ORDER,
+            paramLabel = "DIR",
+            defaultValue = "${env:DOMICILE_DIR}",
+            description = "A cluster directory. Requests go to the customer's jurisdiction. [DOMICILE_DIR]")
+    private @Nullable Path root;
+
+    @Option(
+            names = "--region",
+            order = FIRST_ORDER + 1,
+            paramLabel = "REGION",
+            defaultValue = "${env:DOMICILE_REGION}",
+            description = "With --dir: the region where requests enter. [DOMICILE_REGION]")
+    private @Nullable String region;
+
+    @Option(
+            names = "--endpoints",
+            order = FIRST_ORDER + 2,
+            paramLabel = "HOST:PORT,...",
+            defaultValue = "${env:DOMICILE_ENDPOINTS}",
+            description = "Instead of --dir: nodes of the certificate's jurisdiction. [DOMICILE_ENDPOINTS]")
+    private @Nullable String endpoints;
+
+    @Option(
+            names = "--ca",
+            order = FIRST_ORDER + 3,
+            paramLabel = "FILE",
+            defaultValue = "${env:DOMICILE_CA}",
+            description = "With --endpoints: the authority's certificate. [DOMICILE_CA]")
+    private @Nullable Path caFile;
+
+    @Option(
+            names = "--cert",
+            order = FIRST_ORDER + 4,
+            paramLabel = "FILE",
+            defaultValue = "${env:DOMICILE_CERT}",
+            description = "With --endpoints: the client certificate. [DOMICILE_CERT]")
+    private @Nullable Path certFile;
+
+    @Option(
+            names = "--key",
+            order = FIRST_ORDER + 5,
+            paramLabel = "FILE",
+            defaultValue = "${env:DOMICILE_KEY}",
+            description = "With --endpoints: its private key. [DOMICILE_KEY]")
+    private @Nullable Path keyFile;
+
+    /** Returns a router. {@code role} selects the credentials in a cluster directory. */
+    public Router connect(Role role) {
+        return connect(role, UnaryOperator.identity());
+    }
+
+    /** Like {@link #connect(Role)}, with further settings for each client. */
+    public Router connect(Role role, UnaryOperator<ClientBuilder> configure) {
+        // An option on the command line overrides the environment variable of the other way to connect.
+        boolean useEndpoints = root == null || (endpoints != null && !isOnCommandLine("--dir"));
+        if (root != null && !useEndpoints) {
+            requireAbsent(List.of("--endpoints", "--ca", "--cert", "--key"), "--dir");
+            return Router.connectDirectory(ClusterDirectory.open(root), region, role, configure);
+        }
+        if (endpoints == null || caFile == null || certFile == null || keyFile == null) {
+            throw CommandException.createInvalidArgument(
+                    "name the cluster with --dir, or with all of --endpoints, --ca, --cert and --key");
+        }
+        requireAbsent(List.of("--region"), "--endpoints, where the certificate gives the region");
+        List<String> endpointList =
+                Arrays.stream(endpoints.split(",", -1)).map(String::strip).toList();
+        ClientBuilder builder = new CredentialFiles(caFile, certFile, keyFile).createClientBuilder(endpointList);
+        return Router.wrapClient(configure.apply(builder).build());
+    }
+
+    private void requireAbsent(List<String> options, String reason) {
+        for (String option : options) {
+            requireArgument(!isOnCommandLine(option), option + " cannot be combined with " + reason);
+        }
+    }
+
+    private boolean isOnCommandLine(String option) {
+        return command.commandLine().getParseResult().hasMatchedOption(option);
+    }
+}

@@ -1,0 +1,145 @@
+package io.domicile.cli.connection;
+
+import io.domicile.cli.deploy.ClusterDirectory;
+import io.domicile.client.BlockingClient;
+import io.domicile.client.ClientBuilder;
+import io.domicile.client.DomicileClient;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client per jurisdiction for which the user has credentials, opened on first use. It sends a request where the
+ * customer resides, as an application's tiers would. Thread-safe.
+ */
+public final class Router implements AutoCloseable {
+    /** Hints lead forward in time, so only concurrent moves make a chain longer than the jurisdiction count. */
+    private static final int MAX_HINT_COUNT = 8;
+
+    private final Topology topology;
+    private final List<String> jurisdictions;
+    private final @Nullable String entryJurisdiction;
+    private final Function<String, DomicileClient> clientFactory;
+    private final Map<String, DomicileClient> clients = new ConcurrentHashMap<>();
+
+    private Router(
+            Topology topology,
+            List<String> jurisdictions,
+            @Nullable String entryJurisdiction,
+            Function<String, DomicileClient> clientFactory) {
+        this.topology = topology;
+        this.jurisdictions = jurisdictions;
+        this.entryJurisdiction = entryJurisdiction;
+        this.clientFactory = clientFactory;
+    }
+
+    /** Returns a router for every jurisdiction. Its clients are in {@code entryRegion}, or else in the first region. */
+    public static Router connectDirectory(
+            ClusterDirectory directory,
+            @Nullable String entryRegion,
+            Role role,
+            UnaryOperator<ClientBuilder> configure) {
+        Topology topology = directory.topology();
+        String entryJurisdiction = entryRegion == null
+                ? null
+                : directory.locateRegion(entryRegion).jurisdiction().name();
+        List<String> names = topology.jurisdictions().stream()
+                .map(Topology.Jurisdiction::name)
+                .toList();
+        return new Router(topology, names, entryJurisdiction, name -> {
+            String region = entryRegion != null && name.equals(entryJurisdiction)
+                    ? entryRegion
+                    : topology.findJurisdiction(name)
+                            .orElseThrow()
+                            .regions()
+                            .getFirst()
+                            .name();
+            return configure.apply(directory.createClientBuilder(region, role)).build();
+        });
+    }
+
+    /** Returns a router that owns {@code client} and never leaves its jurisdiction. */
+    static Router wrapClient(DomicileClient client) {
+        String name = client.getJurisdiction();
+        Router router = new Router(client.getTopology(), List.of(name), name, _ -> client);
+        router.clients.put(name, client);
+        return router;
+    }
+
+    public Topology getTopology() {
+        return topology;
+    }
+
+    /** Returns the jurisdictions that an operator command covers: the entry region's, or else all. */
+    public List<String> listSelectedJurisdictions() {
+        return entryJurisdiction == null ? jurisdictions : List.of(entryJurisdiction);
+    }
+
+    /** Returns the jurisdictions for which there are credentials. */
+    public List<String> listJurisdictions() {
+        return jurisdictions;
+    }
+
+    /** Returns the client of {@code jurisdiction}, or fails with {@code wrong_jurisdiction} if there is none. */
+    public DomicileClient getClient(String jurisdiction) {
+        if (!jurisdictions.contains(jurisdiction)) {
+            throw new DomicileException(
+                    ErrorCode.WRONG_JURISDICTION,
+                    "the request belongs in jurisdiction %s, and the credentials are for %s"
+                            .formatted(jurisdiction, String.join(", ", jurisdictions)));
+        }
+        return clients.computeIfAbsent(jurisdiction, clientFactory);
+    }
+
+    /** Sends {@code request} to the entry region or the issuer, and follows {@code wrong_jurisdiction} hints. */
+    public <T> T route(String customerId, Function<BlockingClient, T> request) {
+        return routeClient(customerId, client -> request.apply(client.asBlocking()));
+    }
+
+    /** Like {@link #route}, for a request that needs to know its client. */
+    public <T> T routeClient(String customerId, Function<DomicileClient, T> request) {
+        return routeFrom(entryJurisdiction == null ? getIssuer(customerId) : entryJurisdiction, customerId, request);
+    }
+
+    /** Like {@link #route}, but starts in {@code firstJurisdiction} if there are credentials for it. */
+    public <T> T routeFrom(String firstJurisdiction, String customerId, Function<DomicileClient, T> request) {
+        // Any client refuses a malformed id or an unknown issuer with the right error.
+        String jurisdiction = jurisdictions.contains(firstJurisdiction) ? firstJurisdiction : jurisdictions.getFirst();
+        for (int hintCount = 0; ; hintCount++) {
+            try {
+                return request.apply(getClient(jurisdiction));
+            } catch (DomicileException e) {
+                String hint = e.getHintJurisdiction().orElse(getIssuer(customerId));
+                if (e.getCode() != ErrorCode.WRONG_JURISDICTION
+                        || hintCount == MAX_HINT_COUNT
+                        || hint.equals(jurisdiction)
+                        || !jurisdictions.contains(hint)) {
+                    throw e;
+                }
+                jurisdiction = hint;
+            }
+        }
+    }
+
+    /** Returns the jurisdiction of {@code region}, or fails with {@code invalid_argument}. */
+    public String getJurisdictionOfRegion(String region) {
+        return ClusterDirectory.locateRegion(topology, region).jurisdiction().name();
+    }
+
+    /** Returns the jurisdiction that starts {@code customerId}, or the empty string. */
+    public static String getIssuer(String customerId) {
+        return customerId.substring(0, Math.max(0, customerId.indexOf(':')));
+    }
+
+    @Override
+    public void close() {
+        clients.values().forEach(DomicileClient::close);
+    }
+}

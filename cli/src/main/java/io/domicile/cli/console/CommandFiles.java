@@ -1,0 +1,72 @@
+package io.domicile.cli.console;
+
+import io.domicile.server.json.InvalidJsonException;
+import io.domicile.server.json.StrictJson;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.stream.Stream;
+
+/** File operations that several commands share. They throw {@link UncheckedIOException}. */
+public final class CommandFiles {
+    private CommandFiles() {}
+
+    public static <T> T readJson(Path file, Class<T> type) {
+        try {
+            return StrictJson.parse(Files.readAllBytes(file), type);
+        } catch (InvalidJsonException e) {
+            throw CommandException.createInvalidArgument(file + ": " + e.getMessage());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Replaces {@code file} atomically, so that a crash or a concurrent reader never sees a part of it. */
+    public static void writeJson(Path file, Object value) {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        try {
+            Files.writeString(
+                    temporaryFile,
+                    StrictJson.encodeIndented(value),
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.TRUNCATE_EXISTING,
+                    StandardOpenOption.SYNC);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Deletes {@code path} with everything below it, if it exists. It follows no symbolic link. */
+    public static void deleteRecursively(Path path) {
+        if (Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+            deleteTree(path, true);
+        }
+    }
+
+    /** Creates or empties {@code directory}. The directory itself stays, because it may be a mount point. */
+    public static void clearDirectory(Path directory) {
+        try {
+            deleteTree(Files.createDirectories(directory).toRealPath(), false);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void deleteTree(Path root, boolean includeRoot) {
+        try (Stream<Path> paths = Files.walk(root)) {
+            for (Path path : paths.skip(includeRoot ? 0 : 1)
+                    .sorted(Comparator.reverseOrder())
+                    .toList()) {
+                Files.delete(path);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package io.domicile.cli.data;
+
+import io.domicile.cli.connection.Router;
+import io.domicile.cli.console.Console;
+import io.domicile.cli.operator.MoveOptions;
+import io.domicile.client.BlockingClient;
+import io.domicile.client.DomicileClient;
+import io.domicile.client.DomicileException;
+import io.domicile.client.Move;
+import io.domicile.client.Placement;
+import io.domicile.protocol.MoveId;
+import io.domicile.protocol.Role;
+import io.domicile.server.json.PlacementJson;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code customer} commands. */
+@Command(name = "customer", description = "Create, locate, re-home, move and erase customers.")
+public final class CustomerCommand {
+    private final Console console;
+
+    private record StartedMove(BlockingClient source, Move move) {}
+
+    public CustomerCommand(Console console) {
+        this.console = console;
+    }
+
+    @Command(name = "create", description = "Create a customer in the jurisdiction that starts its id.")
+    void createCustomer(
+            @Mixin CustomerOptions customer,
+            @Option(names = "--home", paramLabel = "REGION", description = "Default: the client's region.") @Nullable
+                    String home,
+            @Mixin IdempotencyOption idempotency) {
+        try (Router router = customer.connection.connect(Role.APP)) {
+            printPlacement(router.routeFrom(
+                    Router.getIssuer(customer.id),
+                    customer.id,
+                    client -> client.asBlocking()
+                            .createCustomer(
+                                    customer.id,
+                                    Objects.requireNonNullElse(home, client.getRegion()),
+                                    idempotency.createRequestOptions())));
+        }
+    }
+
+    @Command(name = "show", description = "Show a customer's jurisdiction, home and epoch.")
+    void showCustomer(@Mixin CustomerOptions customer) {
+        printPlacement(customer.sendRequest(client -> client.locate(customer.id)));
+    }
+
+    @Command(name = "rehome", description = "Make another region of the jurisdiction the home. No data is copied.")
+    void rehomeCustomer(
+            @Mixin CustomerOptions customer,
+            @Option(names = "--home", required = true, paramLabel = "REGION", description = "The new home.")
+                    String home,
+            @Option(
+                            names = "--pinned",
+                            negatable = true,
+                            description = "Whether the home stays where it is, whatever the traffic. Default: as now.")
+                    @Nullable
+                    Boolean pinned,
+            @Mixin IdempotencyOption idempotency) {
+        try (Router router = customer.connection.connect(Role.APP)) {
+            printPlacement(router.routeFrom(
+                    router.getJurisdictionOfRegion(home),
+                    customer.id,
+                    client ->
+                            client.asBlocking().rehome(customer.id, home, pinned, idempotency.createRequestOptions())));
+        }
+    }
+
+    @Command(name = "move", description = "Move a customer to another jurisdiction, and erase it from this one.")
+    void moveCustomer(
+            @Mixin CustomerOptions customer,
+            @Option(names = "--home", required = true, paramLabel = "REGION", description = "The new home, abroad.")
+                    String home,
+            @Mixin MoveOptions options) {
+        try (Router router = customer.connection.connect(Role.ADMIN)) {
+            StartedMove started = router.listJurisdictions().size() == 1
+                    ? startMove(router.getClient(router.listJurisdictions().getFirst()), customer.id, home)
+                    : startMoveAtSource(router, customer.id, home);
+            options.printStartedMove(console, started.source(), started.move());
+        }
+    }
+
+    @Command(name = "erase", description = "Erase a customer for good. Its id can never be used again.")
+    void eraseCustomer(@Mixin CustomerOptions customer, @Mixin MoveOptions options) {
+        try (Router router = customer.connection.connect(Role.ADMIN)) {
+            StartedMove started =
+                    router.route(customer.id, client -> new StartedMove(client, client.eraseCustomer(customer.id)));
+            options.printStartedMove(console, started.source(), started.move());
+        }
+    }
+
+    /**
+     * Locates the customer first. A former jurisdiction would take the request for a repeat of its own old move, if
+     * that had the same destination.
+     */
+    private static StartedMove startMoveAtSource(Router router, String customerId, String home) {
+        String destination = router.getJurisdictionOfRegion(home);
+        String current =
+                router.route(customerId, client -> client.locate(customerId)).jurisdiction();
+        Optional<StartedMove> repeated =
+                current.equals(destination) ? findArrival(router, customerId, home) : Optional.empty();
+        return repeated.orElseGet(
+                () -> router.routeFrom(current, customerId, client -> startMove(client, customerId, home)));
+    }
+
+    /** Returns the latest move that brought the customer to {@code home}, so that the command can be repeated. */
+    private static Optional<StartedMove> findArrival(Router router, String customerId, String home) {
+        return router.listJurisdictions().stream()
+                .flatMap(jurisdiction -> {
+                    try {
+                        return Stream.of(startMove(router.getClient(jurisdiction), customerId, home));
+                    } catch (DomicileException e) {
+                        if (e.isRetryable()) {
+                            throw e;
+                        }
+                        return Stream.empty();
+                    }
+                })
+                .max(Comparator.comparingInt(
+                        started -> MoveId.parse(started.move().moveId()).attempt()));
+    }
+
+    private static StartedMove startMove(DomicileClient client, String customerId, String home) {
+        return new StartedMove(client.asBlocking(), client.asBlocking().startMove(customerId, home));
+    }
+
+    private void printPlacement(Placement placement) {
+        console.printResult(
+                PlacementJson.of(placement),
+                () -> "jurisdiction %s, home %s%s, epoch %d"
+                        .formatted(
+                                placement.jurisdiction(),
+                                placement.home(),
+                                placement.pinned() ? " (pinned)" : "",
+                                placement.epoch()));
+    }
+}

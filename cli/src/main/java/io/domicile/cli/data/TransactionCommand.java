@@ -1,0 +1,94 @@
+package io.domicile.cli.data;
+
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.Console;
+import io.domicile.cli.console.Table;
+import io.domicile.client.Operation;
+import io.domicile.client.RequestOptions;
+import io.domicile.client.TransactionResult;
+import io.domicile.protocol.Limits;
+import io.domicile.server.json.StrictJson;
+import io.domicile.server.json.TransactionJson;
+import io.domicile.server.json.TransactionResultJson;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code txn} command. */
+@Command(
+        name = "txn",
+        description = "Apply operations to one customer atomically.",
+        footer = {
+            "",
+            "The JSON is that of the HTTP API. The operations are get, check, put, delete and add:",
+            "  {\"operations\": [",
+            "    {\"op\": \"add\", \"key\": \"balance\", \"amount\": -500, \"min\": 0},",
+            "    {\"op\": \"put\", \"key\": \"ledger/1\", \"value\": \"coffee\", \"if_absent\": true}]}"
+        })
+public final class TransactionCommand implements Callable<Integer> {
+    /** The largest transaction fits even if every byte is a six-character escape. */
+    private static final int MAX_JSON_BYTES = 7 * Limits.MAX_TRANSACTION_BYTES;
+
+    private final Console console;
+
+    @Mixin
+    private CustomerOptions customer;
+
+    @Parameters(index = "1", arity = "0..1", paramLabel = "JSON", description = "The transaction.")
+    private @Nullable String json;
+
+    @Option(names = "--file", paramLabel = "FILE", description = "Take the transaction from a file; - for stdin.")
+    private @Nullable Path jsonFile;
+
+    @Mixin
+    private IdempotencyOption idempotency;
+
+    @Mixin
+    private ConsistencyOption consistency;
+
+    public TransactionCommand(Console console) {
+        this.console = console;
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        TransactionJson transaction = StrictJson.parse(readJson(), TransactionJson.class);
+        List<Operation> operations = transaction.convertToOperations();
+        RequestOptions options = consistency.applyTo(idempotency.createRequestOptions());
+        TransactionResult result = customer.sendRequest(client -> client.transact(customer.id, operations, options));
+        console.printResult(TransactionResultJson.of(transaction, result), () -> formatResult(transaction, result));
+        return ExitCode.OK;
+    }
+
+    private byte[] readJson() throws IOException {
+        if (json != null && jsonFile == null) {
+            return json.getBytes(StandardCharsets.UTF_8);
+        }
+        if (json == null && jsonFile != null) {
+            return console.readInput(jsonFile, MAX_JSON_BYTES);
+        }
+        throw CommandException.createInvalidArgument("give either JSON or --file");
+    }
+
+    private static String formatResult(TransactionJson transaction, TransactionResult result) {
+        Table table = new Table("OP", "KEY", "VERSION", "VALUE");
+        for (int index = 0; index < result.results().size(); index++) {
+            var operation = transaction.operations().get(index);
+            var outcome = result.results().get(index);
+            table.addRow(
+                    operation.op(),
+                    operation.key(),
+                    outcome.exists() ? outcome.version() : "absent",
+                    ScanCommand.formatValue(outcome.value()));
+        }
+        return "version " + result.version() + "\n" + table;
+    }
+}

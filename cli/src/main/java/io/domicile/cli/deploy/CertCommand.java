@@ -1,0 +1,138 @@
+package io.domicile.cli.deploy;
+
+import static io.domicile.cli.console.CommandException.requireArgument;
+
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.Console;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
+import io.domicile.server.pki.CertificateAuthority;
+import io.domicile.server.pki.Credential;
+import io.domicile.server.pki.PemFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code cert} commands. */
+@Command(name = "cert", description = "Issue certificates.")
+public final class CertCommand {
+    private static final int MAX_VALIDITY_DAYS = 3650;
+
+    private final Console console;
+
+    private record Result(String subject, String expiresAt, Path ca, Path cert, Path key) {}
+
+    static final class IssueOptions {
+        @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The cluster directory.")
+        Path root;
+
+        @Option(names = "--role", required = true, paramLabel = "ROLE", description = "app, admin or node.")
+        Role role;
+
+        @Option(
+                names = "--name",
+                required = true,
+                paramLabel = "NAME",
+                description = "The user's name; for role node, the node's name.")
+        String name;
+
+        @Option(names = "--region", paramLabel = "REGION", description = "Where the user runs. Not for role node.")
+        @Nullable
+        String region;
+
+        @Option(
+                names = "--host",
+                paramLabel = "HOST",
+                description = "For role node: a further DNS name or IP address. Repeatable.")
+        List<String> hosts = new ArrayList<>();
+
+        @Option(
+                names = "--days",
+                paramLabel = "N",
+                defaultValue = "730",
+                description = "Validity. Default: ${DEFAULT-VALUE}.")
+        int validityDays;
+
+        @Option(
+                names = "--out",
+                paramLabel = "DIR",
+                defaultValue = ".",
+                description = "Where to write ca.pem, NAME.pem and NAME.key. Default: the working directory.")
+        Path outputDirectory;
+    }
+
+    public CertCommand(Console console) {
+        this.console = console;
+    }
+
+    @Command(name = "issue", description = "Issue a certificate from the authority of a jurisdiction.")
+    void issueCertificate(@Mixin IssueOptions options) throws IOException {
+        requireArgument(
+                options.name.matches("[A-Za-z0-9][A-Za-z0-9@._-]{0,63}") && !options.name.equals("ca"),
+                "--name must be 1 to 64 letters, digits and '@._-', start with a letter or digit, and not be 'ca'");
+        requireArgument(
+                options.validityDays >= 1 && options.validityDays <= MAX_VALIDITY_DAYS,
+                "--days must be from 1 to %d, not %d".formatted(MAX_VALIDITY_DAYS, options.validityDays));
+        ClusterDirectory directory = ClusterDirectory.open(options.root);
+        Topology.Location location = locateSubject(directory, options);
+        CertificateAuthority authority =
+                directory.readAuthority(location.jurisdiction().name());
+
+        CredentialFiles files =
+                CredentialFiles.resolve(options.outputDirectory.toAbsolutePath().normalize(), options.name);
+        for (Path file : List.of(files.cert(), files.key())) {
+            requireArgument(!Files.exists(file), file + " already exists and is never overwritten");
+        }
+        requireArgument(
+                !Files.exists(files.ca())
+                        || PemFiles.readCertificate(files.ca()).equals(authority.getCertificate()),
+                files.ca() + " is the certificate of another authority; choose another --out");
+
+        String region = location.getRegion().name();
+        Duration validity = Duration.ofDays(options.validityDays);
+        Credential credential = options.role == Role.NODE
+                ? authority.issueNodeCredential(region, options.name, listHosts(directory, options), validity)
+                : authority.issueUserCredential(region, options.role, options.name, validity);
+        Files.createDirectories(options.outputDirectory);
+        files.write(authority, credential);
+
+        String expiresAt = credential.certificate().getNotAfter().toInstant().toString();
+        console.printResult(
+                new Result(credential.toString(), expiresAt, files.ca(), files.cert(), files.key()),
+                () -> "Issued %s, valid until %s.\n  --ca %s --cert %s --key %s"
+                        .formatted(credential, expiresAt, files.ca(), files.cert(), files.key()));
+    }
+
+    private static Topology.Location locateSubject(ClusterDirectory directory, IssueOptions options) {
+        if (options.role == Role.NODE) {
+            requireArgument(options.region == null, "--region is not for role node; the topology gives the region");
+            return directory.topology().locateNode(getNode(directory, options).id());
+        }
+        requireArgument(options.hosts.isEmpty(), "--host is only for role node");
+        if (options.region == null) {
+            throw CommandException.createInvalidArgument("roles app and admin need --region");
+        }
+        return directory.locateRegion(options.region);
+    }
+
+    private static List<String> listHosts(ClusterDirectory directory, IssueOptions options) {
+        List<String> hosts = new ArrayList<>(ClusterProvisioner.listHostNames(getNode(directory, options)));
+        hosts.addAll(options.hosts);
+        return hosts;
+    }
+
+    private static Topology.Node getNode(ClusterDirectory directory, IssueOptions options) {
+        return directory
+                .topology()
+                .findNode(options.name)
+                .orElseThrow(() ->
+                        CommandException.createInvalidArgument("the topology has no node '" + options.name + "'"));
+    }
+}

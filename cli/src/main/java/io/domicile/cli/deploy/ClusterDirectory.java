@@ -1,0 +1,102 @@
+package io.domicile.cli.deploy;
+
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.CommandFiles;
+import io.domicile.client.ClientBuilder;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
+import io.domicile.server.pki.CertificateAuthority;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * The directory that {@code init} and {@code local start} create.
+ *
+ * <pre>
+ * cluster.json                  the topology; written last, so it marks a complete directory
+ * authorities/JURISDICTION/     ca.pem, ca.key
+ * credentials/REGION/           ca.pem, app.pem, app.key, admin.pem, admin.key
+ * nodes/NODE/                   node.json and every file that it names
+ * </pre>
+ */
+public record ClusterDirectory(Path root, Topology topology) {
+    static final String TOPOLOGY_FILE = "cluster.json";
+    static final String AUTHORITIES = "authorities";
+    static final String CREDENTIALS = "credentials";
+    static final String NODES = "nodes";
+
+    public ClusterDirectory {
+        root = root.toAbsolutePath().normalize();
+    }
+
+    public static boolean exists(Path root) {
+        return Files.exists(root.resolve(TOPOLOGY_FILE));
+    }
+
+    public static ClusterDirectory open(Path root) {
+        CommandException.requireArgument(
+                exists(root), "directory " + root + " holds no cluster; 'local start' or 'init' creates one");
+        return new ClusterDirectory(root, CommandFiles.readJson(root.resolve(TOPOLOGY_FILE), Topology.class));
+    }
+
+    public Path getNodeDirectory(Topology.Node node) {
+        return root.resolve(NODES).resolve(node.name());
+    }
+
+    public Path getConfigFile(Topology.Node node) {
+        return getNodeDirectory(node).resolve("node.json");
+    }
+
+    public Path getAuthorityCertificateFile(String jurisdiction) {
+        return getAuthorityDirectory(jurisdiction).resolve("ca.pem");
+    }
+
+    public CredentialFiles getCredentialFiles(String region, Role role) {
+        return CredentialFiles.resolve(
+                getCredentialDirectory(region), role.name().toLowerCase(Locale.ROOT));
+    }
+
+    public Topology.Location locateRegion(String region) {
+        return locateRegion(topology, region);
+    }
+
+    /** Returns the location of {@code region}, or fails with the list of regions. */
+    public static Topology.Location locateRegion(Topology topology, String region) {
+        return topology.findRegion(region)
+                .orElseThrow(() -> CommandException.createInvalidArgument("region '%s' is not one of %s"
+                        .formatted(
+                                region,
+                                topology.listRegions().stream()
+                                        .map(location -> location.getRegion().name())
+                                        .toList())));
+    }
+
+    /** Returns a builder with the credentials of {@code region} and the endpoints of its jurisdiction. */
+    public ClientBuilder createClientBuilder(String region, Role role) {
+        List<String> endpoints = locateRegion(region).jurisdiction().regions().stream()
+                .flatMap(each -> each.nodes().stream())
+                .map(node -> NetUtil.toSocketAddressString(node.host(), node.port()))
+                .toList();
+        return getCredentialFiles(region, role).createClientBuilder(endpoints);
+    }
+
+    CertificateAuthority readAuthority(String jurisdiction) throws IOException {
+        return CertificateAuthority.read(getAuthorityCertificateFile(jurisdiction), getAuthorityKeyFile(jurisdiction));
+    }
+
+    Path getAuthorityDirectory(String jurisdiction) {
+        return root.resolve(AUTHORITIES).resolve(jurisdiction);
+    }
+
+    Path getAuthorityKeyFile(String jurisdiction) {
+        return getAuthorityDirectory(jurisdiction).resolve("ca.key");
+    }
+
+    Path getCredentialDirectory(String region) {
+        return root.resolve(CREDENTIALS).resolve(region);
+    }
+}

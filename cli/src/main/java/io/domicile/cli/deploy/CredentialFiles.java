@@ -1,0 +1,28 @@
+package io.domicile.cli.deploy;
+
+import io.domicile.client.ClientBuilder;
+import io.domicile.client.DomicileClient;
+import io.domicile.server.pki.CertificateAuthority;
+import io.domicile.server.pki.Credential;
+import io.domicile.server.pki.PemFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The PEM files of one end of a mutual TLS connection. */
+public record CredentialFiles(Path ca, Path cert, Path key) {
+    /** Returns {@code ca.pem}, {@code <name>.pem} and {@code <name>.key} in {@code directory}. */
+    static CredentialFiles resolve(Path directory, String name) {
+        return new CredentialFiles(
+                directory.resolve("ca.pem"), directory.resolve(name + ".pem"), directory.resolve(name + ".key"));
+    }
+
+    public ClientBuilder createClientBuilder(List<String> endpoints) {
+        return DomicileClient.builder().setEndpoints(endpoints).setCredentials(ca, cert, key);
+    }
+
+    void write(CertificateAuthority authority, Credential credential) throws IOException {
+        PemFiles.writeCertificate(ca, authority.getCertificate());
+        credential.write(cert, key);
+    }
+}

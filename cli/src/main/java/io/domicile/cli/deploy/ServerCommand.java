@@ -1,0 +1,36 @@
+package io.domicile.cli.deploy;
+
+import io.domicile.server.DomicileServer;
+import io.domicile.server.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+/** The {@code server} command. */
+@Command(name = "server", description = "Run one node in the foreground. SIGTERM hands its leaderships over first.")
+public final class ServerCommand implements Callable<Integer> {
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's node.json.")
+    private Path configFile;
+
+    @Option(
+            names = "--restored",
+            description = "The data directory was rolled back, for example from a volume snapshot. The node recovers"
+                    + " from both other regions before it votes or answers.")
+    private boolean restored;
+
+    @Option(
+            names = "--bootstrap",
+            description = "The whole cluster is new: format the data directory. It has no effect after the node's"
+                    + " first start.")
+    private boolean bootstrap;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        new FirstStart(configFile).prepareDataDirectory(bootstrap, restored);
+        DomicileServer.start(NodeConfig.read(configFile), restored).awaitTermination();
+        return ExitCode.OK;
+    }
+}

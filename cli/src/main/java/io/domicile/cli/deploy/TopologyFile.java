@@ -1,0 +1,158 @@
+package io.domicile.cli.deploy;
+
+import static io.domicile.cli.console.CommandException.requireArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.domicile.cli.console.CommandException;
+import io.domicile.protocol.Topology;
+import io.domicile.server.json.InvalidJsonException;
+import io.domicile.server.json.StrictJson;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator's description of a cluster: a {@link Topology} without generated ids, and with defaults.
+ *
+ * @param name starts the cluster id
+ * @param shardCount event loops per node
+ */
+public record TopologyFile(
+        @Nullable Integer formatVersion,
+        @Nullable String name,
+        @Nullable Integer shardCount,
+        @Nullable Integer partitionCount,
+        List<JurisdictionEntry> jurisdictions,
+        @Nullable List<Topology.Delay> emulatedDelays) {
+    private static final int FORMAT_VERSION = 1;
+    private static final int DEFAULT_PORT = 7100;
+    private static final int DEFAULT_SHARD_COUNT = 4;
+    private static final int MAX_SHARD_COUNT = 256;
+    private static final int MAX_PARTITION_COUNT = 1 << 20;
+    private static final int PARTITIONS_PER_SHARD = 4;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** A jurisdiction and its regions. */
+    public record JurisdictionEntry(String name, List<RegionEntry> regions) {}
+
+    /** A region and its nodes. */
+    public record RegionEntry(String name, List<NodeEntry> nodes) {}
+
+    /** A node. {@code httpPort} and {@code borderPort} default to the two ports after {@code port}. */
+    public record NodeEntry(
+            String name,
+            String host,
+            @Nullable Integer port,
+            @Nullable Integer httpPort,
+            @Nullable Integer borderPort) {
+        private Topology.Node createNode(int nodeId) {
+            int firstPort = requireNonNullElse(port, DEFAULT_PORT);
+            return new Topology.Node(
+                    nodeId,
+                    name,
+                    host,
+                    firstPort,
+                    requireNonNullElse(borderPort, firstPort + 2),
+                    requireNonNullElse(httpPort, firstPort + 1));
+        }
+    }
+
+    /** Reads {@code file}, which may have comments, trailing commas and a byte order mark. */
+    static TopologyFile read(Path file) throws IOException {
+        JsonMapper mapper = JsonMapper.builder()
+                .enable(
+                        JsonReadFeature.ALLOW_JAVA_COMMENTS,
+                        JsonReadFeature.ALLOW_YAML_COMMENTS,
+                        JsonReadFeature.ALLOW_TRAILING_COMMA)
+                .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                .build();
+        try {
+            byte[] standardJson = mapper.writeValueAsBytes(mapper.readTree(Files.readAllBytes(file)));
+            return StrictJson.parse(standardJson, TopologyFile.class);
+        } catch (JsonProcessingException e) {
+            throw CommandException.createInvalidArgument(
+                    "%s, line %d: %s".formatted(file, e.getLocation().getLineNr(), e.getOriginalMessage()));
+        } catch (InvalidJsonException e) {
+            throw CommandException.createInvalidArgument(file + ": " + e.getMessage());
+        }
+    }
+
+    /**
+     * Applies the defaults and draws a new cluster id.
+     *
+     * @throws CommandException with the reason, if such a cluster could not keep the product's promises
+     */
+    public Topology createTopology() {
+        requireArgument(
+                requireNonNullElse(formatVersion, FORMAT_VERSION) == FORMAT_VERSION,
+                "format_version must be %d, not %d".formatted(FORMAT_VERSION, formatVersion));
+        int shards = requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT);
+        requireArgument(
+                shards >= 1 && shards <= MAX_SHARD_COUNT,
+                "shard_count must be from 1 to %d, not %d".formatted(MAX_SHARD_COUNT, shards));
+        Topology topology;
+        try {
+            topology = new Topology(
+                    createClusterId(),
+                    choosePartitionCount(shards),
+                    shards,
+                    createJurisdictions(),
+                    requireNonNullElse(emulatedDelays, List.of()));
+        } catch (IllegalArgumentException e) {
+            throw new CommandException(CommandException.INVALID_ARGUMENT, String.valueOf(e.getMessage()), e);
+        }
+        TopologyRules.validate(topology);
+        return topology;
+    }
+
+    /** The random part makes a node refuse the data of another cluster that was created from the same file. */
+    private String createClusterId() {
+        String prefix = requireNonNullElse(name, "domicile");
+        requireArgument(
+                prefix.matches("[a-z][a-z0-9-]{0,39}"),
+                "name '" + prefix + "' must be at most 40 lowercase letters, digits and '-', and start with a letter");
+        return prefix + "-" + HexFormat.of().toHexDigits(RANDOM.nextLong());
+    }
+
+    private int choosePartitionCount(int shards) {
+        int maxNodesPerRegion = jurisdictions.stream()
+                .flatMap(jurisdiction -> jurisdiction.regions().stream())
+                .mapToInt(region -> region.nodes().size())
+                .reduce(1, Math::max);
+        int minCount = shards * maxNodesPerRegion;
+        int count = requireNonNullElse(partitionCount, PARTITIONS_PER_SHARD * minCount);
+        requireArgument(
+                count >= minCount && count <= MAX_PARTITION_COUNT,
+                "partition_count must be from %d (one per shard of the largest region) to %d, not %d"
+                        .formatted(minCount, MAX_PARTITION_COUNT, count));
+        return count;
+    }
+
+    private List<Topology.Jurisdiction> createJurisdictions() {
+        List<Topology.Jurisdiction> result = new ArrayList<>();
+        int nextNodeId = 0;
+        for (JurisdictionEntry jurisdiction : jurisdictions) {
+            List<Topology.Region> regions = new ArrayList<>();
+            for (RegionEntry region : jurisdiction.regions()) {
+                List<Topology.Node> nodes = new ArrayList<>();
+                for (NodeEntry node : region.nodes()) {
+                    nodes.add(node.createNode(nextNodeId++));
+                }
+                regions.add(new Topology.Region(region.name(), List.copyOf(nodes)));
+            }
+            result.add(new Topology.Jurisdiction(jurisdiction.name(), List.copyOf(regions)));
+        }
+        return result;
+    }
+}

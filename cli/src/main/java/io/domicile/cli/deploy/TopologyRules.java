@@ -1,0 +1,94 @@
+package io.domicile.cli.deploy;
+
+import static io.domicile.cli.console.CommandException.requireArgument;
+
+import io.domicile.protocol.Topology;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** Checks the addresses of a topology. It resolves no name, because {@code init} may run on an offline machine. */
+final class TopologyRules {
+    private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9.-]{0,252}");
+    private static final int MAX_PORT = 65_535;
+
+    private TopologyRules() {}
+
+    static void validate(Topology topology) {
+        topology.listNodes().forEach(TopologyRules::validateHost);
+        validatePorts(topology);
+        if (!isLoopbackOnly(topology)) {
+            validateFailureDomains(topology);
+        }
+        for (Topology.Delay delay : topology.emulatedDelays()) {
+            requireArgument(
+                    topology.findRegion(delay.firstRegion()).isPresent()
+                            && topology.findRegion(delay.secondRegion()).isPresent()
+                            && delay.roundTripMillis() >= 0,
+                    "emulated_delays entry (%s, %s, %d) needs two known regions and round_trip_millis of at least 0"
+                            .formatted(delay.firstRegion(), delay.secondRegion(), delay.roundTripMillis()));
+        }
+    }
+
+    /** Returns whether the topology describes a trial on one machine. */
+    static boolean isLoopbackOnly(Topology topology) {
+        return topology.listNodes().stream().allMatch(TopologyRules::isLoopback);
+    }
+
+    private static void validateHost(Topology.Node node) {
+        InetAddress address = NetUtil.createInetAddressFromIpAddressString(node.host());
+        requireArgument(
+                address == null ? HOST_NAME.matcher(node.host()).matches() : !address.isAnyLocalAddress(),
+                "host '%s' of node %s must be the DNS name or IP address at which other nodes reach it"
+                        .formatted(node.host(), node.name()));
+    }
+
+    private static void validatePorts(Topology topology) {
+        Map<String, String> nodeByEndpoint = new HashMap<>();
+        for (Topology.Node node : topology.listNodes()) {
+            for (int port : List.of(node.port(), node.httpPort(), node.borderPort())) {
+                requireArgument(
+                        port >= 1 && port <= MAX_PORT,
+                        "port %d of node %s must be from 1 to %d".formatted(port, node.name(), MAX_PORT));
+                String endpoint = normalizeHost(node) + ":" + port;
+                String otherNode = nodeByEndpoint.put(endpoint, node.name());
+                requireArgument(
+                        otherNode == null,
+                        "%s is used twice, by nodes %s and %s".formatted(endpoint, otherNode, node.name()));
+            }
+        }
+    }
+
+    private static void validateFailureDomains(Topology topology) {
+        Map<String, String> regionByHost = new HashMap<>();
+        for (Topology.Location location : topology.listRegions()) {
+            String region = location.getRegion().name();
+            for (Topology.Node node : location.getRegion().nodes()) {
+                requireArgument(
+                        !isLoopback(node),
+                        "nodes on other hosts cannot reach node %s at loopback host %s"
+                                .formatted(node.name(), node.host()));
+                String firstRegion = regionByHost.computeIfAbsent(normalizeHost(node), host -> region);
+                requireArgument(
+                        firstRegion.equals(region),
+                        ("host %s is in regions %s and %s; regions must fail independently, and jurisdictions must not"
+                                        + " share a machine")
+                                .formatted(node.host(), firstRegion, region));
+            }
+        }
+    }
+
+    private static boolean isLoopback(Topology.Node node) {
+        InetAddress address = NetUtil.createInetAddressFromIpAddressString(normalizeHost(node));
+        return address != null && address.isLoopbackAddress();
+    }
+
+    private static String normalizeHost(Topology.Node node) {
+        String host = node.host().toLowerCase(Locale.ROOT);
+        return host.equals("localhost") ? "127.0.0.1" : host;
+    }
+}

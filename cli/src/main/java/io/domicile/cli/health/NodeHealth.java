@@ -1,0 +1,59 @@
+package io.domicile.cli.health;
+
+import io.domicile.client.ShardReport;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.ShardStatus;
+import io.netty.util.NetUtil;
+import java.util.List;
+
+/**
+ * What the shards of one node report.
+ *
+ * @param state {@code up}, {@code catching_up}, {@code recovering} or {@code unreachable}
+ * @param replicaCount the partitions that have a replica on the node
+ * @param leaderCount the groups that the node leads
+ */
+public record NodeHealth(
+        String name,
+        String jurisdiction,
+        String region,
+        String endpoint,
+        String state,
+        int replicaCount,
+        int leaderCount) {
+    private static final String UP = "up";
+    private static final String UNREACHABLE = "unreachable";
+
+    static NodeHealth create(
+            Topology topology, Topology.Location location, Topology.Node node, List<ShardReport> reports) {
+        List<ShardStatus> shards = reports.stream()
+                .filter(report -> report.nodeName().equals(node.name()))
+                .flatMap(report -> report.status().stream())
+                .toList();
+        List<GroupStatus> groups =
+                shards.stream().flatMap(shard -> shard.getGroupsList().stream()).toList();
+        String state;
+        if (shards.size() < topology.shardCount()) {
+            state = UNREACHABLE;
+        } else if (groups.stream().anyMatch(GroupStatus::getRecovering)) {
+            state = "recovering";
+        } else {
+            state = groups.stream().allMatch(GroupStatus::getCaughtUp) ? UP : "catching_up";
+        }
+        return new NodeHealth(
+                node.name(),
+                location.jurisdiction().name(),
+                location.getRegion().name(),
+                NetUtil.toSocketAddressString(node.host(), node.port()),
+                state,
+                topology.listPartitions(node.id()).size(),
+                (int) groups.stream()
+                        .filter(group -> group.hasLeaderRegion() && group.getLeaderRegion() == location.regionIndex())
+                        .count());
+    }
+
+    public boolean isUp() {
+        return state.equals(UP);
+    }
+}

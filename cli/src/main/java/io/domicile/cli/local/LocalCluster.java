@@ -1,0 +1,288 @@
+package io.domicile.cli.local;
+
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.CommandFiles;
+import io.domicile.cli.console.Polling;
+import io.domicile.cli.console.ProgressThrottle;
+import io.domicile.cli.deploy.ClusterDirectory;
+import io.domicile.cli.deploy.ClusterProvisioner;
+import io.domicile.cli.deploy.CredentialFiles;
+import io.domicile.cli.deploy.FirstStart;
+import io.domicile.cli.health.JurisdictionHealth;
+import io.domicile.client.DomicileClient;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * A cluster of detached processes on loopback. All state is in its directory, so any number of instances and processes
+ * may control the same cluster. A {@code target} is the name of a node, a region or a jurisdiction. Expected failures
+ * are {@link CommandException}s.
+ */
+public final class LocalCluster {
+    private static final String SETTINGS_FILE = "local.json";
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(60);
+
+    private final ClusterDirectory directory;
+    private final LocalSettings settings;
+    private final List<NodeProcess> nodes;
+    private final Consumer<String> progress;
+
+    private LocalCluster(ClusterDirectory directory, LocalSettings settings, Consumer<String> progress) {
+        this.directory = directory;
+        this.settings = settings;
+        this.progress = progress;
+        this.nodes = directory.topology().listNodes().stream()
+                .map(node -> new NodeProcess(directory, node))
+                .toList();
+    }
+
+    /** Writes the files of a new cluster. Nothing runs yet, so the caller may still edit each {@code node.json}. */
+    public static LocalCluster create(Path root, LocalOptions options, Consumer<String> progress) throws IOException {
+        LocalSettings settings = LocalSettings.detect(options);
+        Topology topology = LocalTopology.create(options, settings.cpuCount());
+        Ports.requireFree(topology.listNodes(), "choose another --base-port");
+        ClusterDirectory directory = new ClusterDirectory(root, topology);
+        new ClusterProvisioner(directory, settings.getStoreMemoryMib(), NodeProcess.LOG_FILE).provision(progress);
+        for (Topology.Node node : topology.listNodes()) {
+            new FirstStart(directory.getConfigFile(node)).prepareDataDirectory(true, false);
+        }
+        CommandFiles.writeJson(root.resolve(SETTINGS_FILE), settings);
+        return new LocalCluster(directory, settings, progress);
+    }
+
+    /** Opens an existing cluster, whether its nodes run or not. */
+    public static LocalCluster open(Path root, Consumer<String> progress) {
+        ClusterDirectory directory = ClusterDirectory.open(root);
+        CommandException.requireArgument(
+                exists(root), "directory " + root + " holds a cluster that 'local start' did not create");
+        return new LocalCluster(
+                directory, CommandFiles.readJson(root.resolve(SETTINGS_FILE), LocalSettings.class), progress);
+    }
+
+    public static boolean exists(Path root) {
+        return Files.exists(root.resolve(SETTINGS_FILE));
+    }
+
+    public ClusterDirectory getDirectory() {
+        return directory;
+    }
+
+    public LocalOptions getOptions() {
+        return settings.options();
+    }
+
+    /** Opens a client in {@code region}. The caller closes it. */
+    public DomicileClient openClient(String region, Role role) {
+        return directory.createClientBuilder(region, role).build();
+    }
+
+    /** Starts the nodes that are down, resumes the paused ones, and then calls {@link #waitUntilSettled}. */
+    public void start() throws IOException {
+        progress.accept("starting %d nodes in %s".formatted(nodes.size(), directory.root()));
+        sendSignal(Signal.CONT, nodes);
+        launchNodes(nodes);
+        waitUntilSettled();
+    }
+
+    /** Returns once every replica is caught up and every group has a leader in its home region. */
+    public void waitUntilSettled() {
+        for (Topology.Jurisdiction jurisdiction : directory.topology().jurisdictions()) {
+            try (DomicileClient client =
+                    openClient(jurisdiction.regions().getFirst().name(), Role.ADMIN)) {
+                waitForPending("jurisdiction " + jurisdiction.name(), START_TIMEOUT, () -> {
+                    requireAlive(nodes);
+                    return JurisdictionHealth.fetch(client).join().listProblems();
+                });
+            }
+        }
+    }
+
+    /** Stops all nodes, paused ones included, and keeps their data. */
+    public void stop() {
+        sendSignal(Signal.TERM, nodes);
+        sendSignal(Signal.CONT, nodes);
+        if (!Polling.waitUntil(
+                SHUTDOWN_TIMEOUT, POLL_INTERVAL, () -> listLiveNodes(nodes).isEmpty())) {
+            progress.accept("killing the nodes that did not stop within %d s: %s"
+                    .formatted(SHUTDOWN_TIMEOUT.toSeconds(), listLiveNodes(nodes)));
+            killNodes(nodes);
+        }
+    }
+
+    /** Sends SIGKILL to all nodes, and returns once they have exited. */
+    public void killAll() {
+        killNodes(nodes);
+    }
+
+    /** Sends SIGKILL, and returns once the processes have exited. */
+    public void kill(String target) {
+        killNodes(selectNodes(target));
+    }
+
+    /** Sends SIGSTOP. Connections stay open and go silent. */
+    public void pause(String target) {
+        List<NodeProcess> selected = selectLiveNodes(target);
+        sendSignal(Signal.STOP, selected);
+        waitForNodes("SIGSTOP to take effect", selected, node -> node.readState() == ProcessState.RUNNING);
+    }
+
+    /** Sends SIGCONT. */
+    public void resume(String target) {
+        sendSignal(Signal.CONT, selectLiveNodes(target));
+    }
+
+    /** Kills the processes that exist, starts all nodes of {@code target}, and returns once they listen. */
+    public void restart(String target) throws IOException {
+        List<NodeProcess> selected = selectNodes(target);
+        killNodes(selected);
+        launchNodes(selected);
+    }
+
+    /** Kills the nodes, destroys their data and retires their disks. They stay down until {@link #restart}. */
+    public void wipe(String target) throws IOException {
+        List<NodeProcess> selected = selectNodes(target);
+        LauncherLock.runExclusively(directory.root(), () -> {
+            killNodes(selected);
+            selected.forEach(NodeProcess::replaceDisk);
+        });
+    }
+
+    /** Returns the names of the nodes of {@code target}. */
+    public List<String> listNodeNames(String target) {
+        return selectNodes(target).stream().map(node -> node.getNode().name()).toList();
+    }
+
+    /** Returns the state of the processes. It contacts no node. */
+    public LocalStatus getStatus() {
+        Topology topology = directory.topology();
+        Map<String, Map<String, CredentialFiles>> credentials = new LinkedHashMap<>();
+        for (Topology.Location location : topology.listRegions()) {
+            String region = location.getRegion().name();
+            credentials.put(
+                    region,
+                    new TreeMap<>(Map.of(
+                            "app", directory.getCredentialFiles(region, Role.APP),
+                            "admin", directory.getCredentialFiles(region, Role.ADMIN))));
+        }
+        return new LocalStatus(
+                topology.clusterId(),
+                directory.root(),
+                settings.cpuList(),
+                topology.shardCount(),
+                topology.partitionCount(),
+                nodes.stream().map(NodeProcess::readStatus).toList(),
+                credentials);
+    }
+
+    private List<NodeProcess> selectNodes(String target) {
+        List<NodeProcess> selected =
+                nodes.stream().filter(node -> node.belongsTo(target)).toList();
+        CommandException.requireArgument(
+                !selected.isEmpty(),
+                "target '" + target + "' is not a node, region or jurisdiction, such as eu-1-0, eu-1 or eu");
+        return selected;
+    }
+
+    private List<NodeProcess> selectLiveNodes(String target) {
+        List<NodeProcess> selected = selectNodes(target);
+        if (listLiveNodes(selected).isEmpty()) {
+            throw new CommandException(
+                    CommandException.UNAVAILABLE, "target " + target + " is down; 'local restart' starts it");
+        }
+        return selected;
+    }
+
+    /** Launches those of {@code selected} that are down. If one fails, it leaves none of them running. */
+    private void launchNodes(List<NodeProcess> selected) throws IOException {
+        List<NodeProcess> launched = new ArrayList<>();
+        try {
+            LauncherLock.runExclusively(directory.root(), () -> {
+                List<NodeProcess> down = selected.stream()
+                        .filter(node -> node.readState() == ProcessState.DOWN)
+                        .toList();
+                Ports.requireFree(
+                        down.stream().map(NodeProcess::readListenAddress).toList(),
+                        "a cluster keeps its ports, so stop the process that uses it");
+                for (NodeProcess node : down) {
+                    node.launch(settings);
+                    launched.add(node);
+                }
+            });
+            waitForPending("nodes to listen", START_TIMEOUT, () -> {
+                requireAlive(selected);
+                return listNodes(selected, node -> !Ports.isListening(node.readListenAddress()));
+            });
+            LauncherLock.runExclusively(directory.root(), () -> launched.forEach(NodeProcess::recordDiskIds));
+        } catch (IOException | RuntimeException e) {
+            killNodes(launched);
+            throw e;
+        }
+    }
+
+    private void killNodes(List<NodeProcess> selected) {
+        sendSignal(Signal.KILL, selected);
+        waitForNodes("SIGKILL to take effect", selected, node -> node.readState() != ProcessState.DOWN);
+    }
+
+    private void waitForNodes(String subject, List<NodeProcess> selected, Predicate<NodeProcess> isPending) {
+        waitForPending(subject, SIGNAL_TIMEOUT, () -> listNodes(selected, isPending));
+    }
+
+    /** Polls until {@code pending} is empty, and reports its elements as progress and on a timeout. */
+    private void waitForPending(String subject, Duration timeout, Supplier<List<String>> pending) {
+        ProgressThrottle throttle = new ProgressThrottle(progress);
+        boolean finished = Polling.waitUntil(timeout, POLL_INTERVAL, () -> {
+            List<String> items = pending.get();
+            if (!items.isEmpty()) {
+                throttle.reportProgress(() -> "waiting for " + subject + ": " + String.join(", ", items));
+            }
+            return items.isEmpty();
+        });
+        if (!finished) {
+            throw new CommandException(
+                    CommandException.UNAVAILABLE,
+                    "timed out after %d s waiting for %s: %s"
+                            .formatted(timeout.toSeconds(), subject, String.join(", ", pending.get())));
+        }
+    }
+
+    private static void sendSignal(Signal signal, List<NodeProcess> selected) {
+        signal.send(selected.stream()
+                .flatMap(node -> node.findLiveProcess().stream())
+                .toList());
+    }
+
+    private static void requireAlive(List<NodeProcess> selected) {
+        for (NodeProcess node : selected) {
+            if (node.readState() == ProcessState.DOWN) {
+                throw new CommandException(CommandException.UNAVAILABLE, node.describeExit());
+            }
+        }
+    }
+
+    private static List<String> listLiveNodes(List<NodeProcess> selected) {
+        return listNodes(selected, node -> node.readState() != ProcessState.DOWN);
+    }
+
+    private static List<String> listNodes(List<NodeProcess> selected, Predicate<NodeProcess> filter) {
+        return selected.stream()
+                .filter(filter)
+                .map(node -> node.getNode().name())
+                .toList();
+    }
+}

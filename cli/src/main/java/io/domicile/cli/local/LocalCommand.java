@@ -1,0 +1,197 @@
+package io.domicile.cli.local;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.Console;
+import io.domicile.cli.console.Table;
+import io.domicile.cli.deploy.CredentialFiles;
+import io.domicile.protocol.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code local} commands. */
+@Command(name = "local", description = "Run a nine-region cluster on this machine, and inject faults into it.")
+public final class LocalCommand {
+    private final Console console;
+
+    private record TargetResult(List<LocalStatus.Node> nodes) {}
+
+    static class DirectoryOption {
+        @Option(
+                names = "--dir",
+                required = true,
+                paramLabel = "DIR",
+                defaultValue = "${env:DOMICILE_DIR}",
+                description = "The cluster directory. [DOMICILE_DIR]")
+        Path root;
+    }
+
+    static final class TargetOptions extends DirectoryOption {
+        @Parameters(paramLabel = "TARGET", description = "A node, region or jurisdiction: eu-1-0, eu-1 or eu.")
+        String target;
+    }
+
+    static final class StartOptions extends DirectoryOption {
+        @Option(names = "--nodes-per-region", paramLabel = "N", description = "Default: 1.")
+        @Nullable
+        Integer nodesPerRegion;
+
+        @Option(
+                names = "--base-port",
+                paramLabel = "PORT",
+                description = "The first of three consecutive ports per node. Default: 7100.")
+        @Nullable
+        Integer basePort;
+
+        @Option(names = "--no-delay", description = "Do not emulate the round trips between regions.")
+        boolean noDelay;
+
+        LocalOptions applyTo(LocalOptions defaults) {
+            return new LocalOptions(
+                    requireNonNullElse(nodesPerRegion, defaults.nodesPerRegion()),
+                    requireNonNullElse(basePort, defaults.basePort()),
+                    defaults.emulateDelays() && !noDelay);
+        }
+    }
+
+    public LocalCommand(Console console) {
+        this.console = console;
+    }
+
+    @Command(
+            name = "start",
+            description = "Create or reopen a cluster, and return once it serves. The nodes keep running.",
+            footer = {"", LocalSettings.JAVA_OPTIONS_VARIABLE + " holds additional JVM options for the nodes."})
+    void startCluster(@Mixin StartOptions options) throws IOException {
+        LocalCluster cluster = LocalCluster.exists(options.root)
+                ? openCluster(options)
+                : LocalCluster.create(options.root, options.applyTo(LocalOptions.DEFAULT), console::printProgress);
+        LocalOptions fixed = cluster.getOptions();
+        CommandException.requireArgument(
+                options.applyTo(fixed).equals(fixed),
+                "the cluster in %s keeps the options it was created with: --nodes-per-region %d --base-port %d%s"
+                        .formatted(
+                                options.root,
+                                fixed.nodesPerRegion(),
+                                fixed.basePort(),
+                                fixed.emulateDelays() ? "" : " --no-delay"));
+        cluster.start();
+        LocalStatus status = cluster.getStatus();
+        console.printResult(status, () -> formatNodes(status.nodes()) + "\n\n" + formatExamples(cluster, status));
+    }
+
+    @Command(name = "status", description = "Show the processes, addresses and credentials. Works with nodes down.")
+    void showStatus(@Mixin DirectoryOption options) {
+        printStatus(openCluster(options));
+    }
+
+    @Command(name = "stop", description = "Stop all nodes and keep their data.")
+    void stopCluster(@Mixin DirectoryOption options) {
+        LocalCluster cluster = openCluster(options);
+        cluster.stop();
+        printStatus(cluster);
+    }
+
+    @Command(name = "kill", description = "Crash nodes with SIGKILL.")
+    void killTarget(@Mixin TargetOptions options) {
+        openCluster(options).kill(options.target);
+        printTarget(options);
+    }
+
+    @Command(name = "pause", description = "Freeze nodes with SIGSTOP. Their connections go silent.")
+    void pauseTarget(@Mixin TargetOptions options) {
+        openCluster(options).pause(options.target);
+        printTarget(options);
+    }
+
+    @Command(name = "resume", description = "Continue paused nodes.")
+    void resumeTarget(@Mixin TargetOptions options) {
+        openCluster(options).resume(options.target);
+        printTarget(options);
+    }
+
+    @Command(name = "restart", description = "Kill nodes if they run, start them, and return once they listen.")
+    void restartTarget(@Mixin TargetOptions options) throws IOException {
+        openCluster(options).restart(options.target);
+        printTarget(options);
+    }
+
+    @Command(
+            name = "wipe",
+            description = "Kill nodes, destroy their data and retire their disks. After 'restart' they rebuild from"
+                    + " both other regions.")
+    void wipeTarget(@Mixin TargetOptions options) throws IOException {
+        openCluster(options).wipe(options.target);
+        printTarget(options);
+    }
+
+    private LocalCluster openCluster(DirectoryOption options) {
+        return LocalCluster.open(options.root, console::printProgress);
+    }
+
+    private void printStatus(LocalCluster cluster) {
+        LocalStatus status = cluster.getStatus();
+        console.printResult(status, () -> formatNodes(status.nodes()));
+    }
+
+    private void printTarget(TargetOptions options) {
+        LocalCluster cluster = openCluster(options);
+        List<String> names = cluster.listNodeNames(options.target);
+        List<LocalStatus.Node> nodes = cluster.getStatus().nodes().stream()
+                .filter(node -> names.contains(node.name()))
+                .toList();
+        console.printResult(new TargetResult(nodes), () -> formatNodes(nodes));
+    }
+
+    private static Table formatNodes(List<LocalStatus.Node> nodes) {
+        Table table = new Table("NODE", "REGION", "STATE", "PID", "REPLICAS", "ENDPOINT", "HTTP");
+        for (LocalStatus.Node node : nodes) {
+            table.addRow(
+                    node.name(),
+                    node.region(),
+                    node.state(),
+                    Objects.toString(node.pid(), "-"),
+                    node.replicaCount(),
+                    node.endpoint(),
+                    node.httpUrl());
+        }
+        return table;
+    }
+
+    private static String formatExamples(LocalCluster cluster, LocalStatus status) {
+        LocalStatus.Node node = status.nodes().getFirst();
+        CredentialFiles files = cluster.getDirectory().getCredentialFiles(node.region(), Role.APP);
+        return """
+                The cluster is serving. Create a customer, pay in 500 and read the balance:
+
+                  api() { curl -sS -w '\\n' --cacert %s --cert %s --key %s "$@"; }
+                  C=%s/v1/customers/%s:alice
+                  api -X PUT $C -d '{"home": "%s"}'
+                  api $C/transactions -H 'Idempotency-Key: payment-1' \\
+                    -d '{"operations": [{"op": "add", "key": "balance", "amount": 500}]}'
+                  api $C/records/balance
+
+                Stop it with: bin/domicile local stop --dir %s
+                """.formatted(
+                        quoteForShell(files.ca()),
+                        quoteForShell(files.cert()),
+                        quoteForShell(files.key()),
+                        node.httpUrl(),
+                        node.jurisdiction(),
+                        node.region(),
+                        quoteForShell(status.directory()));
+    }
+
+    private static String quoteForShell(Path path) {
+        String text = path.toString();
+        return text.matches("[A-Za-z0-9/._-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
+    }
+}

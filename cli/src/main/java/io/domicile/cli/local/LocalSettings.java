@@ -1,0 +1,111 @@
+package io.domicile.cli.local;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.domicile.cli.console.CommandException;
+import java.io.File;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * The resources of a local cluster. They are recorded at creation, so that a node restarted by a process on other
+ * CPUs, such as the load generator, gets the same ones.
+ *
+ * @param cpuList the CPU set, in the list format of taskset
+ * @param cpuCount the size of that set, or the cgroup's CPU quota if that is lower
+ * @param memoryMib the machine's memory, or the cgroup's limit if that is lower
+ * @param javaOptions additional JVM options of the nodes, separated by spaces
+ */
+record LocalSettings(
+        int formatVersion, LocalOptions options, String cpuList, int cpuCount, long memoryMib, String javaOptions) {
+    static final String JAVA_OPTIONS_VARIABLE = "DOMICILE_NODE_JAVA_OPTIONS";
+
+    private static final int FORMAT_VERSION = 1;
+    private static final String CPU_LIST_PREFIX = "Cpus_allowed_list:";
+
+    // Half of the memory stays free for the page cache, the load generator and other clusters.
+    private static final int HEAP_PERCENT = 35;
+    private static final int STORE_PERCENT = 15;
+    private static final long MIN_HEAP_MIB = 384;
+    private static final long MAX_HEAP_MIB = 16_384;
+    private static final long MIN_STORE_MIB = 64;
+
+    /** Named, not referenced, because the main class depends on this package. */
+    private static final String MAIN_CLASS = "io.domicile.cli.Main";
+
+    private static final List<String> FIXED_JAVA_OPTIONS = List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+            // A collection pause counts against the leases and against the latency of every request.
+            "-XX:+UseZGC",
+            "-XX:+ExitOnOutOfMemoryError",
+            // Dumps and the memory excerpts in crash reports would hold record contents.
+            "-XX:-HeapDumpOnOutOfMemoryError",
+            "-XX:-CreateCoredumpOnCrash",
+            "-XX:+SuppressFatalErrorMessage",
+            // The memory-mapped counters file lies outside the node's directory, and can block a safepoint on I/O.
+            "-XX:+PerfDisableSharedMem");
+
+    LocalSettings {
+        CommandException.requireArgument(
+                formatVersion == FORMAT_VERSION,
+                "format_version must be %d, not %d".formatted(FORMAT_VERSION, formatVersion));
+    }
+
+    /** Returns the resources that this process may use. */
+    static LocalSettings detect(LocalOptions options) throws IOException {
+        String cpuList = Files.readAllLines(Path.of("/proc/self/status")).stream()
+                .filter(line -> line.startsWith(CPU_LIST_PREFIX))
+                .map(line -> line.substring(CPU_LIST_PREFIX.length()).strip())
+                .findFirst()
+                .orElseThrow(() -> new IOException("/proc/self/status lacks " + CPU_LIST_PREFIX));
+        long memoryBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return new LocalSettings(
+                FORMAT_VERSION,
+                options,
+                cpuList,
+                Runtime.getRuntime().availableProcessors(),
+                memoryBytes >> 20,
+                System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, ""));
+    }
+
+    int getStoreMemoryMib() {
+        return (int) Math.max(MIN_STORE_MIB, memoryMib * STORE_PERCENT / 100 / options.getNodeCount());
+    }
+
+    /** Returns the command line of a node that runs the same code as this process. */
+    List<String> createCommand(Path configFile, Path temporaryDirectory) {
+        int nodeCount = options.getNodeCount();
+        long heapMib = Math.clamp(memoryMib * HEAP_PERCENT / 100 / nodeCount, MIN_HEAP_MIB, MAX_HEAP_MIB);
+        // Each wrapper replaces itself with the next, so the pid stays. In its own session, the node outlives the
+        // launcher and ignores its terminal.
+        List<String> command = new ArrayList<>(List.of("setsid", "prlimit", "--core=0", "taskset", "-c", cpuList));
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(FIXED_JAVA_OPTIONS);
+        command.add("-Xmx" + heapMib + "m");
+        // Without it, each JVM sizes its compiler and collector threads for the whole CPU set.
+        command.add("-XX:ActiveProcessorCount=" + Math.max(2, Math.ceilDiv(cpuCount, nodeCount)));
+        command.add("-Djava.io.tmpdir=" + temporaryDirectory);
+        Arrays.stream(System.getenv()
+                        .getOrDefault(JAVA_OPTIONS_VARIABLE, javaOptions)
+                        .split("\\s+", -1))
+                .filter(option -> !option.isEmpty())
+                .forEach(command::add);
+        command.addAll(List.of("-cp", getAbsoluteClassPath(), MAIN_CLASS, "server", "--config", configFile.toString()));
+        return command;
+    }
+
+    private static String getAbsoluteClassPath() {
+        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+                .filter(entry -> !entry.isEmpty())
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+}

@@ -1,0 +1,63 @@
+package io.domicile.cli.local;
+
+import io.domicile.cli.deploy.TopologyFile;
+import io.domicile.protocol.Topology;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Builds the topology of a local cluster: three jurisdictions of three regions, on consecutive loopback ports. */
+final class LocalTopology {
+    static final String HOST = "127.0.0.1";
+    static final int PORTS_PER_NODE = 3;
+
+    private static final List<String> JURISDICTIONS = List.of("eu", "us", "br");
+
+    /** Indexed by region within a jurisdiction. */
+    private static final int[][] DOMESTIC_ROUND_TRIP_MILLIS = {{0, 4, 10}, {4, 0, 20}, {10, 20, 0}};
+
+    /** Indexed like {@link #JURISDICTIONS}. */
+    private static final int[][] BORDER_ROUND_TRIP_MILLIS = {{0, 80, 150}, {80, 0, 120}, {150, 120, 0}};
+
+    static final int REGION_COUNT = JURISDICTIONS.size() * Topology.REGION_COUNT;
+
+    private LocalTopology() {}
+
+    static Topology create(LocalOptions options, int cpuCount) {
+        List<TopologyFile.JurisdictionEntry> jurisdictions = new ArrayList<>();
+        int port = options.basePort();
+        for (int jurisdiction = 0; jurisdiction < JURISDICTIONS.size(); jurisdiction++) {
+            List<TopologyFile.RegionEntry> regions = new ArrayList<>();
+            for (int region = 0; region < Topology.REGION_COUNT; region++) {
+                String regionName = getRegionName(jurisdiction * Topology.REGION_COUNT + region);
+                List<TopologyFile.NodeEntry> nodes = new ArrayList<>();
+                for (int index = 0; index < options.nodesPerRegion(); index++) {
+                    nodes.add(new TopologyFile.NodeEntry(regionName + "-" + index, HOST, port, null, null));
+                    port += PORTS_PER_NODE;
+                }
+                regions.add(new TopologyFile.RegionEntry(regionName, nodes));
+            }
+            jurisdictions.add(new TopologyFile.JurisdictionEntry(JURISDICTIONS.get(jurisdiction), regions));
+        }
+        int shardCount = Math.max(1, cpuCount / options.getNodeCount());
+        List<Topology.Delay> delays = options.emulateDelays() ? listDelays() : List.of();
+        return new TopologyFile(null, "local", shardCount, null, jurisdictions, delays).createTopology();
+    }
+
+    private static List<Topology.Delay> listDelays() {
+        List<Topology.Delay> delays = new ArrayList<>();
+        int size = Topology.REGION_COUNT;
+        for (int first = 0; first < REGION_COUNT; first++) {
+            for (int second = first + 1; second < REGION_COUNT; second++) {
+                int roundTripMillis = first / size == second / size
+                        ? DOMESTIC_ROUND_TRIP_MILLIS[first % size][second % size]
+                        : BORDER_ROUND_TRIP_MILLIS[first / size][second / size];
+                delays.add(new Topology.Delay(getRegionName(first), getRegionName(second), roundTripMillis));
+            }
+        }
+        return delays;
+    }
+
+    private static String getRegionName(int globalIndex) {
+        return JURISDICTIONS.get(globalIndex / Topology.REGION_COUNT) + "-" + (globalIndex % Topology.REGION_COUNT + 1);
+    }
+}

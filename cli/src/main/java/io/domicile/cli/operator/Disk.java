@@ -1,0 +1,58 @@
+package io.domicile.cli.operator;
+
+import io.domicile.client.ShardReport;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.ShardStatus;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A disk that may hold data.
+ *
+ * @param diskId 16 hexadecimal digits; unique per node
+ * @param state {@code in_use}; {@code replaced} if its node runs with another disk; {@code unreachable} if its node
+ *     does not answer; {@code retired} once every shard that answered has the operator's attestation
+ */
+record Disk(String node, String diskId, String state) {
+    static final String IN_USE = "in_use";
+    static final String RETIRED = "retired";
+
+    private record Key(String node, long diskId) {}
+
+    static List<Disk> listDisks(Topology topology, List<ShardReport> reports) {
+        Map<String, Long> currentDiskIds = new HashMap<>();
+        Map<Key, Boolean> retiredByDisk = new HashMap<>();
+        for (ShardReport report : reports) {
+            ShardStatus status = report.status().orElse(null);
+            if (status == null) {
+                continue;
+            }
+            currentDiskIds.put(report.nodeName(), status.getDiskId());
+            for (Holder holder : status.getHoldersList()) {
+                Key key = new Key(topology.getNode(holder.getNodeId()).name(), holder.getDiskId());
+                retiredByDisk.merge(key, holder.getRetired(), Boolean::logicalAnd);
+            }
+        }
+        currentDiskIds.forEach((node, diskId) -> retiredByDisk.putIfAbsent(new Key(node, diskId), false));
+        return retiredByDisk.entrySet().stream()
+                .map(entry -> {
+                    Key key = entry.getKey();
+                    Long currentDiskId = currentDiskIds.get(key.node());
+                    String state;
+                    if (entry.getValue()) {
+                        state = RETIRED;
+                    } else if (currentDiskId == null) {
+                        state = "unreachable";
+                    } else {
+                        state = currentDiskId == key.diskId() ? IN_USE : "replaced";
+                    }
+                    return new Disk(key.node(), HexFormat.of().toHexDigits(key.diskId()), state);
+                })
+                .sorted(Comparator.comparing(Disk::node).thenComparing(Disk::diskId))
+                .toList();
+    }
+}

@@ -1,0 +1,73 @@
+package io.domicile.cli.operator;
+
+import io.domicile.cli.connection.Router;
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.Console;
+import io.domicile.cli.health.JurisdictionHealth;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
+import io.domicile.client.Move;
+import io.domicile.client.ShardReport;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * The shard reports of one jurisdiction.
+ *
+ * @param reports empty if no node answered
+ */
+record JurisdictionReports(JurisdictionHealth health, List<ShardReport> reports) {
+    /** Asks the selected jurisdictions concurrently, so that a silent one delays the command by one timeout only. */
+    static List<JurisdictionReports> fetchAll(Router router) {
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<CompletableFuture<JurisdictionReports>> futures = router.listSelectedJurisdictions().stream()
+                    .map(name -> CompletableFuture.supplyAsync(() -> fetch(router, name), executor))
+                    .toList();
+            return futures.stream().map(CompletableFuture::join).toList();
+        }
+    }
+
+    /** Like {@link #fetchAll}, for a list that only the nodes know: it warns of gaps, and fails if none answered. */
+    static List<JurisdictionReports> fetchForListing(Router router, Console console) {
+        List<JurisdictionReports> all = fetchAll(router);
+        requireAnswer(all);
+        all.stream()
+                .filter(each -> !each.health.serving())
+                .forEach(each -> console.printProgress(
+                        "warning: jurisdiction " + each.health.name() + " is not serving; the list may be incomplete"));
+        return all;
+    }
+
+    /** Fails unless at least one shard answered. */
+    static void requireAnswer(List<JurisdictionReports> all) {
+        if (all.stream()
+                .flatMap(each -> each.reports.stream())
+                .noneMatch(report -> report.status().isPresent())) {
+            throw new CommandException(CommandException.UNAVAILABLE, "no node answered");
+        }
+    }
+
+    static JurisdictionReports fetch(Router router, String jurisdiction) {
+        List<ShardReport> reports;
+        try {
+            reports = router.getClient(jurisdiction).asBlocking().getShardReports();
+        } catch (DomicileException e) {
+            if (e.getCode() != ErrorCode.UNAVAILABLE) {
+                throw e;
+            }
+            reports = List.of();
+        }
+        return new JurisdictionReports(JurisdictionHealth.create(router.getTopology(), jurisdiction, reports), reports);
+    }
+
+    /** Returns the unfinished moves whose source is this jurisdiction, oldest first. */
+    List<Move> listMoves() {
+        return reports.stream()
+                .flatMap(report -> report.moves().stream())
+                .sorted(Comparator.comparingLong(Move::startedAtMillis))
+                .toList();
+    }
+}

@@ -1,0 +1,54 @@
+package io.domicile.cli.operator;
+
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.CommandFiles;
+import io.domicile.cli.console.Console;
+import io.domicile.client.BlockingClient;
+import io.domicile.client.Move;
+import io.domicile.server.json.MoveJson;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of every command whose result is one move. A picocli mixin. */
+public final class MoveOptions {
+    @Option(names = "--wait", description = "Return only once the move is done or aborted.")
+    private boolean shouldWait;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "SECONDS",
+            defaultValue = "600",
+            description = "Stop waiting after this time; the move goes on. Default: ${DEFAULT-VALUE}.")
+    private int timeoutSeconds;
+
+    @Option(
+            names = "--receipt",
+            paramLabel = "FILE",
+            description = "Write the erasure receipt to this file. Implies --wait.")
+    private @Nullable Path receiptFile;
+
+    /** Like {@link #printMove}, and fails if the move has been aborted. */
+    public void printStartedMove(Console console, BlockingClient source, Move move) {
+        if (printMove(console, source, move).state() == Move.State.ABORTED) {
+            throw new CommandException("move_aborted", "move " + move.moveId() + " was aborted; the customer stays");
+        }
+    }
+
+    /** Waits if asked to, prints the move and writes its receipt. Returns the status that it printed. */
+    Move printMove(Console console, BlockingClient source, Move move) {
+        Move latest = shouldWait || receiptFile != null
+                ? MoveWaiter.waitUntilFinished(source, move, Duration.ofSeconds(timeoutSeconds), console::printProgress)
+                : move;
+        MoveJson json = MoveJson.of(latest);
+        console.printResult(json, () -> MoveWaiter.describeMove(latest));
+        if (receiptFile != null) {
+            if (json.receipt() == null) {
+                throw new CommandException("move_aborted", "move " + move.moveId() + " was aborted and has no receipt");
+            }
+            CommandFiles.writeJson(receiptFile, json.receipt());
+        }
+        return latest;
+    }
+}

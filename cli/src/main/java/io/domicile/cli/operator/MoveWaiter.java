@@ -1,0 +1,60 @@
+package io.domicile.cli.operator;
+
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.Polling;
+import io.domicile.cli.console.ProgressThrottle;
+import io.domicile.client.BlockingClient;
+import io.domicile.client.DomicileException;
+import io.domicile.client.Move;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Follows a move at its source. */
+public final class MoveWaiter {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    private final BlockingClient source;
+    private final ProgressThrottle throttle;
+    private Move move;
+
+    private MoveWaiter(BlockingClient source, Move move, Consumer<String> progress) {
+        this.source = source;
+        this.move = move;
+        this.throttle = new ProgressThrottle(progress);
+    }
+
+    /** Returns the move in state done or aborted. It waits through outages, until {@code timeout}. */
+    public static Move waitUntilFinished(
+            BlockingClient source, Move move, Duration timeout, Consumer<String> progress) {
+        MoveWaiter waiter = new MoveWaiter(source, move, progress);
+        if (!move.state().isFinished() && !Polling.waitUntil(timeout, POLL_INTERVAL, waiter::pollMove)) {
+            throw new CommandException(
+                    "timeout",
+                    "stopped waiting after %d s; %s".formatted(timeout.toSeconds(), describeMove(waiter.move)));
+        }
+        return waiter.move;
+    }
+
+    static String describeMove(Move move) {
+        return "%s %s%s: %s%s"
+                .formatted(
+                        move.destinationHome().isPresent() ? "move" : "erasure",
+                        move.moveId(),
+                        move.destinationHome().map(home -> " to " + home).orElse(""),
+                        move.state().getStateName(),
+                        move.waitingFor().isEmpty() ? "" : ", waiting for " + String.join(", ", move.waitingFor()));
+    }
+
+    private boolean pollMove() {
+        try {
+            move = source.getMove(move.moveId());
+            throttle.reportProgress(() -> describeMove(move));
+        } catch (DomicileException e) {
+            if (!e.isRetryable()) {
+                throw e;
+            }
+            throttle.reportProgress(() -> "move " + move.moveId() + ": retrying after " + e.getMessage());
+        }
+        return move.state().isFinished();
+    }
+}

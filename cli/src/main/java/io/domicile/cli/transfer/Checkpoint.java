@@ -1,0 +1,55 @@
+package io.domicile.cli.transfer;
+
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.CommandFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far an import or export has come. Its counts include earlier runs.
+ *
+ * @param lineCount the input lines that are finished
+ * @param inputChecksum of those lines
+ * @param rejectedCount the finished lines that were reported as errors
+ * @param outputBytes the size of an export's output after those lines
+ */
+record Checkpoint(
+        int formatVersion,
+        String clusterId,
+        long lineCount,
+        long inputChecksum,
+        long recordCount,
+        long rejectedCount,
+        long outputBytes) {
+    private static final int FORMAT_VERSION = 1;
+
+    /** Returns the checkpoint in {@code file}, or an empty one, and advances {@code input} to it. */
+    static Checkpoint resume(@Nullable Path file, String clusterId, LineReader input) throws IOException {
+        if (file == null || !Files.exists(file)) {
+            return new Checkpoint(FORMAT_VERSION, clusterId, 0, 0, 0, 0, 0);
+        }
+        Checkpoint saved = CommandFiles.readJson(file, Checkpoint.class);
+        input.skipLines(saved.lineCount);
+        CommandException.requireArgument(
+                saved.formatVersion == FORMAT_VERSION
+                        && saved.clusterId.equals(clusterId)
+                        && saved.lineCount == input.getLineCount()
+                        && saved.inputChecksum == input.getChecksum(),
+                "checkpoint " + file + " belongs to another cluster or input; delete it to start from the beginning");
+        return saved;
+    }
+
+    /** Returns this checkpoint at a later input position, with the counts of the lines between added. */
+    Checkpoint advance(long newLineCount, long newChecksum, long records, long rejections, long bytes) {
+        return new Checkpoint(
+                formatVersion,
+                clusterId,
+                newLineCount,
+                newChecksum,
+                recordCount + records,
+                rejectedCount + rejections,
+                outputBytes + bytes);
+    }
+}

@@ -1,0 +1,119 @@
+package io.domicile.cli.transfer;
+
+import static io.domicile.cli.console.CommandException.requireArgument;
+
+import io.domicile.cli.connection.ConnectionOptions;
+import io.domicile.cli.connection.Router;
+import io.domicile.cli.console.Console;
+import io.domicile.protocol.Role;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code export} command. */
+@Command(
+        name = "export",
+        description = "Write customers' records as JSON Lines, in the format of 'import'.",
+        footer = {"", "Each page of up to 10,000 records or 1 MiB is one consistent read."})
+public final class ExportCommand implements Callable<Integer> {
+    private static final int MAX_LINE_BYTES = 4096;
+    private static final int BUFFER_BYTES = 1 << 20;
+
+    private final Console console;
+
+    @Parameters(paramLabel = "CUSTOMER", arity = "0..*", description = "Customer ids.")
+    private List<String> customerIds = new ArrayList<>();
+
+    @Option(
+            names = "--customers-from",
+            paramLabel = "FILE",
+            description = "Read the customer ids from a file, one per line; - for stdin.")
+    private @Nullable Path customersFile;
+
+    @Option(names = "--file", paramLabel = "FILE", description = "Write to this new file instead of stdout.")
+    private @Nullable Path outputFile;
+
+    @Option(
+            names = "--checkpoint",
+            paramLabel = "FILE",
+            description = "With --file: save progress in this file, and resume from it if it exists.")
+    private @Nullable Path checkpointFile;
+
+    @Mixin
+    private ConnectionOptions connection;
+
+    public ExportCommand(Console console) {
+        this.console = console;
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        requireArgument(
+                customerIds.isEmpty() != (customersFile == null), "give either customer ids or --customers-from");
+        requireArgument(checkpointFile == null || outputFile != null, "--checkpoint needs --file");
+        boolean resuming = checkpointFile != null && Files.exists(checkpointFile);
+        requireArgument(
+                outputFile == null || resuming || !Files.exists(outputFile),
+                outputFile + " already exists and is never overwritten");
+        try (InputStream stream = openCustomerIds();
+                Router router = connection.connect(Role.APP, TransferProgress::configureClient);
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            LineReader input = new LineReader(stream, MAX_LINE_BYTES);
+            TransferProgress progress = new TransferProgress(
+                    console, "exported", checkpointFile, router.getTopology().clusterId(), input);
+            try (OutputStream output = new BufferedOutputStream(openOutput(progress), BUFFER_BYTES)) {
+                new Exporter(router, executor, output, progress).exportCustomers(input);
+            }
+            if (outputFile == null) {
+                console.printProgress(progress.formatSummary());
+            } else {
+                console.printResult(progress.getSummary(), progress::formatSummary);
+            }
+            progress.requireNoRejection();
+        }
+        return ExitCode.OK;
+    }
+
+    private InputStream openCustomerIds() throws IOException {
+        return customersFile != null
+                ? console.openInput(customersFile)
+                : new ByteArrayInputStream(String.join("\n", customerIds).getBytes(StandardCharsets.UTF_8));
+    }
+
+    private OutputStream openOutput(TransferProgress progress) throws IOException {
+        if (outputFile == null) {
+            return console.getOutput();
+        }
+        long savedBytes = progress.getCheckpoint().outputBytes();
+        requireArgument(
+                savedBytes == 0 || Files.size(outputFile) >= savedBytes,
+                "%s is shorter than the %d bytes that its checkpoint records".formatted(outputFile, savedBytes));
+        // A checkpoint must not be durable before the bytes that it counts.
+        FileChannel channel = FileChannel.open(
+                outputFile,
+                Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.DSYNC),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        return Channels.newOutputStream(channel.truncate(savedBytes).position(savedBytes));
+    }
+}

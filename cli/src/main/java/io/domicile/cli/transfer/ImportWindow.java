@@ -1,0 +1,148 @@
+package io.domicile.cli.transfer;
+
+import static io.domicile.cli.console.CommandException.requireArgument;
+
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.Problems;
+import io.domicile.client.Contents;
+import io.domicile.client.DomicileException;
+import io.domicile.client.Operation;
+import io.domicile.protocol.Limits;
+import io.domicile.server.json.StrictJson;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive input lines, parsed and grouped into transactions. A key occurs once per customer, with the value of
+ * its last line, so the batches may be written in any order.
+ *
+ * @param lineCount the input position after the window
+ * @param inputChecksum the input's checksum at that position
+ */
+record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCount, long inputChecksum) {
+    /** A value of the largest size fits even if every byte is a six-character escape. */
+    static final int MAX_LINE_BYTES = 7 * Limits.MAX_VALUE_BYTES;
+
+    private static final int MAX_WINDOW_LINES = 32_768;
+    private static final int MAX_WINDOW_BYTES = 32 << 20;
+    private static final int BATCH_BYTES = 512 << 10;
+
+    /** The customer of a line, and its {@code home} field. */
+    record Target(String customerId, @Nullable String home) {}
+
+    /** One transaction. {@code operations} is empty if the lines only create the customer. */
+    record Batch(Target target, List<Operation> operations, List<Long> lineNumbers) {}
+
+    /** A valid line. Its operation is null if it only creates the customer. */
+    private record Entry(
+            Target target, long lineNumber, @Nullable Operation operation, int byteCount) {}
+
+    private static final class CustomerLines {
+        final List<Entry> creations = new ArrayList<>();
+        final Map<String, Entry> entriesByKey = new LinkedHashMap<>();
+    }
+
+    /** Reads the next window. At the end of the input, it has no batch and no rejection. */
+    static ImportWindow read(LineReader input) throws IOException {
+        Map<String, CustomerLines> customers = new LinkedHashMap<>();
+        List<Rejection> rejections = new ArrayList<>();
+        long byteCount = 0;
+        for (int count = 0; count < MAX_WINDOW_LINES && byteCount < MAX_WINDOW_BYTES; count++) {
+            LineReader.Line line = input.readLine();
+            if (line == null) {
+                break;
+            }
+            try {
+                byteCount += addLine(line, customers);
+            } catch (CommandException | DomicileException | IllegalArgumentException e) {
+                rejections.add(new Rejection(line.number(), Problems.create(e)));
+            }
+        }
+        List<Batch> batches = new ArrayList<>();
+        for (CustomerLines lines : customers.values()) {
+            Stream.concat(lines.creations.stream(), lines.entriesByKey.values().stream())
+                    .collect(Collectors.groupingBy(Entry::target, LinkedHashMap::new, Collectors.toList()))
+                    .forEach((target, entries) -> addBatches(target, entries, batches));
+        }
+        return new ImportWindow(batches, rejections, input.getLineCount(), input.getChecksum());
+    }
+
+    boolean isEmpty() {
+        return batches.isEmpty() && rejections.isEmpty();
+    }
+
+    private static int addLine(LineReader.Line line, Map<String, CustomerLines> customers) {
+        byte[] bytes = line.bytes();
+        if (bytes == null) {
+            throw new CommandException(CommandException.TOO_LARGE, "the line exceeds " + MAX_LINE_BYTES + " bytes");
+        }
+        RecordLine fields = StrictJson.parse(bytes, RecordLine.class);
+        Target target = new Target(fields.customer(), fields.home());
+        String key = fields.key();
+        if (key == null) {
+            requireArgument(fields.value() == null && fields.valueBase64() == null, "field 'key' is missing or null");
+            customers
+                    .computeIfAbsent(fields.customer(), _ -> new CustomerLines())
+                    .creations
+                    .add(new Entry(target, line.number(), null, 0));
+            return bytes.length;
+        }
+        // One bad operation would fail the other lines of its transaction, so the limits are checked here.
+        requireArgument(!key.isEmpty(), "field 'key' is empty");
+        requireSize("key", Contents.ofUtf8(key), Limits.MAX_KEY_BYTES);
+        Contents value = decodeValue(fields);
+        requireSize("value", value, Limits.MAX_VALUE_BYTES);
+        customers
+                .computeIfAbsent(fields.customer(), _ -> new CustomerLines())
+                .entriesByKey
+                .put(key, new Entry(target, line.number(), Operation.put(key, value), value.size()));
+        return bytes.length;
+    }
+
+    private static Contents decodeValue(RecordLine fields) {
+        if (fields.value() != null && fields.valueBase64() == null) {
+            return Contents.ofUtf8(fields.value());
+        }
+        if (fields.value() != null || fields.valueBase64() == null) {
+            throw CommandException.createInvalidArgument("a record needs exactly one of 'value' and 'value_base64'");
+        }
+        try {
+            return Contents.copyOf(Base64.getDecoder().decode(fields.valueBase64()));
+        } catch (IllegalArgumentException quotesContents) {
+            throw CommandException.createInvalidArgument("field 'value_base64' is not valid base64");
+        }
+    }
+
+    private static void requireSize(String name, Contents contents, int maxBytes) {
+        if (contents.size() > maxBytes) {
+            throw new CommandException(
+                    CommandException.TOO_LARGE,
+                    "the %s has %d bytes; the limit is %d".formatted(name, contents.size(), maxBytes));
+        }
+    }
+
+    private static void addBatches(Target target, List<Entry> entries, List<Batch> batches) {
+        Batch batch = new Batch(target, new ArrayList<>(), new ArrayList<>());
+        batches.add(batch);
+        long byteCount = 0;
+        for (Entry entry : entries) {
+            if (batch.operations().size() == Limits.MAX_OPERATIONS || byteCount >= BATCH_BYTES) {
+                batch = new Batch(target, new ArrayList<>(), new ArrayList<>());
+                batches.add(batch);
+                byteCount = 0;
+            }
+            if (entry.operation() != null) {
+                batch.operations().add(entry.operation());
+            }
+            batch.lineNumbers().add(entry.lineNumber());
+            byteCount += entry.byteCount();
+        }
+    }
+}

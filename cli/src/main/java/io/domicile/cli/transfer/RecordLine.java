@@ -1,0 +1,24 @@
+package io.domicile.cli.transfer;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of an import or export file. Without {@code key}, it only creates the customer.
+ *
+ * @param home where a missing customer is created; the line is never sent to another jurisdiction than this region's
+ * @param value UTF-8 text
+ * @param version written by an export and ignored by an import, because the cluster assigns versions
+ */
+record RecordLine(
+        String customer,
+        @Nullable String home,
+        @Nullable String key,
+        @Nullable String value,
+        @Nullable String valueBase64,
+        @Nullable Long version) {
+    /** Omits the contents. */
+    @Override
+    public String toString() {
+        return "RecordLine";
+    }
+}

@@ -1,0 +1,120 @@
+package io.domicile.cli.transfer;
+
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.CommandFiles;
+import io.domicile.cli.console.Console;
+import io.domicile.cli.console.ProgressThrottle;
+import io.domicile.client.ClientBuilder;
+import io.domicile.client.DomicileException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the finished lines of an import or export, reports progress and saves checkpoints. Not thread-safe. */
+final class TransferProgress {
+    /** Long enough to outlast a region loss or a move's cutover. */
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+
+    private final Console console;
+    private final String verb;
+    private final @Nullable Path checkpointFile;
+    private final ProgressThrottle throttle;
+    private final long resumedRecordCount;
+    private final long startNanos = System.nanoTime();
+    private Checkpoint checkpoint;
+
+    /** The counts include earlier runs with the same checkpoint; the time and the rate do not. */
+    record Summary(long lineCount, long recordCount, long rejectedCount, double seconds, long recordsPerSecond) {}
+
+    /** Advances {@code input} to the saved checkpoint, if there is one. */
+    TransferProgress(Console console, String verb, @Nullable Path checkpointFile, String clusterId, LineReader input)
+            throws IOException {
+        this.console = console;
+        this.verb = verb;
+        this.checkpointFile = checkpointFile;
+        this.throttle = new ProgressThrottle(console::printProgress);
+        this.checkpoint = Checkpoint.resume(checkpointFile, clusterId, input);
+        this.resumedRecordCount = checkpoint.recordCount();
+        if (checkpoint.lineCount() > 0) {
+            console.printProgress("resuming after line " + checkpoint.lineCount());
+        }
+        // Saving now finds an unwritable file before any work, and makes a failure in the first lines resumable.
+        saveCheckpoint();
+    }
+
+    static ClientBuilder configureClient(ClientBuilder builder) {
+        return builder.setRequestTimeout(REQUEST_TIMEOUT);
+    }
+
+    Checkpoint getCheckpoint() {
+        return checkpoint;
+    }
+
+    /** Records that all lines up to {@code lineCount} are finished. The other counts are those since the last call. */
+    void finishLines(long lineCount, long checksum, long recordCount, List<Rejection> rejections, long outputBytes) {
+        rejections.forEach(rejection -> rejection.print(console));
+        checkpoint = checkpoint.advance(lineCount, checksum, recordCount, rejections.size(), outputBytes);
+        saveCheckpoint();
+        reportProgress(0);
+    }
+
+    /** Reports progress, counting {@code unfinishedRecordCount} records of lines that are not finished yet. */
+    void reportProgress(long unfinishedRecordCount) {
+        throttle.reportProgress(() -> String.format(
+                Locale.ROOT,
+                "%s %,d records, up to line %,d",
+                verb,
+                checkpoint.recordCount() + unfinishedRecordCount,
+                checkpoint.lineCount()));
+    }
+
+    /** Returns the failure of a transfer that {@code cause} ends, with the way to continue. */
+    CommandException createInterruption(DomicileException cause) {
+        return new CommandException(
+                cause.getCode().getCodeName(),
+                "%s; the first %d lines are finished; repeat the command%s"
+                        .formatted(
+                                cause.getDetail(),
+                                checkpoint.lineCount(),
+                                checkpointFile == null ? ", with --checkpoint to make it resumable" : " to resume"),
+                cause);
+    }
+
+    Summary getSummary() {
+        double seconds = (System.nanoTime() - startNanos) / 1e9;
+        return new Summary(
+                checkpoint.lineCount(),
+                checkpoint.recordCount(),
+                checkpoint.rejectedCount(),
+                seconds,
+                Math.round((checkpoint.recordCount() - resumedRecordCount) / seconds));
+    }
+
+    String formatSummary() {
+        Summary summary = getSummary();
+        return String.format(
+                Locale.ROOT,
+                "%s %,d records in %.1f s (%,d per second)",
+                verb,
+                summary.recordCount(),
+                summary.seconds(),
+                summary.recordsPerSecond());
+    }
+
+    void requireNoRejection() {
+        if (checkpoint.rejectedCount() > 0) {
+            throw new CommandException(
+                    Rejection.LINES_REJECTED,
+                    "%d of %d lines were rejected".formatted(checkpoint.rejectedCount(), checkpoint.lineCount()));
+        }
+    }
+
+    private void saveCheckpoint() {
+        if (checkpointFile != null) {
+            CommandFiles.writeJson(checkpointFile, checkpoint);
+        }
+    }
+}

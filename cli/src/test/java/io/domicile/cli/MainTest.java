@@ -1,0 +1,111 @@
+package io.domicile.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.domicile.cli.console.Console;
+import io.domicile.protocol.Json;
+import io.domicile.protocol.Limits;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MainTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "demo",
+                "local start",
+                "local wipe",
+                "init",
+                "server",
+                "cert issue",
+                "customer create",
+                "customer move",
+                "get",
+                "put",
+                "delete",
+                "scan",
+                "txn",
+                "import",
+                "export",
+                "status",
+                "node list",
+                "disk retire",
+                "move show",
+                "receipt verify",
+                "bench"
+            })
+    void printsHelpWithOutputOption(String command) {
+        CommandResult result = CommandResult.runCommand((Object[]) (command + " --help").split(" "));
+
+        assertThat(result.assertSuccess().output()).contains("Usage: domicile " + command, "--output");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--output json local status", "local --output json status", "local status -o json"})
+    void printsErrorAsJsonForAnyOptionPosition(String command) throws IOException {
+        CommandResult result = CommandResult.runCommand((Object[]) (command + " --dir " + directory).split(" "));
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.output()).isEmpty();
+        JsonNode error = Json.createMapper().readTree(result.errorOutput());
+        assertThat(error.get("code").asText()).isEqualTo("invalid_argument");
+        assertThat(error.get("detail").asText()).contains("holds no cluster");
+        assertThat(error.get("retryable").asBoolean()).isFalse();
+    }
+
+    @Test
+    void exitsWithTwoOnSyntaxError() {
+        CommandResult result = CommandResult.runCommand("get", "eu:1");
+
+        assertThat(result.exitCode()).isEqualTo(2);
+        result.assertFailure("invalid_argument", "KEY");
+        assertThat(CommandResult.runCommand("local").exitCode()).isEqualTo(2);
+    }
+
+    @Test
+    void refusesArgumentWithReplacementCharacter() {
+        CommandResult.runCommand("put", "eu:1", "key", Character.toString(0xFFFD), "--dir", directory)
+                .assertFailure("invalid_argument", "not valid text");
+    }
+
+    @Test
+    void refusesIncompleteOrConflictingConnectionOptions() {
+        CommandResult.runCommand("get", "eu:1", "key").assertFailure("invalid_argument", "--dir, or with all of");
+        CommandResult.runCommand("get", "eu:1", "key", "--dir", directory, "--cert", "app.pem")
+                .assertFailure("invalid_argument", "--cert cannot be combined with --dir");
+    }
+
+    @Test
+    void refusesOversizedValueBeforeConnecting() throws IOException {
+        Path file = Files.write(directory.resolve("value"), new byte[Limits.MAX_VALUE_BYTES + 1]);
+
+        CommandResult.runCommand("put", "eu:1", "key", "--file", file).assertFailure("too_large", "4194304");
+    }
+
+    @Test
+    void namesMalformedOperationBeforeConnecting() {
+        CommandResult.runCommand("txn", "eu:1", "{\"operations\": [{\"op\": \"add\", \"key\": \"balance\"}]}")
+                .assertFailure("invalid_argument", "operation 0: add needs amount");
+    }
+
+    @Test
+    void refusesMoveWithoutReceipt() throws IOException {
+        Path file = Files.writeString(directory.resolve("move.json"), "{\"state\": \"erasing\", \"receipt\": null}");
+
+        CommandResult.runCommand("receipt", "verify", file).assertFailure("invalid_receipt", "has no receipt");
+    }
+
+    @Test
+    void escapesControlCharactersInStoredText() {
+        assertThat(Console.escapeControlCharacters("a\n\033[2Jé")).isEqualTo("a\\x0a\\x1b[2Jé");
+    }
+}

@@ -1,0 +1,176 @@
+package io.domicile.cli.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.domicile.cli.CommandResult;
+import io.domicile.cli.console.CommandFiles;
+import io.domicile.protocol.Topology;
+import io.domicile.server.NodeConfig;
+import io.domicile.server.pki.Credential;
+import io.domicile.server.pki.PemFiles;
+import io.domicile.storage.DataDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The hosts are documentation addresses. No test here opens a connection. */
+class DeployCommandsTest {
+    private static final String TOPOLOGY = """
+            {"name": "bank", "shard_count": 1, "jurisdictions": [{"name": "ch", "regions": [
+              {"name": "zurich", "nodes": [{"name": "zrh-0", "host": "192.0.2.1"}]}, // a comment
+              {"name": "geneva", "nodes": [{"name": "gva-0", "host": "192.0.2.2"}]},
+              {"name": "bern", "nodes": [{"name": "brn-0", "host": "brn.example", "port": 9000}]},
+            ]}]}
+            """;
+
+    @TempDir
+    Path directory;
+
+    private Path root;
+    private Path configFile;
+
+    @BeforeEach
+    void resolvePaths() {
+        root = directory.resolve("cluster");
+        configFile = root.resolve("nodes/zrh-0/node.json");
+    }
+
+    @Test
+    void initWritesSelfContainedNodeDirectories() throws Exception {
+        JsonNode result = runInit(Character.toString(0xFEFF) + TOPOLOGY.replace("\n", "\r\n"), "json")
+                .parseOutput();
+        Path movedDirectory = Files.move(root.resolve("nodes/brn-0"), directory.resolve("moved"));
+
+        assertThat(result.get("cluster_id").asText()).startsWith("bank-");
+        assertThat(result.get("partition_count").asInt()).isEqualTo(4);
+        NodeConfig config = NodeConfig.read(movedDirectory.resolve("node.json"));
+        assertThat(CommandFiles.readJson(config.topologyFile(), Topology.class).findNode("brn-0"))
+                .contains(new Topology.Node(2, "brn-0", "brn.example", 9000, 9002, 9001));
+        Credential credential = Credential.read(config.certFile(), config.keyFile());
+        credential
+                .certificate()
+                .verify(PemFiles.readCertificate(config.caFile()).getPublicKey());
+        assertThat(credential.toString()).contains("ST=ch", "L=bern", "OU=node", "CN=brn-0");
+        assertThat(Files.getPosixFilePermissions(config.clusterSecretFile()))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThat(movedDirectory.resolve("ca.key")).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"name": "bern"     | //                     | needs exactly 3
+            192.0.2.2           | 192.0.2.1              | 192.0.2.1:7100 is used twice
+            brn.example         | 192.0.2.1              | is in regions zurich and bern
+            192.0.2.2           | localhost              | loopback host
+            192.0.2.2           | 0.0.0.0                | must be the DNS name or IP address
+            gva-0               | zrh-0                  | is used twice
+            gva-0               | ../gva                 | lowercase letters
+            9000                | 65535                  | must be from 1 to 65535
+            "shard_count": 1    | "shard_count": 0       | shard_count must be from 1
+            "shard_count": 1    | "partition_count": 3   | partition_count must be from 4
+            "shard_count": 1    | "shards": 1            | unknown field 'shards'
+            "host": "192.0.2.1" | "port": 1              | nodes[0].host' is missing
+            "geneva",           | "geneva"               | line 3
+            """)
+    void initRefusesTopologyAndWritesNothing(String original, String replacement, String expectedDetail)
+            throws IOException {
+        runInit(TOPOLOGY.replace(original, replacement), "text").assertFailure("invalid_argument", expectedDetail);
+
+        assertThat(root).doesNotExist();
+    }
+
+    @Test
+    void initNeverOverwrites() throws IOException {
+        runInit(TOPOLOGY, "text").assertSuccess();
+        String key = Files.readString(root.resolve("authorities/ch/ca.key"));
+
+        runInit(TOPOLOGY, "text").assertFailure("invalid_argument", "never overwritten");
+
+        assertThat(root.resolve("authorities/ch/ca.key")).hasContent(key);
+    }
+
+    @Test
+    void firstStartNeedsBootstrapOrRestored() throws IOException {
+        runInit(TOPOLOGY, "text").assertSuccess();
+
+        assertThatThrownBy(() -> new FirstStart(configFile).prepareDataDirectory(false, false))
+                .hasMessageContaining("add --bootstrap");
+        assertThat(configFile.resolveSibling("data")).doesNotExist();
+    }
+
+    @Test
+    void bootstrapFormatsOnlyOnce() throws IOException {
+        runInit(TOPOLOGY, "text").assertSuccess();
+        Path dataDirectory = configFile.resolveSibling("data");
+
+        new FirstStart(configFile).prepareDataDirectory(true, false);
+        assertThat(DataDirectory.readDiskId(dataDirectory)).hasValue(DataDirectory.INITIAL_DISK_ID);
+
+        CommandFiles.clearDirectory(dataDirectory);
+        new FirstStart(configFile).prepareDataDirectory(true, false);
+        assertThat(dataDirectory).isEmptyDirectory();
+    }
+
+    @Test
+    void restoredNodeIsNeverFormatted() throws IOException {
+        runInit(TOPOLOGY, "text").assertSuccess();
+
+        new FirstStart(configFile).prepareDataDirectory(false, true);
+        new FirstStart(configFile).prepareDataDirectory(true, false);
+
+        assertThat(configFile.resolveSibling("data")).doesNotExist();
+    }
+
+    @Test
+    void certIssueWritesCredentialOnce() throws Exception {
+        runInit(TOPOLOGY, "text").assertSuccess();
+        Path outputDirectory = directory.resolve("issued");
+        Object[] command = {
+            "cert",
+            "issue",
+            "--dir",
+            root,
+            "--role",
+            "admin",
+            "--name",
+            "ada",
+            "--region",
+            "geneva",
+            "--out",
+            outputDirectory
+        };
+
+        CommandResult.runCommand(command).assertSuccess();
+
+        Credential credential = Credential.read(outputDirectory.resolve("ada.pem"), outputDirectory.resolve("ada.key"));
+        credential
+                .certificate()
+                .verify(PemFiles.readCertificate(root.resolve("authorities/ch/ca.pem"))
+                        .getPublicKey());
+        assertThat(credential.toString()).contains("L=geneva", "OU=admin", "CN=ada");
+        CommandResult.runCommand(command).assertFailure("invalid_argument", "never overwritten");
+    }
+
+    @Test
+    void certIssueRefusesUnknownSubject() throws IOException {
+        runInit(TOPOLOGY, "text").assertSuccess();
+
+        CommandResult.runCommand("cert", "issue", "--dir", root, "--role", "app", "--name", "a", "--region", "rome")
+                .assertFailure("invalid_argument", "[zurich, geneva, bern]");
+        CommandResult.runCommand("cert", "issue", "--dir", root, "--role", "node", "--name", "zrh-9")
+                .assertFailure("invalid_argument", "no node 'zrh-9'");
+    }
+
+    private CommandResult runInit(String topology, String format) throws IOException {
+        Path file = Files.writeString(directory.resolve("topology.json"), topology);
+        return CommandResult.runCommand("init", "--topology", file, "--dir", root, "--output", format);
+    }
+}

@@ -1,0 +1,140 @@
+package io.domicile.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.domicile.cli.health.JurisdictionHealth;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
+import io.domicile.client.ShardReport;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.ShardStatus;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ShardReportsTest {
+    private static final Topology TOPOLOGY = new Topology(
+            "test",
+            1,
+            1,
+            List.of(new Topology.Jurisdiction(
+                    "eu",
+                    IntStream.range(0, 3)
+                            .mapToObj(index -> new Topology.Region(
+                                    "r" + index, List.of(new Topology.Node(index, "n" + index, "127.0.0.1", 1, 2, 3))))
+                            .toList())),
+            List.of());
+
+    @Test
+    void isSettledWhenEveryHomeLeads() {
+        JurisdictionHealth health = createHealth(
+                createReport(0, createStatus(0, 1, 2)),
+                createReport(1, createStatus(0, 1, 2)),
+                createReport(2, createStatus(0, 1, 2)));
+
+        assertThat(health.survivesRegionLoss()).isTrue();
+        assertThat(health.listProblems()).isEmpty();
+    }
+
+    @Test
+    void servesWithoutRedundancyAfterTakeover() {
+        JurisdictionHealth health =
+                createHealth(createReport(1, createStatus(1, 1, 2)), createReport(2, createStatus(1, 1, 2)));
+
+        assertThat(health.serving()).isTrue();
+        assertThat(health.survivesRegionLoss()).isFalse();
+        assertThat(health.listProblems()).containsExactly("n0 unreachable", "1 groups led outside their home region");
+    }
+
+    @Test
+    void ignoresUnreachableLeaderThatFollowersStillName() {
+        JurisdictionHealth health =
+                createHealth(createReport(1, createStatus(0, 1, 2)), createReport(2, createStatus(0, 1, 2)));
+
+        assertThat(health.serving()).isFalse();
+        assertThat(health.servingGroupCount()).isEqualTo(2);
+    }
+
+    @Test
+    void ignoresLeaderWithoutFollower() {
+        assertThat(createHealth(createReport(0, createStatus(0, 0, 0))).servingGroupCount())
+                .isZero();
+    }
+
+    @Test
+    void doesNotCountRecoveringReplicaAsRedundancy() {
+        ShardStatus.Builder recovering = createStatus(1, 1, 2);
+        recovering.getGroupsBuilder(0).setRecovering(true);
+
+        JurisdictionHealth health = createHealth(
+                createReport(0, recovering),
+                createReport(1, createStatus(1, 1, 2)),
+                createReport(2, createStatus(1, 1, 2)));
+
+        assertThat(health.survivesRegionLoss()).isFalse();
+        assertThat(health.listProblems()).contains("n0 recovering");
+    }
+
+    @Test
+    void reportsRefusalInsteadOfOutage() {
+        DomicileException refusal = new DomicileException(ErrorCode.PERMISSION_DENIED, "needs role admin");
+
+        assertThatThrownBy(() ->
+                        createHealth(new ShardReport("n0", "r0", 0, Optional.empty(), List.of(), Optional.of(refusal))))
+                .isSameAs(refusal);
+    }
+
+    @Test
+    void listsDiskAsRetiredOnlyIfEveryShardAgrees() {
+        ShardStatus.Builder first = ShardStatus.newBuilder()
+                .setDiskId(3)
+                .addHolders(createHolder(0, 1, true))
+                .addHolders(createHolder(0, 2, true))
+                .addHolders(createHolder(2, 1, false));
+        ShardStatus.Builder second = ShardStatus.newBuilder()
+                .setDiskId(1)
+                .addHolders(createHolder(0, 1, true))
+                .addHolders(createHolder(0, 2, false));
+
+        assertThat(Disk.listDisks(TOPOLOGY, List.of(createReport(0, first), createReport(1, second))))
+                .containsExactly(
+                        new Disk("n0", "0000000000000001", "retired"),
+                        new Disk("n0", "0000000000000002", "replaced"),
+                        new Disk("n0", "0000000000000003", "in_use"),
+                        new Disk("n1", "0000000000000001", "in_use"),
+                        new Disk("n2", "0000000000000001", "unreachable"));
+    }
+
+    private static JurisdictionHealth createHealth(ShardReport... reports) {
+        return JurisdictionHealth.create(TOPOLOGY, "eu", List.of(reports));
+    }
+
+    private static ShardStatus.Builder createStatus(int... leaderRegionByHome) {
+        ShardStatus.Builder status = ShardStatus.newBuilder();
+        for (int home = 0; home < leaderRegionByHome.length; home++) {
+            status.addGroups(GroupStatus.newBuilder()
+                    .setHome(home)
+                    .setTerm(1)
+                    .setLeaderRegion(leaderRegionByHome[home])
+                    .setCaughtUp(true));
+        }
+        return status;
+    }
+
+    private static Holder createHolder(int nodeId, long diskId, boolean retired) {
+        return Holder.newBuilder()
+                .setNodeId(nodeId)
+                .setDiskId(diskId)
+                .setRetired(retired)
+                .build();
+    }
+
+    private static ShardReport createReport(int regionIndex, ShardStatus.Builder status) {
+        return new ShardReport(
+                "n" + regionIndex, "r" + regionIndex, 0, Optional.of(status.build()), List.of(), Optional.empty());
+    }
+}

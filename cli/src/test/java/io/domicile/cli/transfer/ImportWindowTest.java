@@ -1,0 +1,132 @@
+package io.domicile.cli.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.domicile.cli.console.CommandFiles;
+import io.domicile.protocol.Limits;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ImportWindowTest {
+    private static final String VALID_LINE = createLine("a", "1");
+
+    @Test
+    void acceptsByteOrderMarkCrlfAndBlankLines() throws IOException {
+        ImportWindow window =
+                readWindow(Character.toString(0xFEFF) + VALID_LINE + "\r\n\r\n \t\n" + createLine("b", "2"));
+
+        assertThat(window.rejections()).isEmpty();
+        assertThat(window.batches())
+                .singleElement()
+                .extracting(ImportWindow.Batch::lineNumbers)
+                .isEqualTo(List.of(1L, 4L));
+        assertThat(window.lineCount()).isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"customer": "eu:1", "key": "k", "value": "secret"                    | malformed JSON
+            {"key": "k", "value": "secret"}                                       | 'customer' is missing
+            {"customer": "eu:1", "value": "secret"}                               | 'key' is missing
+            {"customer": "eu:1", "key": "", "value": "secret"}                    | 'key' is empty
+            {"customer": "eu:1", "key": "secret"}                                 | exactly one of
+            {"customer": "eu:1", "key": "k", "value": "secret", "value_base64": ""} | exactly one of
+            {"customer": "eu:1", "key": "k", "value_base64": "secret!"}           | not valid base64
+            {"customer": "eu:1", "key": "secret", "value": 5}                     | must be a string
+            {"customer": "eu:1", "key": "\\ud800", "value": "secret"}             | unpaired surrogate
+            """)
+    void rejectsOnlyTheBadLineAndQuotesNoContents(String line, String expectedDetail) throws IOException {
+        ImportWindow window = readWindow(VALID_LINE + "\n" + line + "\n" + createLine("b", "2"));
+
+        assertThat(window.rejections()).singleElement().satisfies(rejection -> {
+            assertThat(rejection.lineNumber()).isEqualTo(2);
+            assertThat(rejection.error().detail()).contains(expectedDetail).doesNotContain("secret");
+        });
+        assertThat(window.batches().getFirst().lineNumbers()).containsExactly(1L, 3L);
+    }
+
+    @Test
+    void rejectsOversizedKeyValueAndLine() throws IOException {
+        ImportWindow window = readWindow(String.join(
+                "\n",
+                createLine("k".repeat(Limits.MAX_KEY_BYTES + 1), "1"),
+                createLine("k", "v".repeat(Limits.MAX_VALUE_BYTES + 1)),
+                "x".repeat(ImportWindow.MAX_LINE_BYTES + 1),
+                VALID_LINE));
+
+        assertThat(window.rejections())
+                .extracting(rejection -> rejection.error().code())
+                .containsExactly("too_large", "too_large", "too_large");
+        assertThat(window.batches().getFirst().lineNumbers()).containsExactly(4L);
+    }
+
+    @Test
+    void keepsLastLineOfKey() throws IOException {
+        String lineWithHome = VALID_LINE.replace("{", "{\"home\": \"eu-2\", ");
+
+        ImportWindow window = readWindow(VALID_LINE + "\n" + lineWithHome);
+
+        assertThat(window.batches()).singleElement().satisfies(batch -> {
+            assertThat(batch.target().home()).isEqualTo("eu-2");
+            assertThat(batch.lineNumbers()).containsExactly(2L);
+        });
+    }
+
+    @Test
+    void splitsCustomerAtOperationLimit() throws IOException {
+        ImportWindow window = readWindow(IntStream.range(0, 300)
+                .mapToObj(index -> createLine("key" + index, "1"))
+                .collect(Collectors.joining("\n")));
+
+        assertThat(window.batches())
+                .extracting(batch -> batch.operations().size())
+                .containsExactly(128, 128, 44);
+    }
+
+    @Test
+    void refusesUtf16Input() {
+        LineReader input = new LineReader(new ByteArrayInputStream(VALID_LINE.getBytes(StandardCharsets.UTF_16)), 1024);
+
+        assertThatThrownBy(() -> ImportWindow.read(input)).hasMessageContaining("UTF-16");
+    }
+
+    @Test
+    void checkpointResumesOnlyItsOwnInputAndCluster(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("checkpoint");
+        LineReader firstRun = createReader("first\nsecond\nthird");
+        Checkpoint empty = Checkpoint.resume(file, "cluster", firstRun);
+        firstRun.skipLines(2);
+        CommandFiles.writeJson(file, empty.advance(firstRun.getLineCount(), firstRun.getChecksum(), 2, 0, 0));
+
+        LineReader secondRun = createReader("first\nsecond\nthird");
+        assertThat(Checkpoint.resume(file, "cluster", secondRun).recordCount()).isEqualTo(2);
+        assertThat(secondRun.readLine().bytes()).asString().isEqualTo("third");
+        assertThatThrownBy(() -> Checkpoint.resume(file, "cluster", createReader("first\nedited\nthird")))
+                .hasMessageContaining("another cluster or input");
+        assertThatThrownBy(() -> Checkpoint.resume(file, "other", createReader("first\nsecond\nthird")))
+                .hasMessageContaining("another cluster or input");
+    }
+
+    private static String createLine(String key, String value) {
+        return "{\"customer\": \"eu:1\", \"key\": \"%s\", \"value\": \"%s\"}".formatted(key, value);
+    }
+
+    private static LineReader createReader(String text) {
+        return new LineReader(
+                new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)), ImportWindow.MAX_LINE_BYTES);
+    }
+
+    private static ImportWindow readWindow(String text) throws IOException {
+        return ImportWindow.read(createReader(text));
+    }
+}
