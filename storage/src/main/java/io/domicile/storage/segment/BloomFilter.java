@@ -26,7 +26,7 @@ final class BloomFilter {
         for (int probe = 0; probe < PROBE_COUNT; probe++) {
             state = advanceState(state);
             int bitIndex = selectBit(state, sizeBytes);
-            if ((bytes[offset + (bitIndex >>> 3)] & 1 << (bitIndex & 7)) == 0) {
+            if ((bytes[offset + (bitIndex >>> 3)] & (1 << (bitIndex & 7))) == 0) {
                 return false;
             }
         }
@@ -38,6 +38,6 @@ final class BloomFilter {
     }
 
     private static int selectBit(long state, int sizeBytes) {
-        return (int) ((state >>> Integer.SIZE) * sizeBytes * Byte.SIZE >>> Integer.SIZE);
+        return (int) (((state >>> Integer.SIZE) * sizeBytes * Byte.SIZE) >>> Integer.SIZE);
     }
 }
