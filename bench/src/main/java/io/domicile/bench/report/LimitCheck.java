@@ -21,7 +21,10 @@ public final class LimitCheck {
             check.checkMaximum("catch_up_seconds", catchUp.target(), catchUp.seconds(), limits.catchUpSeconds());
         }
         check.checkMaximum(
-                "elections_without_fault", "cluster", faults.withoutFault().electionCount(), 0);
+                "elections_without_fault",
+                "cluster",
+                (double) faults.withoutFault().electionCount(),
+                0);
         check.checkMaximum(
                 "unreachable_shards_without_fault",
                 "cluster",
