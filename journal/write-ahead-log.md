@@ -74,7 +74,8 @@ makes progress, but the time to `done` grows with the data. Deleted files are no
 
 - Compaction alone leaves record keys in `MANIFEST`. With `max_manifest_file_size=1` each edit starts a new one, but from
   the state before that edit, so a purge ends with one more flush. Without that last step the byte search test fails.
-- RocksDB takes a truncated `MANIFEST` for a torn write, and silently opens an older state. The store keeps the number of
-  its last flush in a separate file, and reports damage if the database is behind it.
+- The store keeps the number of its last flush in a separate file, and reports damage if the database is behind it. I
+  added that expecting a truncated `MANIFEST` to open as an older state. That guess was wrong: RocksDB reported every cut
+  that lost data, at record boundaries too. The number stays because it exposes a database whose files are all gone.
 - The Java binding has no compaction filters, so a background scan deletes expired records.
 - The store passed 200 seeds of the model comparison. Its crash there is a close without a flush, not a power cut.

@@ -94,7 +94,7 @@ final class Database implements AutoCloseable {
         }
     }
 
-    /** RocksDB takes a truncated MANIFEST for a torn write, and opens an older state. The flush number exposes that. */
+    /** RocksDB opens an empty or older set of files without an error. The flush number exposes that. */
     private static Database openIntact(FileDisk disk, DatabaseOptions options) throws RocksDBException {
         createFile(disk, FLUSH_FILE, Long.BYTES);
         ByteBuffer expectedNumber = ByteBuffer.allocate(Long.BYTES);

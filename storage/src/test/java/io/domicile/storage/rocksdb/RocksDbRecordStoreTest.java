@@ -177,6 +177,20 @@ class RocksDbRecordStoreTest extends RecordStoreContract {
     }
 
     @Test
+    void lossOfAllDatabaseFilesIsDamage() throws IOException {
+        writeOneRecord();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "{*.sst,*.log,MANIFEST-*,CURRENT}")) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
+
+        try (RecordStore store = openStore()) {
+            assertThat(store.isDamaged()).isTrue();
+        }
+    }
+
+    @Test
     void otherFormatVersionIsRefused() throws IOException {
         writeOneRecord();
         Files.move(directory.resolve("rocksdb-format-1"), directory.resolve("rocksdb-format-2"));
