@@ -24,10 +24,7 @@ final class Router {
     private static final long MAX_OVERLOAD_BACKOFF_NANOS = MILLISECONDS.toNanos(1_000);
     private static final long TRIAL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
-    /**
-     * A dead leader is replaced within this time. Relaying sooner would leave requests waiting at a replica that
-     * forwards them to the dead node.
-     */
+    /** A dead leader is replaced within this time. Relaying sooner would queue the whole load at the other replicas. */
     private static final long RELAY_AFTER_NANOS = MILLISECONDS.toNanos(800);
 
     /** Longer than the reconnect interval, so that a call never fails on evidence that is older than the call. */
