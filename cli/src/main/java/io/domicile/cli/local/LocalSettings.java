@@ -44,6 +44,8 @@ record LocalSettings(
             "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
             // A collection pause counts against the leases and against the latency of every request.
             "-XX:+UseZGC",
+            // ZGC allocates the initial heap at once, and the default is 1/64 of the machine's memory for each node.
+            "-Xms128m",
             "-XX:+ExitOnOutOfMemoryError",
             // Dumps and the memory excerpts in crash reports would hold record contents.
             "-XX:-HeapDumpOnOutOfMemoryError",
