@@ -5,7 +5,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.merge.Positions;
 import io.domicile.core.move.Border;
 import io.domicile.core.move.BorderInbox;
-import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.peer.Peer;
 import io.domicile.core.raft.LogEntry;
@@ -18,8 +17,8 @@ import java.util.List;
 
 /** Decodes and checks a whole frame before any of it takes effect. */
 final class FrameDecoder {
-    /** A message for a partition that the sender replicates, with the decoded entries of an append. */
-    record Message(Partition partition, PeerMessage body, List<LogEntry> entries) {}
+    /** A message, with the decoded entries of an append. */
+    record Message(PeerMessage body, List<LogEntry> entries) {}
 
     /** A frame and its messages. */
     record Frame(PeerFrame envelope, List<Message> messages) {}
@@ -37,8 +36,7 @@ final class FrameDecoder {
             PeerFrame frame = PeerFrame.parseFrom(encoded);
             List<Message> messages = new ArrayList<>(frame.getMessagesCount());
             for (PeerMessage message : frame.getMessagesList()) {
-                Partition partition = partitions.find(message.getPartition());
-                if (partition == null || !partition.getPeers().contains(from) || !isValid(message)) {
+                if (!partitions.belongsToShard(message.getPartition()) || !isValid(message)) {
                     throw new MalformedFrameException("invalid " + message.getBodyCase() + " message for partition "
                             + message.getPartition() + " from node id " + from.getNodeId());
                 }
@@ -46,7 +44,7 @@ final class FrameDecoder {
                 for (ByteString entry : message.getAppend().getEntriesList()) {
                     entries.add(LogEntry.decode(entry));
                 }
-                messages.add(new Message(partition, message, entries));
+                messages.add(new Message(message, entries));
             }
             return new Frame(frame, messages);
         } catch (InvalidProtocolBufferException e) {
@@ -68,20 +66,21 @@ final class FrameDecoder {
     }
 
     private boolean isValid(PeerMessage message) {
-        return message.getHome() >= 0
+        return message.getFromReplicaId() >= 0
+                && message.getHome() >= 0
                 && message.getHome() < Topology.REGION_COUNT
                 && switch (message.getBodyCase()) {
                     case BODY_NOT_SET -> false;
                     case RELAYED_BORDER_MESSAGE ->
                         isValid(message.getRelayedBorderMessage().getMessage());
                     case ERASURE_REQUEST ->
-                        partitions.contains(
+                        partitions.belongsToShard(
                                 Positions.getDigest(message.getErasureRequest().getCustomer()));
                     default -> true;
                 };
     }
 
     private boolean isValid(BorderMessage message) {
-        return partitions.contains(Border.getDigest(message)) && borderInbox.isValid(message);
+        return partitions.belongsToShard(Border.getDigest(message)) && borderInbox.isValid(message);
     }
 }

@@ -1,23 +1,31 @@
 package io.domicile.core;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.domicile.core.move.MoveDriver;
 import io.domicile.core.partition.HolderRegistry;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
-import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Json;
 import io.domicile.protocol.Requests;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.Membership;
+import io.domicile.protocol.wire.ReplicaReport;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ShardStatus;
+import java.util.List;
 
 /** Answers the requests that address the shard instead of a customer. */
 final class OperatorCommands {
+    private static final ObjectMapper MAPPER = Json.createMapper();
+
     private final ShardContext context;
     private final Partitions partitions;
     private final HolderRegistry holders;
@@ -31,6 +39,10 @@ final class OperatorCommands {
     }
 
     Response.Builder execute(Request request) {
+        if (request.hasGetTopology()) {
+            return Response.newBuilder()
+                    .setTopologyJson(MAPPER.valueToTree(context.getTopology()).toString());
+        }
         if (request.hasRetireDisk()) {
             Holder disk = request.getRetireDisk();
             if (holders.isInUse(disk.getNodeId(), disk.getDiskId())) {
@@ -52,6 +64,7 @@ final class OperatorCommands {
                 .putAllCounters(context.getCounts());
         for (Partition partition : partitions.getAll()) {
             partition.getGroups().forEach(group -> status.addGroups(describe(partition, group)));
+            status.addReplicas(describeReplica(partition));
         }
         return status.build();
     }
@@ -64,13 +77,38 @@ final class OperatorCommands {
                 .setRecovering(group.isRecovering())
                 .setAppliedIndex(partition.getAppliedIndex(group));
         Leader leadership = group.getLeader();
-        Peer leader = group.getFollower().getLeader();
+        RemoteReplica leader = group.getFollower().getLeader();
         if (leadership != null) {
             status.setLeaderRegion(context.getRegion()).setCaughtUp(leadership.isServing());
         } else if (leader != null) {
-            status.setLeaderRegion(leader.getRegion())
+            status.setLeaderRegion(leader.region())
                     .setCaughtUp(group.getFollower().isCaughtUp());
         }
         return status;
+    }
+
+    private ReplicaReport.Builder describeReplica(Partition partition) {
+        int localId = partition.getReplicas().getLocalId();
+        List<Membership> memberships = partition.getGroups().stream()
+                .map(RaftGroup::getCommittedMembership)
+                .toList();
+        ReplicaReport.Builder report = ReplicaReport.newBuilder()
+                .setPartition(partition.getIndex())
+                .setReplicaId(localId)
+                .setWorkCount(partition.getWorkCount());
+        if (memberships.stream().allMatch(membership -> membership.getVersion() > 0)) {
+            for (int region = 0; region < Topology.REGION_COUNT; region++) {
+                int voterId = Integer.MAX_VALUE;
+                for (Membership membership : memberships) {
+                    voterId = Math.min(voterId, membership.getVoters(region).getReplicaId());
+                }
+                report.addVoterIds(voterId);
+            }
+            report.setVoting(!partition.isRecovering()
+                    && memberships.stream()
+                            .allMatch(membership ->
+                                    membership.getVoters(context.getRegion()).getReplicaId() == localId));
+        }
+        return report;
     }
 }

@@ -17,9 +17,12 @@ import io.domicile.core.partition.HolderRegistry;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.PartitionListener;
 import io.domicile.core.partition.Partitions;
+import io.domicile.core.partition.ReplicaLifecycle;
 import io.domicile.core.partition.Router;
 import io.domicile.core.partition.WaitList;
 import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.Peers;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.Session;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
@@ -28,7 +31,7 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Role;
-import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.PeerFrame;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.RelayedBorderMessage;
@@ -51,7 +54,10 @@ public final class Shard {
     private final ShardContext context;
     private final Session session;
     private final WaitList waitList = new WaitList();
+    private final Peers peers;
     private final Partitions partitions;
+    private final ReplicaLifecycle lifecycle;
+    private final Border border;
     private final Heartbeats heartbeats;
     private final HolderRegistry holders;
     private final Checkpointer checkpointer;
@@ -70,26 +76,31 @@ public final class Shard {
         context = new ShardContext(identity, settings, host);
         session = new Session(context);
         Customers customers = new Customers(context);
-        partitions = new Partitions(context, session, customers, waitList, wiring);
-        heartbeats = new Heartbeats(context, session, wiring);
-        holders = new HolderRegistry(context, partitions);
-        checkpointer = new Checkpointer(context, partitions);
+        peers = new Peers(context, session);
+        partitions = new Partitions(context);
+        heartbeats = new Heartbeats(context, session, peers, partitions, wiring);
+        checkpointer = new Checkpointer(context, partitions, peers);
+        lifecycle = new ReplicaLifecycle(
+                context,
+                partitions,
+                peers,
+                customers,
+                checkpointer,
+                wiring,
+                replicas -> new Partition(context, replicas, customers, waitList, wiring));
+        holders = new HolderRegistry(context, partitions, peers, lifecycle);
         catchUp = new CatchUp(context, customers, checkpointer);
         Router router = new Router(context, partitions, customers, waitList, heartbeats);
-        Border border = new Border(context);
-        moveDriver = new MoveDriver(context, partitions, customers, router, border, holders, checkpointer);
+        border = new Border(context);
+        moveDriver = new MoveDriver(context, partitions, customers, router, border, peers, checkpointer);
         locator = new Locator(context, border);
         borderInbox = new BorderInbox(context, router, border, moveDriver, locator);
         operatorCommands = new OperatorCommands(context, partitions, holders, moveDriver);
         requests = new RequestHandler(
                 context, session, partitions, customers, router, moveDriver, locator, operatorCommands::execute);
         decoder = new FrameDecoder(partitions, borderInbox);
-        for (Partition partition : partitions.getAll()) {
-            for (Peer peer : partition.getPeers()) {
-                partition.getGroups().forEach(group -> heartbeats.addGroup(peer, group));
-            }
-        }
-        host.log().replay(record -> LogReplay.replay(partitions, record));
+        host.log().replay(record -> LogReplay.replay(lifecycle, peers, record));
+        lifecycle.finishReplay();
     }
 
     /** Starts the shard. After {@code onStartDurable}, it remembers by itself that its disk is untrusted. */
@@ -103,9 +114,7 @@ public final class Shard {
         }
         context.count(Counter.DAMAGED_DISKS, damaged ? 1 : 0);
         partitions.getGroups().forEach(group -> group.start(untrusted, storeDamaged));
-        for (long diskId : context.getIdentity().retiredDiskIds()) {
-            holders.attestRetirement(context.getIdentity().nodeId(), diskId);
-        }
+        heartbeats.updateLinks();
         session.begin(untrusted, () -> {
             host.store().clearDamage();
             // A crash may have interrupted a purge.
@@ -120,9 +129,9 @@ public final class Shard {
     }
 
     public void receivePeerFrame(int fromNodeId, ByteString encoded) {
-        Peer from = partitions.findPeer(fromNodeId);
-        if (from == null) {
-            throw new MalformedFrameException("node id " + fromNodeId + " shares no partition with shard " + context);
+        Peer from = peers.get(fromNodeId);
+        if (from.getRegion() < 0) {
+            throw new MalformedFrameException("node id " + fromNodeId + " is no peer of shard " + context);
         }
         FrameDecoder.Frame frame = decoder.decodePeerFrame(from, encoded);
         PeerFrame envelope = frame.envelope();
@@ -175,7 +184,16 @@ public final class Shard {
         } while (context.getDurability().runDueActions() || waitList.runReady());
         context.getHost().log().flush();
         heartbeats.flush();
-        partitions.getPeers().forEach(Peer::flush);
+        peers.getAll().forEach(Peer::flush);
+    }
+
+    /**
+     * Adopts the maps in {@code topology} that are newer than the known ones. The host has made the map of this jurisdiction durable, and passes at least that version at every later start.
+     */
+    public void updateTopology(Topology topology) {
+        context.mergeTopology(topology);
+        border.refresh();
+        lifecycle.reconcile();
     }
 
     /** Stops campaigning and hands every leadership over. */
@@ -193,25 +211,44 @@ public final class Shard {
 
     private void sweep() {
         waitList.wakeAll();
+        heartbeats.updateLinks();
         holders.tick();
         locator.tick();
         requests.tick();
         partitions.getAll().forEach(Partition::fillGaps);
         for (RaftGroup group : partitions.getGroups()) {
+            Leader leader = group.getLeader();
+            if (leader != null) {
+                leader.reconfigure();
+            }
             group.compactLog(context.getSettings().retainedLogBytes()
                     / partitions.getGroups().size());
         }
     }
 
     private void dispatch(Peer from, FrameDecoder.Message message) {
-        Partition partition = message.partition();
+        PeerMessage body = message.body();
+        Partition partition = partitions.find(body.getPartition());
+        if (body.hasReleaseRequest()) {
+            holders.receiveReleaseRequest(from, body);
+        } else if (partition != null && body.hasReleaseReply()) {
+            holders.receiveRelease(partition, body.getFromReplicaId(), from.getDiskId(), body.getReleaseReply());
+        } else if (partition != null && partition.getReplicas().getLocalId() == body.getToReplicaId()) {
+            dispatch(
+                    partition,
+                    partition.getReplicas().resolve(body.getFromReplicaId(), from, from.getRegion()),
+                    message);
+        }
+    }
+
+    private void dispatch(Partition partition, RemoteReplica from, FrameDecoder.Message message) {
         PeerMessage body = message.body();
         switch (body.getBodyCase()) {
             case LIST_REQUEST, LIST_REPLY, COPY_REQUEST, COPY_REPLY -> catchUp.receive(partition, from, body);
             case ERASURE_REQUEST -> moveDriver.receiveErasureRequest(from, body.getErasureRequest());
             case ERASURE_REPLY ->
-                moveDriver.receiveStatement(from.getNodeId(), from.getDiskId(), body.getErasureReply());
-            case RELAYED_REQUEST -> requests.receiveRelayedRequest(partition, from, body.getRelayedRequest());
+                moveDriver.receiveStatement(from.id(), from.peer().getDiskId(), body.getErasureReply());
+            case RELAYED_REQUEST -> requests.receiveRelayedRequest(from, body.getRelayedRequest());
             case RELAYED_RESPONSE -> requests.receiveRelayedResponse(body.getRelayedResponse());
             case RELAYED_BORDER_MESSAGE -> borderInbox.receive(body.getRelayedBorderMessage());
             default -> partition.getGroups().get(body.getHome()).receive(from, body, message.entries());
@@ -226,7 +263,7 @@ public final class Shard {
         }
 
         @Override
-        public void requestMerge(Partition partition, Peer leader) {
+        public void requestMerge(Partition partition, RemoteReplica leader) {
             catchUp.requestMerge(partition, leader);
         }
 
@@ -251,6 +288,11 @@ public final class Shard {
         }
 
         @Override
+        public void notifyRemoval(Partition partition) {
+            catchUp.removePartition(partition);
+        }
+
+        @Override
         public void distrustDisk() {
             LOG.warn("{}: a peer has seen a newer state of this disk, so the shard recovers before it votes", context);
             partitions.getGroups().forEach(RaftGroup::distrust);
@@ -263,13 +305,8 @@ public final class Shard {
         }
 
         @Override
-        public Iterable<Holder> getPendingRetirements() {
-            return holders.getPendingRetirements();
-        }
-
-        @Override
-        public void attestRetirement(Holder disk) {
-            holders.attestRetirement(disk.getNodeId(), disk.getDiskId());
+        public void attestRetirement(int nodeId, long diskId) {
+            holders.attestRetirement(nodeId, diskId);
         }
     }
 }

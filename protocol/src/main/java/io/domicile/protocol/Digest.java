@@ -5,7 +5,9 @@ import java.util.HexFormat;
 /** The keyed 128-bit digest of a customer id. Digests are ordered as unsigned integers. */
 public record Digest(long high, long low) implements Comparable<Digest> {
     public static final Digest MIN = new Digest(0, 0);
+    /** The highest digest, which is reserved for the catalog. */
     public static final Digest MAX = new Digest(-1, -1);
+
     private static final int HEX_LENGTH = 32;
 
     /** Parses the output of {@link #toString}. */
@@ -14,6 +16,10 @@ public record Digest(long high, long low) implements Comparable<Digest> {
             throw new IllegalArgumentException("a digest has 32 hexadecimal digits, not " + text.length());
         }
         return new Digest(HexFormat.fromHexDigitsToLong(text, 0, 16), HexFormat.fromHexDigitsToLong(text, 16, 32));
+    }
+
+    public boolean isCatalog() {
+        return high == -1 && low == -1;
     }
 
     /** Returns the home of the group that owns this digest until its first release. */

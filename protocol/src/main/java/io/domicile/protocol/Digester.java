@@ -8,6 +8,9 @@ import javax.crypto.spec.SecretKeySpec;
 
 /** Computes customer digests: HMAC-SHA-256 under the cluster secret, truncated. Not thread-safe. */
 public final class Digester {
+    /** The catalog's records belong to the customer {@code <jurisdiction>:$catalog}, which role app cannot use. */
+    public static final String CATALOG_SUFFIX = ":$catalog";
+
     private static final String ALGORITHM = "HmacSHA256";
 
     private final Mac mac;
@@ -22,6 +25,10 @@ public final class Digester {
     }
 
     public Digest computeDigest(String customerId) {
+        if (customerId.endsWith(CATALOG_SUFFIX)
+                && customerId.indexOf(':') == customerId.length() - CATALOG_SUFFIX.length()) {
+            return Digest.MAX;
+        }
         ByteBuffer hash = ByteBuffer.wrap(mac.doFinal(customerId.getBytes(StandardCharsets.UTF_8)));
         return new Digest(hash.getLong(), hash.getLong());
     }

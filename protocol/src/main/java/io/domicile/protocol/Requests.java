@@ -38,7 +38,7 @@ public final class Requests {
     public static boolean needsAdmin(Request request) {
         return switch (request.getCommandCase()) {
             case START_MOVE, GET_MOVE, ABORT_MOVE, GET_SHARD_STATUS, RETIRE_DISK -> true;
-            default -> false;
+            default -> getDigest(request).isCatalog();
         };
     }
 
@@ -63,6 +63,10 @@ public final class Requests {
         int keySize = request.getIdempotencyKey().size();
         if (keySize > Limits.MAX_IDEMPOTENCY_KEY_BYTES) {
             return reportTooLarge("idempotency key", keySize, Limits.MAX_IDEMPOTENCY_KEY_BYTES);
+        }
+        Failure regionFailure = validateHome(request.getClientRegion());
+        if (regionFailure != null) {
+            return regionFailure;
         }
         return switch (request.getCommandCase()) {
             case TRANSACTION -> validateTransaction(request.getTransaction());

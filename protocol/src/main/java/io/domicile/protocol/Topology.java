@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * The nodes of a cluster and the placement of partitions on them. Jackson maps it to and from JSON.
  *
- * <p>Every node runs {@code shardCount} shards. Partition {@code p} belongs to shard {@code p % shardCount} of one node
- * in each region, so a shard exchanges messages only with the shards of the same index.
+ * <p>Every node runs {@code shardCount} shards. Each replica of partition {@code p} is on shard {@code p % shardCount}
+ * of its node, so a shard exchanges messages only with the shards of the same index. Customers are in the partitions
+ * below {@code partitionCount}; the partition with that index holds the jurisdiction's catalog.
  *
  * @param emulatedDelays round trips that the transport adds; empty in production
  */
@@ -24,14 +26,53 @@ public record Topology(
     public static final int REGION_COUNT = 3;
     private static final Pattern NAME = Pattern.compile("[a-z][a-z0-9-]{0,39}");
 
-    /** Three regions. The index of a region in the list is the {@code home} of wire messages. */
-    public record Jurisdiction(String name, List<Region> regions) {}
+    /**
+     * The map of one jurisdiction, which its catalog owns.
+     *
+     * @param regions three; the index of a region in the list is the {@code home} of wire messages
+     * @param version rises with every change; 0 for the initial map
+     * @param replicas by partition, each list in ascending id order; empty for the initial placement
+     */
+    public record Jurisdiction(String name, List<Region> regions, long version, List<List<Replica>> replicas) {
+        public Jurisdiction {
+            replicas = replicas == null ? List.of() : List.copyOf(replicas);
+        }
 
-    /** A failure domain with at least one node. */
+        public Jurisdiction(String name, List<Region> regions) {
+            this(name, regions, 0, List.of());
+        }
+    }
+
+    /** A failure domain with at least one node. Removed nodes stay listed, so that their names are never reused. */
     public record Region(String name, List<Node> nodes) {}
 
     /** One server process. {@code port} serves the clients and peers of its own jurisdiction. */
-    public record Node(int id, String name, String host, int port, int borderPort, int httpPort) {}
+    public record Node(int id, String name, String host, int port, int borderPort, int httpPort, NodeState state) {
+        public Node {
+            state = state == null ? NodeState.ACTIVE : state;
+        }
+
+        public Node(int id, String name, String host, int port, int borderPort, int httpPort) {
+            this(id, name, host, port, borderPort, httpPort, NodeState.ACTIVE);
+        }
+    }
+
+    /** What the operator has decided for a node. */
+    public enum NodeState {
+        ACTIVE,
+        /** It serves, and its replicas move to other nodes of its region. */
+        DRAINING,
+        /** Its certificate is refused. */
+        REMOVED
+    }
+
+    /**
+     * A node's copy of a partition. The replica with the highest id in a region is the one that should vote there; lower
+     * ones stay listed until all three groups have replaced them.
+     *
+     * @param id unique within the partition and never reused; the initial replicas have ids 1 to 3
+     */
+    public record Replica(int id, int nodeId, int region) {}
 
     /** A round trip between two regions. */
     public record Delay(String firstRegion, String secondRegion, int roundTripMillis) {}
@@ -67,45 +108,78 @@ public record Topology(
                             "node id " + node.id() + " is negative or reused");
                 }
             }
+            requireLegalReplicas(jurisdiction, partitionCount + 1);
         }
     }
 
+    /** Returns this topology with a newer map of one jurisdiction, or unchanged if it already has that version. */
+    public Topology withJurisdiction(Jurisdiction update) {
+        List<Jurisdiction> merged = jurisdictions.stream()
+                .map(known -> known.name().equals(update.name()) && update.version() > known.version() ? update : known)
+                .toList();
+        return new Topology(clusterId, partitionCount, shardCount, merged, emulatedDelays);
+    }
+
+    public int getCatalogPartition() {
+        return partitionCount;
+    }
+
     public int getPartition(Digest digest) {
-        return (int) (((digest.high() >>> 32) * partitionCount) >>> 32);
+        return digest.isCatalog() ? partitionCount : (int) (((digest.high() >>> 32) * partitionCount) >>> 32);
     }
 
     /** Returns the lowest digest of {@code partition}. */
     public Digest getFirstDigest(int partition) {
-        return new Digest(getFirstPrefix(partition) << 32, 0);
+        return partition == partitionCount ? Digest.MAX : new Digest(getFirstPrefix(partition) << 32, 0);
     }
 
     /** Returns the highest digest of {@code partition}. */
     public Digest getLastDigest(int partition) {
-        return new Digest((getFirstPrefix(partition + 1) << 32) - 1, -1);
+        if (partition == partitionCount) {
+            return Digest.MAX;
+        }
+        return new Digest((getFirstPrefix(partition + 1) << 32) - 1, partition == partitionCount - 1 ? -2 : -1);
     }
 
     public int getShard(int partition) {
         return partition % shardCount;
     }
 
-    /** Returns the node that holds the replica of {@code partition} in a region. */
-    public Node getReplica(Jurisdiction jurisdiction, int partition, int regionIndex) {
-        List<Node> nodes = jurisdiction.regions().get(regionIndex).nodes();
-        return nodes.get(partition / shardCount % nodes.size());
+    /** Returns the replicas of a partition, in ascending id order. */
+    public List<Replica> listReplicas(Jurisdiction jurisdiction, int partition) {
+        if (!jurisdiction.replicas().isEmpty()) {
+            return jurisdiction.replicas().get(partition);
+        }
+        List<Replica> replicas = new ArrayList<>();
+        for (int region = 0; region < REGION_COUNT; region++) {
+            List<Node> nodes = jurisdiction.regions().get(region).nodes();
+            replicas.add(new Replica(
+                    region + 1, nodes.get(partition / shardCount % nodes.size()).id(), region));
+        }
+        return replicas;
     }
 
-    /** Returns the partitions that have a replica on the node. */
+    /** Returns the node of the oldest listed replica of {@code partition} in a region. */
+    public Node getReplica(Jurisdiction jurisdiction, int partition, int regionIndex) {
+        int nodeId = listReplicas(jurisdiction, partition).stream()
+                .filter(replica -> replica.region() == regionIndex)
+                .findFirst()
+                .orElseThrow()
+                .nodeId();
+        return jurisdiction.regions().get(regionIndex).nodes().stream()
+                .filter(node -> node.id() == nodeId)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Returns the partitions that have a replica on the node, the catalog's included. */
     public List<Integer> listPartitions(int nodeId) {
-        Location location = locateNode(nodeId);
-        List<Integer> partitions = new ArrayList<>();
-        for (int partition = 0; partition < partitionCount; partition++) {
-            if (getReplica(location.jurisdiction(), partition, location.regionIndex())
-                            .id()
-                    == nodeId) {
-                partitions.add(partition);
-            }
-        }
-        return partitions;
+        Jurisdiction jurisdiction = locateNode(nodeId).jurisdiction();
+        return IntStream.rangeClosed(0, partitionCount)
+                .filter(partition ->
+                        listReplicas(jurisdiction, partition).stream().anyMatch(replica -> replica.nodeId() == nodeId))
+                .boxed()
+                .toList();
     }
 
     public List<Location> listRegions() {
@@ -139,18 +213,20 @@ public record Topology(
     }
 
     public Node getNode(int nodeId) {
-        return listNodes().stream()
+        return locateNode(nodeId).getRegion().nodes().stream()
                 .filter(node -> node.id() == nodeId)
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("no node has id " + nodeId));
+                .orElseThrow();
     }
 
     public Location locateNode(int nodeId) {
-        Node node = getNode(nodeId);
+        return findLocation(nodeId).orElseThrow(() -> new IllegalArgumentException("no node has id " + nodeId));
+    }
+
+    public Optional<Location> findLocation(int nodeId) {
         return listRegions().stream()
-                .filter(location -> location.getRegion().nodes().contains(node))
-                .findFirst()
-                .orElseThrow();
+                .filter(location -> hasNode(location.getRegion(), nodeId))
+                .findFirst();
     }
 
     /** Returns the emulated round trip between two regions, or 0. */
@@ -167,6 +243,42 @@ public record Topology(
 
     private long getFirstPrefix(int partition) {
         return (((long) partition << 32) + partitionCount - 1) / partitionCount;
+    }
+
+    private static boolean hasNode(Region region, int nodeId) {
+        for (Node node : region.nodes()) {
+            if (node.id() == nodeId) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Every replica is on a node of its own region, so no map can place data abroad or two voters in one region. */
+    private static void requireLegalReplicas(Jurisdiction jurisdiction, int expectedCount) {
+        List<List<Replica>> partitions = jurisdiction.replicas();
+        require(
+                partitions.isEmpty() || partitions.size() == expectedCount,
+                "jurisdiction " + jurisdiction.name() + " lists " + partitions.size() + " partitions, not "
+                        + expectedCount);
+        for (List<Replica> replicas : partitions) {
+            Set<Integer> regions = new HashSet<>();
+            Set<Integer> nodeIds = new HashSet<>();
+            int previousId = 0;
+            for (Replica replica : replicas) {
+                boolean legal = replica.id() > previousId
+                        && replica.region() >= 0
+                        && replica.region() < REGION_COUNT
+                        && hasNode(jurisdiction.regions().get(replica.region()), replica.nodeId())
+                        && nodeIds.add(replica.nodeId());
+                if (!legal) {
+                    throw new IllegalArgumentException(replica + " is out of order, repeated, or outside its region");
+                }
+                regions.add(replica.region());
+                previousId = replica.id();
+            }
+            require(regions.size() == REGION_COUNT, "a partition lacks a replica in one of the three regions");
+        }
     }
 
     private static void requireNewName(Set<String> names, String name) {

@@ -9,6 +9,7 @@ package io.domicile.core.host;
  * @param chunkBytes size of one message of replication, catch-up or a move
  * @param cachedCustomers decoded customer headers kept in memory
  * @param maxPendingRequests waiting and uncommitted requests above which new ones are shed
+ * @param homeFollowMillis how long all requests must come from one other region before the home moves there
  */
 public record ShardSettings(
         long supportMillis,
@@ -17,7 +18,8 @@ public record ShardSettings(
         int chunkBytes,
         int cachedCustomers,
         int maxPendingRequests,
-        long idempotencyRetentionMillis) {
+        long idempotencyRetentionMillis,
+        long homeFollowMillis) {
     public static final ShardSettings DEFAULT =
-            new ShardSettings(600, 64 << 20, 64 << 20, 512 << 10, 200_000, 20_000, 24 * 3_600_000L);
+            new ShardSettings(600, 64 << 20, 64 << 20, 512 << 10, 200_000, 20_000, 24 * 3_600_000L, 30_000);
 }

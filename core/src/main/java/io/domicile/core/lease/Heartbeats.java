@@ -2,6 +2,7 @@ package io.domicile.core.lease;
 
 import io.domicile.core.host.Network.Lane;
 import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.Session;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
@@ -11,10 +12,13 @@ import io.domicile.protocol.wire.Claim;
 import io.domicile.protocol.wire.ClaimReply;
 import io.domicile.protocol.wire.Heartbeat;
 import io.domicile.protocol.wire.HeartbeatReply;
-import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.PeerFrame;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,16 +38,26 @@ public final class Heartbeats {
 
         boolean isRetired(int nodeId, long diskId);
 
-        Iterable<Holder> getPendingRetirements();
+        void attestRetirement(int nodeId, long diskId);
+    }
 
-        void attestRetirement(Holder disk);
+    /** The groups that the shard hosts. */
+    public interface Groups {
+        List<RaftGroup> getGroups();
+
+        @Nullable
+        RaftGroup findGroup(int partition, int home);
     }
 
     private static final class Link {
-        final Map<Integer, RaftGroup> groups = new LinkedHashMap<>();
+        /** The peer replicates a partition of this shard. */
+        boolean sharesPartition;
 
         /** Only replies to later rounds may change the session, so a delayed one cannot revive an old session. */
         long sessionRound;
+
+        /** The peer needs a session for its own reasons, and a session needs heartbeats in both directions. */
+        long answerUntilMillis;
 
         long staleSession;
         long lastReceivedRound;
@@ -52,18 +66,32 @@ public final class Heartbeats {
     private final ShardContext context;
     private final Session session;
     private final Listener listener;
+    private final Peers peers;
+    private final Groups groups;
     private final Map<Peer, Link> links = new LinkedHashMap<>();
     private long round;
     private long nextRoundMillis;
 
-    public Heartbeats(ShardContext context, Session session, Listener listener) {
+    public Heartbeats(ShardContext context, Session session, Peers peers, Groups groups, Listener listener) {
+        this.peers = peers;
+        this.groups = groups;
         this.context = context;
         this.session = session;
         this.listener = listener;
     }
 
-    public void addGroup(Peer peer, RaftGroup group) {
-        getLink(peer).groups.put(getGroupKey(group.getPartition(), group.getHome()), group);
+    /** Finds the peers that share a partition with this shard. Only they, and those kept in contact, get heartbeats. */
+    public void updateLinks() {
+        Set<Peer> sharing = new HashSet<>();
+        groups.getGroups().forEach(group -> group.listRemoteReplicas().forEach(replica -> sharing.add(replica.peer())));
+        for (Peer peer : peers.getAll()) {
+            Link link = getLink(peer);
+            link.sharesPartition = sharing.contains(peer);
+            if (!link.sharesPartition) {
+                peer.forgetDisk();
+                link.staleSession = 0;
+            }
+        }
     }
 
     /** Sends a round at the next flush, and returns its number. */
@@ -77,13 +105,21 @@ public final class Heartbeats {
         if (session.isOpen() && nowMillis >= nextRoundMillis) {
             nextRoundMillis = nowMillis + context.getSettings().supportMillis() / HEARTBEATS_PER_SUPPORT_TIME;
             round++;
-            links.forEach((peer, link) -> sendHeartbeat(peer, link, nowMillis));
+            links.forEach((peer, link) -> {
+                if (link.sharesPartition || peer.isInContact() || nowMillis < link.answerUntilMillis) {
+                    sendHeartbeat(peer, link, nowMillis);
+                }
+            });
         }
     }
 
     public void receiveHeartbeat(Peer from, PeerFrame frame) {
         Heartbeat heartbeat = frame.getHeartbeat();
-        if (heartbeat.getStaleSession() == session.getId()) {
+        Link link = getLink(from);
+        if (heartbeat.getNeedsContact()) {
+            link.answerUntilMillis = context.getNowMillis() + Peer.CONTACT_MILLIS;
+        }
+        if (heartbeat.getStaleSession() == session.getId() && link.sharesPartition) {
             listener.distrustDisk();
             return;
         }
@@ -96,17 +132,17 @@ public final class Heartbeats {
                 .setUntrusted(session.isUntrusted())
                 .setHealthy(context.isHealthy())
                 .setHasCapacity(context.hasCapacity());
-        Link link = getLink(from);
         if (from.acceptFrame(frame) && session.isSettled() && heartbeat.getRound() > link.lastReceivedRound) {
             link.lastReceivedRound = heartbeat.getRound();
             for (Claim claim : heartbeat.getClaimsList()) {
-                RaftGroup group = link.groups.get(getGroupKey(claim.getPartition(), claim.getHome()));
-                if (group != null) {
-                    reply.addClaims(group.getFollower().receiveClaim(from, claim, heartbeat.getRound()));
+                RaftGroup group = groups.findGroup(claim.getPartition(), claim.getHome());
+                if (group != null && group.getReplicaId() == claim.getToReplicaId()) {
+                    reply.addClaims(group.getFollower()
+                            .receiveClaim(group.resolve(claim.getFromReplicaId(), from), claim, heartbeat.getRound()));
                 }
             }
-            link.groups.values().forEach(group -> group.getFollower().checkWithdrawal(from, heartbeat.getRound()));
-            heartbeat.getRetiredDisksList().forEach(listener::attestRetirement);
+            groups.getGroups().forEach(group -> group.getFollower().checkWithdrawal(from, heartbeat.getRound()));
+            heartbeat.getRetiredDiskIdsList().forEach(diskId -> listener.attestRetirement(from.getNodeId(), diskId));
         }
         from.sendFrame(
                 Lane.HEARTBEAT,
@@ -127,12 +163,12 @@ public final class Heartbeats {
         }
         from.recordReply(reply);
         for (ClaimReply claim : reply.getClaimsList()) {
-            RaftGroup group = link.groups.get(getGroupKey(claim.getPartition(), claim.getHome()));
+            RaftGroup group = groups.findGroup(claim.getPartition(), claim.getHome());
             if (group != null) {
                 group.observeTerm(claim.getTerm());
                 Leader leader = group.getLeader();
                 if (leader != null && claim.getTerm() == group.getState().getTerm()) {
-                    leader.receiveClaimReply(from, claim, reply);
+                    leader.receiveClaimReply(claim, reply);
                 }
             }
         }
@@ -145,7 +181,7 @@ public final class Heartbeats {
         link.sessionRound = round;
         link.lastReceivedRound = 0;
         peer.closeSession();
-        link.groups.values().forEach(group -> group.resetPeer(peer));
+        groups.getGroups().forEach(group -> group.resetPeer(peer));
         if (listener.isRetired(peer.getNodeId(), reply.getDiskId())) {
             LOG.debug("{}: ignores node id {}, which runs on a retired disk", context, peer.getNodeId());
         } else if (peer.isStale(newSession, reply)) {
@@ -163,11 +199,12 @@ public final class Heartbeats {
                 .setSentAtMillis(nowMillis)
                 .setSentAtWallMillis(context.getWallMillis())
                 .setStaleSession(link.staleSession)
-                .addAllRetiredDisks(listener.getPendingRetirements());
-        for (RaftGroup group : link.groups.values()) {
+                .setNeedsContact(link.sharesPartition || peer.isInContact())
+                .addAllRetiredDiskIds(context.getIdentity().retiredDiskIds());
+        for (RaftGroup group : groups.getGroups()) {
             Leader leader = group.getLeader();
             if (leader != null) {
-                heartbeat.addClaims(leader.createClaim(peer));
+                leader.addClaim(peer, heartbeat);
             }
         }
         context.count(Counter.HEARTBEATS_SENT);
@@ -176,9 +213,5 @@ public final class Heartbeats {
 
     private Link getLink(Peer peer) {
         return links.computeIfAbsent(peer, _ -> new Link());
-    }
-
-    private static int getGroupKey(int partition, int home) {
-        return partition * 4 + home;
     }
 }

@@ -3,7 +3,7 @@ package io.domicile.core.merge;
 import io.domicile.core.partition.Checkpointer;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
-import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
@@ -24,14 +24,12 @@ import org.slf4j.LoggerFactory;
 public final class CatchUp {
     private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
 
-    private record SenderKey(int partition, int nodeId) {}
-
     private final ShardContext context;
     private final Customers customers;
     private final Checkpointer checkpointer;
     private final Map<Partition, CopyReceiver> receivers = new LinkedHashMap<>();
-    private final Map<SenderKey, CopySender> senders = new LinkedHashMap<>();
-    private final LinkedHashMap<Partition, Peer> queuedMerges = new LinkedHashMap<>();
+    private final Map<RemoteReplica, CopySender> senders = new LinkedHashMap<>();
+    private final LinkedHashMap<Partition, RemoteReplica> queuedMerges = new LinkedHashMap<>();
     private final Set<Partition> awaitingCheckpoint = new HashSet<>();
     private @Nullable Merge merge;
 
@@ -43,15 +41,16 @@ public final class CatchUp {
 
     /** Asks a random reachable peer, since either may be the one that has the customer. */
     public void requestCopy(Partition partition, Digest digest, long minSequence) {
-        List<Peer> peers =
-                partition.getPeers().stream().filter(Peer::isReachable).toList();
+        List<RemoteReplica> peers = partition.getReplicas().getListedOthers().stream()
+                .filter(RemoteReplica::isReachable)
+                .toList();
         if (!peers.isEmpty() && context.hasCapacity()) {
-            Peer peer = peers.get(context.getHost().random().nextInt(peers.size()));
+            RemoteReplica peer = peers.get(context.getHost().random().nextInt(peers.size()));
             getReceiver(partition).request(digest, minSequence, peer);
         }
     }
 
-    public void requestMerge(Partition partition, Peer leader) {
+    public void requestMerge(Partition partition, RemoteReplica leader) {
         if (!isMerging(partition)) {
             queuedMerges.put(partition, leader);
         }
@@ -63,7 +62,7 @@ public final class CatchUp {
                 || (merge != null && merge.getPartition().equals(partition));
     }
 
-    public void receive(Partition partition, Peer from, PeerMessage message) {
+    public void receive(Partition partition, RemoteReplica from, PeerMessage message) {
         switch (message.getBodyCase()) {
             case LIST_REQUEST -> getSender(partition, from).receiveListRequest(message.getListRequest());
             case COPY_REQUEST -> getSender(partition, from).receiveCopyRequest(message.getCopyRequest());
@@ -77,11 +76,21 @@ public final class CatchUp {
         }
     }
 
+    public void removePartition(Partition partition) {
+        receivers.remove(partition);
+        senders.keySet().removeIf(replica -> replica.partition() == partition.getIndex());
+        queuedMerges.remove(partition);
+        awaitingCheckpoint.remove(partition);
+        if (merge != null && merge.getPartition().equals(partition)) {
+            merge = null;
+        }
+    }
+
     public void tick() {
         senders.values().forEach(CopySender::tick);
         receivers.values().forEach(CopyReceiver::tick);
         if (merge == null && !queuedMerges.isEmpty()) {
-            Map.Entry<Partition, Peer> next = queuedMerges.pollFirstEntry();
+            Map.Entry<Partition, RemoteReplica> next = queuedMerges.pollFirstEntry();
             LOG.info("{}: merges partition {}", context, next.getKey().getIndex());
             context.count(Counter.MERGES_STARTED);
             merge = new Merge(context, next.getKey(), customers, getReceiver(next.getKey()), next.getValue());
@@ -103,8 +112,9 @@ public final class CatchUp {
                         context,
                         current.getPartition().getIndex());
                 context.count(Counter.MERGES_FINISHED);
-                awaitingCheckpoint.remove(current.getPartition());
-                current.raiseBases();
+                if (awaitingCheckpoint.remove(current.getPartition())) {
+                    current.raiseBases();
+                }
             });
         } else if (current.isAbandoned()) {
             merge = null;
@@ -115,9 +125,7 @@ public final class CatchUp {
         return receivers.computeIfAbsent(partition, _ -> new CopyReceiver(context, partition, customers));
     }
 
-    private CopySender getSender(Partition partition, Peer peer) {
-        return senders.computeIfAbsent(
-                new SenderKey(partition.getIndex(), peer.getNodeId()),
-                _ -> new CopySender(context, partition, customers, peer));
+    private CopySender getSender(Partition partition, RemoteReplica peer) {
+        return senders.computeIfAbsent(peer, _ -> new CopySender(context, partition, customers, peer));
     }
 }

@@ -2,7 +2,7 @@ package io.domicile.core.merge;
 
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
-import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
@@ -26,9 +26,9 @@ final class CopyReceiver {
     private static final int MAX_QUEUED_CUSTOMERS = 10_000;
     private static final int MAX_REQUESTED_CUSTOMERS = 256;
 
-    private record Need(Peer peer, long minSequence) {}
+    private record Need(RemoteReplica peer, long minSequence) {}
 
-    private record Flight(Peer peer, long session, List<Digest> digests, long deadlineMillis) {}
+    private record Flight(RemoteReplica peer, long session, List<Digest> digests, long deadlineMillis) {}
 
     private final ShardContext context;
     private final Partition partition;
@@ -50,13 +50,13 @@ final class CopyReceiver {
         return needs.containsKey(digest);
     }
 
-    void request(Digest digest, long minSequence, Peer peer) {
+    void request(Digest digest, long minSequence, RemoteReplica peer) {
         if (needs.size() < MAX_QUEUED_CUSTOMERS) {
             needs.putIfAbsent(digest, new Need(peer, minSequence));
         }
     }
 
-    void receiveReply(Peer from, CopyReply reply) {
+    void receiveReply(RemoteReplica from, CopyReply reply) {
         Flight answered = flight;
         if (answered == null || reply.getRequestId() != requestId || !isAnswerTo(answered, from, reply)) {
             return;
@@ -85,7 +85,7 @@ final class CopyReceiver {
         }
         CopyRequest.Builder request = CopyRequest.newBuilder();
         List<Digest> digests = new ArrayList<>();
-        Peer peer = null;
+        RemoteReplica peer = null;
         Iterator<Map.Entry<Digest, Need>> iterator = needs.entrySet().iterator();
         while (iterator.hasNext() && digests.size() < MAX_REQUESTED_CUSTOMERS) {
             Map.Entry<Digest, Need> entry = iterator.next();
@@ -107,13 +107,11 @@ final class CopyReceiver {
         }
         if (peer != null) {
             flight = new Flight(peer, peer.getSession(), digests, context.getNowMillis() + TIMEOUT_MILLIS);
-            peer.sendBulk(PeerMessage.newBuilder()
-                    .setPartition(partition.getIndex())
-                    .setCopyRequest(request.setRequestId(++requestId)));
+            peer.sendBulk(PeerMessage.newBuilder().setCopyRequest(request.setRequestId(++requestId)));
         }
     }
 
-    private static boolean isAnswerTo(Flight flight, Peer from, CopyReply reply) {
+    private static boolean isAnswerTo(Flight flight, RemoteReplica from, CopyReply reply) {
         return from.equals(flight.peer())
                 && from.getSession() == flight.session()
                 && reply.getChunksCount() <= flight.digests().size();

@@ -3,7 +3,7 @@ package io.domicile.core.merge;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Export;
 import io.domicile.core.partition.Partition;
-import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
@@ -31,7 +31,7 @@ final class CopySender {
     private final ShardContext context;
     private final Partition partition;
     private final Customers customers;
-    private final Peer peer;
+    private final RemoteReplica peer;
     private long session;
     private long lastRequestId;
     private long lastRequestMillis;
@@ -39,7 +39,7 @@ final class CopySender {
     /** The customer that the last reply left incomplete. */
     private @Nullable Export openExport;
 
-    CopySender(ShardContext context, Partition partition, Customers customers, Peer peer) {
+    CopySender(ShardContext context, Partition partition, Customers customers, RemoteReplica peer) {
         this.context = context;
         this.partition = partition;
         this.customers = customers;
@@ -63,7 +63,7 @@ final class CopySender {
                         context.getTopology().getLastDigest(partition.getIndex()),
                         limit);
         page.forEach(entry -> reply.addCustomers(Positions.create(entry.digest(), entry.sequence())));
-        peer.sendBulk(createMessage().setListReply(reply.setHasMore(page.size() == limit)));
+        peer.sendBulk(PeerMessage.newBuilder().setListReply(reply.setHasMore(page.size() == limit)));
     }
 
     void receiveCopyRequest(CopyRequest request) {
@@ -92,7 +92,7 @@ final class CopySender {
                 break;
             }
         }
-        peer.sendBulk(createMessage().setCopyReply(reply));
+        peer.sendBulk(PeerMessage.newBuilder().setCopyReply(reply));
     }
 
     void tick() {
@@ -128,9 +128,5 @@ final class CopySender {
             openExport.close();
             openExport = null;
         }
-    }
-
-    private PeerMessage.Builder createMessage() {
-        return PeerMessage.newBuilder().setPartition(partition.getIndex());
     }
 }

@@ -2,7 +2,7 @@ package io.domicile.core.merge;
 
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
-import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
@@ -24,7 +24,7 @@ final class Merge {
     private final Partition partition;
     private final Customers customers;
     private final CopyReceiver receiver;
-    private final Peer peer;
+    private final RemoteReplica peer;
     private final long session;
 
     /** The listed customers that this replica may still lack. */
@@ -37,7 +37,7 @@ final class Merge {
     private long requestId;
     private long nextListMillis;
 
-    Merge(ShardContext context, Partition partition, Customers customers, CopyReceiver receiver, Peer peer) {
+    Merge(ShardContext context, Partition partition, Customers customers, CopyReceiver receiver, RemoteReplica peer) {
         this.context = context;
         this.partition = partition;
         this.customers = customers;
@@ -96,8 +96,7 @@ final class Merge {
                     .setRequestId(requestId)
                     .setFirstDigestHigh(nextDigest.high())
                     .setFirstDigestLow(nextDigest.low());
-            peer.sendBulk(
-                    PeerMessage.newBuilder().setPartition(partition.getIndex()).setListRequest(request));
+            peer.sendBulk(PeerMessage.newBuilder().setListRequest(request));
         }
     }
 

@@ -9,6 +9,7 @@ import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveChunk;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The only sender of border messages. A chunk can go only to the destination of a committed, undecided move. */
@@ -19,18 +20,23 @@ public final class Border {
     private record Route(String jurisdiction, int partition) {}
 
     private final ShardContext context;
-    private final Topology topology;
-    private final Map<Integer, Topology.Location> foreignNodes = new HashMap<>();
 
-    /** The region whose replica answered last. Any replica passes a message on to the leader. */
-    private final Map<Route, Integer> preferredRegions = new HashMap<>();
+    private final Map<Integer, String> foreignJurisdictions = new HashMap<>();
+
+    /** The node whose replica answered last. Any replica passes a message on to the leader. */
+    private final Map<Route, Integer> preferredNodes = new HashMap<>();
 
     public Border(ShardContext context) {
         this.context = context;
-        topology = context.getTopology();
-        for (Topology.Location location : topology.listRegions()) {
-            if (!location.jurisdiction().equals(context.getJurisdiction())) {
-                location.getRegion().nodes().forEach(node -> foreignNodes.put(node.id(), location));
+        refresh();
+    }
+
+    /** Reads the shard's current topology. */
+    public void refresh() {
+        for (Topology.Location location : context.getTopology().listRegions()) {
+            String jurisdiction = location.jurisdiction().name();
+            if (!jurisdiction.equals(context.getJurisdiction().name())) {
+                location.getRegion().nodes().forEach(node -> foreignJurisdictions.put(node.id(), jurisdiction));
             }
         }
     }
@@ -45,30 +51,29 @@ public final class Border {
     }
 
     public boolean isForeign(int nodeId) {
-        return foreignNodes.containsKey(nodeId);
+        return foreignJurisdictions.containsKey(nodeId);
     }
 
     String getJurisdiction(int nodeId) {
-        return foreignNodes.containsKey(nodeId)
-                ? foreignNodes.get(nodeId).jurisdiction().name()
-                : context.getJurisdiction().name();
+        return foreignJurisdictions.getOrDefault(
+                nodeId, context.getJurisdiction().name());
     }
 
     /** Returns the id of a node that replicates {@code digest} in the named jurisdiction. */
     int findReplica(String jurisdiction, Digest digest, int retryCount) {
+        Topology topology = context.getTopology();
         int partition = topology.getPartition(digest);
-        int preferred = preferredRegions.getOrDefault(new Route(jurisdiction, partition), digest.getInitialHome());
-        int region = (preferred + retryCount) % Topology.REGION_COUNT;
-        return topology.getReplica(topology.findJurisdiction(jurisdiction).orElseThrow(), partition, region)
-                .id();
+        List<Integer> nodeIds =
+                topology.listReplicas(topology.findJurisdiction(jurisdiction).orElseThrow(), partition).stream()
+                        .map(Topology.Replica::nodeId)
+                        .toList();
+        int preferredIndex = nodeIds.indexOf(preferredNodes.getOrDefault(new Route(jurisdiction, partition), -1));
+        return nodeIds.get((Math.max(0, preferredIndex) + retryCount) % nodeIds.size());
     }
 
     void recordReply(BorderMessage reply) {
-        Topology.Location origin = foreignNodes.get(reply.getOriginNodeId());
-        if (origin != null) {
-            Route route = new Route(origin.jurisdiction().name(), topology.getPartition(getDigest(reply)));
-            preferredRegions.put(route, origin.regionIndex());
-        }
+        int partition = context.getTopology().getPartition(getDigest(reply));
+        preferredNodes.put(new Route(getJurisdiction(reply.getOriginNodeId()), partition), reply.getOriginNodeId());
     }
 
     /** Sends a message without contents. Each retry goes to another region. */

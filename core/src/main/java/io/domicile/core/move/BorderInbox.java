@@ -4,7 +4,7 @@ import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.RoutedTask;
 import io.domicile.core.partition.Router;
-import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BorderMessage;
@@ -38,8 +38,7 @@ public final class BorderInbox {
                 ? message.getDecision().getHome()
                 : message.getLocateReply().getHome();
         boolean needsAttempt = message.hasChunk() || message.hasDecision();
-        return border.isForeign(message.getOriginNodeId())
-                && message.getBodyCase() != BorderMessage.BodyCase.BODY_NOT_SET
+        return message.getBodyCase() != BorderMessage.BodyCase.BODY_NOT_SET
                 && message.getDecision().getDecision() != Decision.UNRECOGNIZED
                 && home >= 0
                 && home < Topology.REGION_COUNT
@@ -48,6 +47,10 @@ public final class BorderInbox {
 
     public void receive(RelayedBorderMessage relayed) {
         BorderMessage message = relayed.getMessage();
+        if (!border.isForeign(message.getOriginNodeId())) {
+            // The origin is newer than this shard's topology, and repeats the message.
+            return;
+        }
         switch (message.getBodyCase()) {
             case CHUNK_REPLY, DECISION_REPLY -> driver.receiveBorderReply(message);
             case LOCATE_REPLY -> locator.receiveReply(message);
@@ -76,18 +79,21 @@ public final class BorderInbox {
         }
 
         @Override
-        protected boolean redirect(Partition partition, CustomerHeader header, @Nullable Peer leader) {
+        protected boolean redirect(Partition partition, CustomerHeader header, @Nullable RemoteReplica leader) {
             boolean fenced = message.hasChunk() && message.getAttempt() < header.getGeneration();
             if (leader != null && hopCount < MAX_HOPS && !fenced) {
                 RelayedBorderMessage.Builder relayed = RelayedBorderMessage.newBuilder()
                         .setMessage(message)
                         .setHopCount(hopCount + 1)
                         .setMinSequence(header.getSequence());
-                leader.sendBulk(PeerMessage.newBuilder()
-                        .setPartition(partition.getIndex())
-                        .setRelayedBorderMessage(relayed));
+                leader.sendBulk(PeerMessage.newBuilder().setRelayedBorderMessage(relayed));
             }
             return true;
+        }
+
+        @Override
+        protected void reportNotHosted() {
+            // The sender's map is old. It tries the other regions, and its host fetches the new map.
         }
 
         @Override

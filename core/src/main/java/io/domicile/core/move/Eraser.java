@@ -3,8 +3,9 @@ package io.domicile.core.move;
 import io.domicile.core.merge.Positions;
 import io.domicile.core.partition.Checkpointer;
 import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
-import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
@@ -39,7 +40,7 @@ final class Eraser {
 
         /** Null for this shard. */
         @Nullable
-        Peer requester;
+        RemoteReplica requester;
 
         /** The end of the job's present stage. */
         long deadlineMillis;
@@ -83,7 +84,7 @@ final class Eraser {
     }
 
     /** Answers {@code requester}, or this shard if it is null, once the statement is signed. */
-    void receiveRequest(@Nullable Peer requester, ErasureRequest request) {
+    void receiveRequest(@Nullable RemoteReplica requester, ErasureRequest request) {
         Job job = jobs.get(request);
         if (job == null) {
             if (jobs.size() >= MAX_JOBS) {
@@ -122,7 +123,10 @@ final class Eraser {
             return true;
         }
         if (nowMillis >= job.deadlineMillis) {
-            partitions.get(job.getDigest()).requestCopy(job.getDigest(), sequence);
+            Partition partition = partitions.find(job.getDigest());
+            if (partition != null) {
+                partition.requestCopy(job.getDigest(), sequence);
+            }
             jobs.remove(job.request);
             return true;
         }
@@ -156,9 +160,7 @@ final class Eraser {
         if (job.requester == null) {
             localRequester.accept(job.reply);
         } else {
-            job.requester.send(PeerMessage.newBuilder()
-                    .setPartition(partitions.get(job.getDigest()).getIndex())
-                    .setErasureReply(job.reply));
+            job.requester.send(PeerMessage.newBuilder().setErasureReply(job.reply));
         }
     }
 }

@@ -3,12 +3,12 @@ package io.domicile.core.move;
 import io.domicile.core.merge.Positions;
 import io.domicile.core.partition.Checkpointer;
 import io.domicile.core.partition.Customers;
-import io.domicile.core.partition.HolderRegistry;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.partition.Router;
-import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.Peers;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
@@ -75,7 +75,7 @@ public final class MoveDriver {
             Customers customers,
             Router router,
             Border border,
-            HolderRegistry holders,
+            Peers peers,
             Checkpointer checkpointer) {
         this.context = context;
         this.partitions = partitions;
@@ -83,7 +83,7 @@ public final class MoveDriver {
         this.router = router;
         this.border = border;
         eraser = new Eraser(context, partitions, customers, checkpointer, this::receiveOwnStatement);
-        services = new Settlement.Services(context, border, holders, eraser);
+        services = new Settlement.Services(context, border, peers, eraser);
     }
 
     /** Schedules the customer's next step. */
@@ -94,21 +94,21 @@ public final class MoveDriver {
     /** Looks for unfinished moves in a partition in which this shard has gained a leadership. */
     public void resume(Partition partition) {
         for (Digest digest : customers.getStore().listCustomersWithUnfinishedMoves()) {
-            if (partitions.get(digest).equals(partition)) {
+            if (partition.equals(partitions.find(digest))) {
                 progressByCustomer.computeIfAbsent(digest, _ -> new Progress());
             }
         }
     }
 
-    public void receiveErasureRequest(Peer from, ErasureRequest request) {
+    public void receiveErasureRequest(RemoteReplica from, ErasureRequest request) {
         eraser.receiveRequest(from, request);
     }
 
-    public void receiveStatement(int nodeId, long diskId, ErasureReply reply) {
+    public void receiveStatement(int replicaId, long diskId, ErasureReply reply) {
         Digest digest = Positions.getDigest(reply.getCustomer());
         Settlement settlement = findSettlement(digest, reply.getAttempt());
         if (settlement != null) {
-            settlement.receiveStatement(nodeId, diskId, reply.getStatement());
+            settlement.receiveStatement(replicaId, diskId, reply.getStatement());
             wake(digest);
         }
     }
@@ -179,7 +179,8 @@ public final class MoveDriver {
 
     private void takeStep(Digest digest) {
         CustomerHeader header = customers.getHeader(digest);
-        Leader leader = partitions.get(digest).getOwner(header).getLeader();
+        Partition partition = partitions.find(digest);
+        Leader leader = partition == null ? null : partition.getOwner(header).getLeader();
         Progress progress = progressByCustomer.computeIfAbsent(digest, _ -> new Progress());
         if (leader == null || !header.getHasUnfinishedMoves()) {
             closeTransfer(progress);
@@ -242,7 +243,11 @@ public final class MoveDriver {
     }
 
     private void receiveOwnStatement(ErasureReply reply) {
-        receiveStatement(context.getIdentity().nodeId(), context.getIdentity().diskId(), reply);
+        Partition partition = partitions.find(Positions.getDigest(reply.getCustomer()));
+        if (partition != null) {
+            receiveStatement(
+                    partition.getReplicas().getLocalId(), context.getIdentity().diskId(), reply);
+        }
     }
 
     private @Nullable Settlement findSettlement(Digest digest, int attempt) {

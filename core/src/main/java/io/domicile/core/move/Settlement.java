@@ -2,9 +2,10 @@ package io.domicile.core.move;
 
 import io.domicile.core.merge.Positions;
 import io.domicile.core.partition.Completion;
-import io.domicile.core.partition.HolderRegistry;
 import io.domicile.core.partition.OwnedCustomer;
-import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.Peers;
+import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.raft.HolderSet;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.MoveId;
@@ -35,9 +36,9 @@ final class Settlement {
     private static final long HOLDER_RETRY_MILLIS = 1_000;
 
     /** The collaborators that all settlements of a shard share. */
-    record Services(ShardContext context, Border border, HolderRegistry holders, Eraser eraser) {}
+    record Services(ShardContext context, Border border, Peers peers, Eraser eraser) {}
 
-    private record Disk(int nodeId, long diskId) {}
+    private record Disk(int replicaId, long diskId) {}
 
     private final Services services;
     private final ShardContext context;
@@ -53,8 +54,8 @@ final class Settlement {
         context = services.context();
     }
 
-    void receiveStatement(int nodeId, long diskId, Signed statement) {
-        statements.put(new Disk(nodeId, diskId), statement);
+    void receiveStatement(int replicaId, long diskId, Signed statement) {
+        statements.put(new Disk(replicaId, diskId), statement);
     }
 
     void receiveDecisionReply(DecisionReply reply) {
@@ -82,7 +83,8 @@ final class Settlement {
         if (missingHolders.isEmpty()
                 && !awaitsDestination
                 && listEarlierMoves(customer, move).isEmpty()
-                && !services.holders().isChanging(customer.getGroup())) {
+                && !customer.getLeader().isChangingHolders()
+                && knowsAllHolders(customer)) {
             finish(customer, move);
             return MoveDriver.PROPOSED;
         }
@@ -93,8 +95,8 @@ final class Settlement {
     List<String> listObstacles(OwnedCustomer customer, Move move) {
         List<String> obstacles = new ArrayList<>();
         for (Holder holder : listMissingHolders(customer, move)) {
-            String node = context.getTopology().getNode(holder.getNodeId()).name();
-            boolean replaced = holder.getDiskId() != getCurrentDiskId(customer, holder);
+            String node = getNodeName(holder);
+            boolean replaced = holder.getDiskId() != getCurrentDiskId(holder);
             obstacles.add(replaced ? node + " disk " + Long.toHexString(holder.getDiskId()) : node);
         }
         if (awaitsDestination(move)) {
@@ -124,7 +126,7 @@ final class Settlement {
         return move.hasReceipt()
                 ? List.of()
                 : getHolders(customer).stream()
-                        .filter(holder -> !holder.getRetired() && findStatement(holder) == null)
+                        .filter(holder -> HolderSet.isLive(holder) && findStatement(holder) == null)
                         .toList();
     }
 
@@ -158,16 +160,17 @@ final class Settlement {
                 .setCustomer(Positions.create(customer.getDigest(), move.getDecisionSequence()))
                 .setAttempt(move.getAttempt())
                 .build();
-        Peer peer = findPeer(customer, holder);
-        if (holder.getDiskId() != getCurrentDiskId(customer, holder)) {
+        if (holder.getDiskId() != getCurrentDiskId(holder)) {
             return;
         }
-        if (peer == null) {
+        // A holder that has left the partition is not asked: it is released as a whole.
+        if (holder.getReplicaId() == customer.getGroup().getReplicaId()) {
             services.eraser().receiveRequest(null, request);
-        } else if (peer.isReachable()) {
-            peer.send(PeerMessage.newBuilder()
-                    .setPartition(customer.getPartition().getIndex())
-                    .setErasureRequest(request));
+        }
+        for (RemoteReplica replica : customer.getGroup().listRemoteReplicas()) {
+            if (replica.id() == holder.getReplicaId() && replica.isReachable()) {
+                replica.send(PeerMessage.newBuilder().setErasureRequest(request));
+            }
         }
     }
 
@@ -195,34 +198,43 @@ final class Settlement {
                 .setSourceJurisdiction(context.getJurisdiction().name())
                 .setDestinationJurisdiction(move.getDestinationJurisdiction());
         for (Holder holder : getHolders(customer)) {
-            ReceiptHolder.Builder entry = ReceiptHolder.newBuilder()
-                    .setNode(context.getTopology().getNode(holder.getNodeId()).name())
-                    .setDiskId(holder.getDiskId());
+            ReceiptHolder.Builder entry =
+                    ReceiptHolder.newBuilder().setNode(getNodeName(holder)).setDiskId(holder.getDiskId());
             Signed statement = findStatement(holder);
-            receipt.addHolders(statement != null ? entry.setStatement(statement) : entry.setRetired(true));
+            ReceiptHolder account =
+                    (statement != null ? entry.setStatement(statement) : entry.setRetired(true)).build();
+            if (!holder.hasRelease() && !receipt.getHoldersList().contains(account)) {
+                receipt.addHolders(account);
+            }
         }
         return context.getHost().signer().sign(receipt.build().toByteString());
     }
 
     private @Nullable Signed findStatement(Holder holder) {
-        return statements.get(new Disk(holder.getNodeId(), holder.getDiskId()));
+        return statements.get(new Disk(holder.getReplicaId(), holder.getDiskId()));
     }
 
     /** Returns the disk on which the holder's node was last seen; the holder's own if it was never seen. */
-    private long getCurrentDiskId(OwnedCustomer customer, Holder holder) {
-        Peer peer = findPeer(customer, holder);
-        if (peer == null) {
+    private long getCurrentDiskId(Holder holder) {
+        if (holder.getNodeId() == context.getIdentity().nodeId()) {
             return context.getIdentity().diskId();
         }
-        return peer.getDiskId() != 0 ? peer.getDiskId() : holder.getDiskId();
+        long diskId = services.peers().get(holder.getNodeId()).getDiskId();
+        return diskId != 0 ? diskId : holder.getDiskId();
     }
 
-    /** Returns the peer on the holder's node, or null for this node. */
-    private static @Nullable Peer findPeer(OwnedCustomer customer, Holder holder) {
-        return customer.getPartition().getPeers().stream()
-                .filter(peer -> peer.getNodeId() == holder.getNodeId())
-                .findFirst()
-                .orElse(null);
+    /** A holder can be newer than this shard's topology, which has the names for the receipt. */
+    private boolean knowsAllHolders(OwnedCustomer customer) {
+        return getHolders(customer).stream()
+                .allMatch(holder ->
+                        context.getTopology().findLocation(holder.getNodeId()).isPresent());
+    }
+
+    private String getNodeName(Holder holder) {
+        return context.getTopology()
+                .findLocation(holder.getNodeId())
+                .map(_ -> context.getTopology().getNode(holder.getNodeId()).name())
+                .orElse("node id " + holder.getNodeId());
     }
 
     private static List<Holder> getHolders(OwnedCustomer customer) {

@@ -1,6 +1,7 @@
 package io.domicile.core.partition;
 
 import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.Peers;
 import io.domicile.core.raft.PersistentState;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
@@ -24,6 +25,7 @@ public final class Checkpointer {
 
     private final ShardContext context;
     private final Partitions partitions;
+    private final Peers peers;
     private final WriteAheadLog log;
     private final RecordStore store;
     private final List<Runnable> waiters = new ArrayList<>();
@@ -31,7 +33,8 @@ public final class Checkpointer {
     private boolean running;
     private long nextCycleMillis;
 
-    public Checkpointer(ShardContext context, Partitions partitions) {
+    public Checkpointer(ShardContext context, Partitions partitions, Peers peers) {
+        this.peers = peers;
         this.context = context;
         this.partitions = partitions;
         log = context.getHost().log();
@@ -79,7 +82,7 @@ public final class Checkpointer {
                 bases.add(new NotedBase(group.getState(), base));
             }
         }
-        partitions.getPeers().forEach(Peer::persistDisk);
+        peers.getAll().forEach(Peer::persistDisk);
         Runnable onSaved = () -> {
             bases.forEach(noted -> noted.state().persistBase(noted.base()));
             log.truncate(firstKeptPosition, () -> {

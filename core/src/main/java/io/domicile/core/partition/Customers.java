@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** The applied state of a shard's customers. Every change goes through here, so that copies in progress see it. */
 public final class Customers {
@@ -43,7 +44,7 @@ public final class Customers {
         return store;
     }
 
-    /** Returns the header; for an unknown customer, one with sequence 0 that names the initial owner. */
+    /** Returns the header; for an unknown customer, one with sequence 0 that names the initial owner. The catalog always exists. */
     public CustomerHeader getHeader(Digest digest) {
         CustomerHeader header = headerCache.get(digest);
         if (header != null) {
@@ -51,9 +52,11 @@ public final class Customers {
         }
         header = store.getHeader(digest);
         if (header == null) {
-            return CustomerHeader.newBuilder()
-                    .setPlacement(Placement.newBuilder().setHome(digest.getInitialHome()))
-                    .build();
+            Placement.Builder placement = Placement.newBuilder().setHome(digest.getInitialHome());
+            if (digest.isCatalog()) {
+                placement.setResidence(Residence.RESIDENCE_RESIDENT).setPinned(true);
+            }
+            return CustomerHeader.newBuilder().setPlacement(placement).build();
         }
         cacheHeader(digest, header);
         return header;
@@ -122,6 +125,14 @@ public final class Customers {
         }
         store.apply(digest, header, change.getClear(), change.getMutationsList());
         cacheHeader(digest, header);
+    }
+
+    void removeRange(Digest first, Digest last) {
+        Predicate<Digest> inRange = digest -> digest.compareTo(first) >= 0 && digest.compareTo(last) <= 0;
+        exports.keySet().stream().filter(inRange).sorted().toList().forEach(this::invalidateExports);
+        imports.keySet().stream().filter(inRange).sorted().toList().forEach(this::discardImport);
+        headerCache.keySet().removeIf(inRange);
+        store.removeCustomers(first, last);
     }
 
     private void invalidateExports(Digest digest) {

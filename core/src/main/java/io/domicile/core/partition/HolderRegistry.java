@@ -1,134 +1,201 @@
 package io.domicile.core.partition;
 
 import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.Peers;
+import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.HolderSet;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.protocol.wire.Signed;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Commits new disks to the holder sets of the groups that this shard leads, and retires attested ones. */
+/**
+ * Maintains the holder sets of the groups that this shard leads. It adds the disks of new replicas, retires those whose
+ * destruction an operator has attested, and releases those that have erased a replica that left.
+ */
 public final class HolderRegistry {
-    private static final Logger LOG = LoggerFactory.getLogger(HolderRegistry.class);
+    /** Whoever attests repeats it until every holder set has followed. */
+    private static final long ATTESTATION_MILLIS = 10_000;
 
-    private record PendingEntry(Leader leader, long index) {}
+    private static final long RELEASE_RETRY_MILLIS = 500;
+
+    private record Disk(int nodeId, long diskId) {
+        Disk(Holder holder) {
+            this(holder.getNodeId(), holder.getDiskId());
+        }
+    }
 
     private final ShardContext context;
     private final Partitions partitions;
-    private final Set<Holder> pendingRetirements = new LinkedHashSet<>();
-    private final Map<RaftGroup, PendingEntry> lastEntries = new HashMap<>();
+    private final Peers peers;
+    private final ReplicaLifecycle lifecycle;
+    private final Map<Disk, Long> attestationDeadlines = new HashMap<>();
+    private long nextReleaseRequestMillis;
 
-    public HolderRegistry(ShardContext context, Partitions partitions) {
+    public HolderRegistry(ShardContext context, Partitions partitions, Peers peers, ReplicaLifecycle lifecycle) {
+        this.lifecycle = lifecycle;
         this.context = context;
         this.partitions = partitions;
-    }
-
-    /** Returns the attested disks that some local holder set has not retired yet. Heartbeats spread them. */
-    public Set<Holder> getPendingRetirements() {
-        return pendingRetirements;
+        this.peers = peers;
     }
 
     public void attestRetirement(int nodeId, long diskId) {
-        Holder disk = createHolder(nodeId, diskId, true);
-        if (!isRetiredEverywhere(disk) && pendingRetirements.add(disk)) {
-            LOG.info("{}: disk {} of node id {} is attested as destroyed", context, Long.toHexString(diskId), nodeId);
-        }
+        attestationDeadlines.put(new Disk(nodeId, diskId), context.getNowMillis() + ATTESTATION_MILLIS);
     }
 
     /** Returns whether this shard or a reachable peer runs on the disk. */
     public boolean isInUse(int nodeId, long diskId) {
-        Peer peer = partitions.findPeer(nodeId);
-        return peer != null
-                ? peer.isReachable() && peer.getDiskId() == diskId
-                : nodeId == context.getIdentity().nodeId()
-                        && diskId == context.getIdentity().diskId();
+        if (nodeId == context.getIdentity().nodeId()) {
+            return diskId == context.getIdentity().diskId();
+        }
+        return peers.getAll().stream()
+                .anyMatch(peer -> peer.getNodeId() == nodeId && peer.getDiskId() == diskId && peer.isReachable());
     }
 
     public boolean isRetiredAnywhere(int nodeId, long diskId) {
-        Holder disk = createHolder(nodeId, diskId, true);
-        return partitions.getGroups().stream().anyMatch(group -> isRetired(group, disk));
+        return streamHolders()
+                .anyMatch(
+                        holder -> holder.getRetired() && holder.getNodeId() == nodeId && holder.getDiskId() == diskId);
     }
 
-    /** Returns the union of the local holder sets, in which a disk is retired once it is in all of them. */
+    /** Lists the disks of the local holder sets that are not released. One is retired once it is in all of them. */
     public List<Holder> listHolders() {
-        HolderSet union = new HolderSet();
-        for (RaftGroup group : partitions.getGroups()) {
-            for (Holder holder : group.getState().getHolders().getHolders()) {
-                union.merge(createHolder(holder.getNodeId(), holder.getDiskId(), isRetiredEverywhere(holder)));
+        Map<Disk, Holder> holders = new LinkedHashMap<>();
+        streamHolders()
+                .filter(holder -> !holder.hasRelease())
+                .map(holder -> holder.toBuilder().clearReplicaId().build())
+                .forEach(holder -> holders.merge(
+                        new Disk(holder), holder, (first, second) -> first.getRetired() ? second : first));
+        return List.copyOf(holders.values());
+    }
+
+    public void receiveReleaseRequest(Peer from, PeerMessage request) {
+        PeerMessage.Builder reply = PeerMessage.newBuilder()
+                .setPartition(request.getPartition())
+                .setFromReplicaId(request.getToReplicaId());
+        lifecycle.release(
+                request.getPartition(),
+                request.getToReplicaId(),
+                from.getNodeId(),
+                statement -> from.send(reply.setReleaseReply(statement)));
+    }
+
+    public void receiveRelease(Partition partition, int replicaId, long diskId, Signed statement) {
+        for (RaftGroup group : partition.getGroups()) {
+            Holder holder = group.getState().getHolders().find(replicaId, diskId);
+            Leader leader = findIdleLeader(group);
+            if (leader != null && holder != null && HolderSet.isLive(holder)) {
+                context.count(Counter.HOLDERS_RELEASED);
+                leader.propose(Entry.newBuilder().addHolders(holder.toBuilder().setRelease(statement)));
             }
         }
-        return union.getHolders();
-    }
-
-    /** Returns whether this replica has proposed a change to the group's holder set that is not applied yet. */
-    public boolean isChanging(RaftGroup group) {
-        PendingEntry entry = lastEntries.get(group);
-        return entry != null && entry.leader().equals(group.getLeader()) && entry.index() > group.getCommitIndex();
     }
 
     public void tick() {
-        pendingRetirements.removeIf(this::isRetiredEverywhere);
-        for (Peer peer : partitions.getPeers()) {
-            if (isRetiredAnywhere(peer.getNodeId(), peer.getDiskId())) {
+        long nowMillis = context.getNowMillis();
+        attestationDeadlines.values().removeIf(deadlineMillis -> deadlineMillis < nowMillis);
+        context.getIdentity()
+                .retiredDiskIds()
+                .forEach(id -> attestRetirement(context.getIdentity().nodeId(), id));
+        for (Peer peer : peers.getAll()) {
+            if (peer.getSession() != 0 && isRetiredAnywhere(peer.getNodeId(), peer.getDiskId())) {
                 peer.closeSession();
             }
         }
+        boolean requestsReleases = nowMillis >= nextReleaseRequestMillis;
+        if (requestsReleases) {
+            nextReleaseRequestMillis = nowMillis + RELEASE_RETRY_MILLIS;
+        }
         for (Partition partition : partitions.getAll()) {
             for (RaftGroup group : partition.getGroups()) {
-                Leader leader = group.getLeader();
-                if (leader != null && leader.isServing() && !isChanging(group)) {
-                    for (Holder holder : listChanges(partition, group)) {
-                        context.count(holder.getRetired() ? Counter.HOLDERS_RETIRED : Counter.HOLDERS_ADDED);
-                        long index = leader.propose(Entry.newBuilder().setHolder(holder));
-                        lastEntries.put(group, new PendingEntry(leader, index));
+                Leader leader = findIdleLeader(group);
+                if (leader != null) {
+                    proposeChanges(partition, group, leader);
+                    if (requestsReleases) {
+                        requestReleases(partition, group);
                     }
                 }
             }
         }
     }
 
-    private List<Holder> listChanges(Partition partition, RaftGroup group) {
+    private static @Nullable Leader findIdleLeader(RaftGroup group) {
+        Leader leader = group.getLeader();
+        return leader != null && leader.isServing() && !leader.isChangingHolders() ? leader : null;
+    }
+
+    private void proposeChanges(Partition partition, RaftGroup group, Leader leader) {
+        HolderSet holders = group.getState().getHolders();
         List<Holder> changes = new ArrayList<>();
-        for (Peer peer : partition.getPeers()) {
-            if (peer.isReachable() && group.getState().getHolders().find(peer.getNodeId(), peer.getDiskId()) == null) {
-                changes.add(createHolder(peer.getNodeId(), peer.getDiskId(), false));
+        for (RemoteReplica replica : partition.getReplicas().getListedOthers()) {
+            if (replica.isReachable()
+                    && holders.find(replica.id(), replica.peer().getDiskId()) == null) {
+                context.count(Counter.HOLDERS_ADDED);
+                changes.add(Holder.newBuilder()
+                        .setReplicaId(replica.id())
+                        .setNodeId(replica.peer().getNodeId())
+                        .setDiskId(replica.peer().getDiskId())
+                        .build());
             }
         }
-        pendingRetirements.stream().filter(disk -> needsRetirement(group, disk)).forEach(changes::add);
-        return changes;
+        for (Holder holder : holders.getHolders()) {
+            if (HolderSet.isLive(holder) && attestationDeadlines.containsKey(new Disk(holder))) {
+                context.count(Counter.HOLDERS_RETIRED);
+                changes.add(holder.toBuilder().setRetired(true).build());
+            }
+        }
+        if (!changes.isEmpty()) {
+            leader.propose(Entry.newBuilder().addAllHolders(changes));
+        }
     }
 
-    private boolean isRetiredEverywhere(Holder disk) {
-        return partitions.getGroups().stream().noneMatch(group -> needsRetirement(group, disk));
+    private void requestReleases(Partition partition, RaftGroup group) {
+        for (Holder holder : group.getState().getHolders().getHolders()) {
+            if (HolderSet.isLive(holder)
+                    && ReplicaSet.hasLeft(partition.getReplicas().getListed(), holder.getReplicaId())) {
+                requestRelease(partition, holder);
+            }
+        }
     }
 
-    /** The initial holders name the nodes that replicate the group. */
-    private static boolean needsRetirement(RaftGroup group, Holder disk) {
-        return !isRetired(group, disk)
-                && group.getState().getHolders().getHolders().stream()
-                        .anyMatch(holder -> holder.getNodeId() == disk.getNodeId());
+    private void requestRelease(Partition partition, Holder holder) {
+        if (holder.getNodeId() == context.getIdentity().nodeId()) {
+            // The partition has returned to this node as a new replica.
+            lifecycle.release(
+                    partition.getIndex(),
+                    holder.getReplicaId(),
+                    holder.getNodeId(),
+                    statement -> receiveRelease(
+                            partition,
+                            holder.getReplicaId(),
+                            context.getIdentity().diskId(),
+                            statement));
+            return;
+        }
+        Peer peer = peers.get(holder.getNodeId());
+        peer.keepInContact();
+        if (peer.isReachable() && peer.getDiskId() == holder.getDiskId()) {
+            peer.send(PeerMessage.newBuilder()
+                    .setPartition(partition.getIndex())
+                    .setToReplicaId(holder.getReplicaId())
+                    .setReleaseRequest(Empty.getDefaultInstance()));
+        }
     }
 
-    private static boolean isRetired(RaftGroup group, Holder disk) {
-        Holder holder = group.getState().getHolders().find(disk.getNodeId(), disk.getDiskId());
-        return holder != null && holder.getRetired();
-    }
-
-    private static Holder createHolder(int nodeId, long diskId, boolean retired) {
-        return Holder.newBuilder()
-                .setNodeId(nodeId)
-                .setDiskId(diskId)
-                .setRetired(retired)
-                .build();
+    private Stream<Holder> streamHolders() {
+        return partitions.getGroups().stream().flatMap(group -> group.getState().getHolders().getHolders().stream());
     }
 }

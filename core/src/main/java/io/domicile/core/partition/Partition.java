@@ -1,6 +1,8 @@
 package io.domicile.core.partition;
 
-import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.peer.ReplicaSet;
+import io.domicile.core.raft.HolderSet;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.LogEntry;
 import io.domicile.core.raft.RaftGroup;
@@ -29,7 +31,7 @@ public final class Partition implements StateMachine {
 
     private final ShardContext context;
     private final int index;
-    private final List<Peer> peers;
+    private final ReplicaSet replicas;
     private final Customers customers;
     private final WaitList waitList;
     private final PartitionListener listener;
@@ -43,21 +45,22 @@ public final class Partition implements StateMachine {
     /** By home: the last leadership that the listener was told of. */
     private final @Nullable Leader[] announcedLeaders = new Leader[Topology.REGION_COUNT];
 
+    private long workCount;
+
     public Partition(
             ShardContext context,
-            int index,
-            List<Peer> peers,
+            ReplicaSet replicas,
             Customers customers,
             WaitList waitList,
             PartitionListener listener) {
         this.context = context;
-        this.index = index;
-        this.peers = peers;
+        this.replicas = replicas;
+        index = replicas.getPartition();
         this.customers = customers;
         this.waitList = waitList;
         this.listener = listener;
         for (int home = 0; home < Topology.REGION_COUNT; home++) {
-            groups.add(new RaftGroup(context, index, home, peers, this));
+            groups.add(new RaftGroup(context, replicas, home, this));
             proposals.add(new Proposals());
         }
     }
@@ -66,8 +69,17 @@ public final class Partition implements StateMachine {
         return index;
     }
 
-    public List<Peer> getPeers() {
-        return peers;
+    public ReplicaSet getReplicas() {
+        return replicas;
+    }
+
+    /** Returns the number of requests executed and changes applied, by which the balancer compares replicas. */
+    public long getWorkCount() {
+        return workCount;
+    }
+
+    void countWork() {
+        workCount++;
     }
 
     public List<RaftGroup> getGroups() {
@@ -119,8 +131,8 @@ public final class Partition implements StateMachine {
             Entry entry = group.getState().getLog().get(entryIndex).takeDecoded();
             if (entry.hasChange()) {
                 processChange(group, entryIndex, entry.getChange());
-            } else if (entry.hasHolder()) {
-                group.getState().getHolders().merge(entry.getHolder());
+            } else {
+                entry.getHoldersList().forEach(group.getState().getHolders()::merge);
             }
             proposals.get(home).complete(entryIndex);
         }
@@ -142,11 +154,13 @@ public final class Partition implements StateMachine {
     }
 
     @Override
-    public boolean isHolder(Peer peer) {
+    public boolean isHolder(RemoteReplica replica) {
         for (RaftGroup group : groups) {
-            Holder holder = group.getState().getHolders().find(peer.getNodeId(), peer.getDiskId());
+            Holder holder = group.getState()
+                    .getHolders()
+                    .find(replica.id(), replica.peer().getDiskId());
             // A restarted leader may not know that a holder entry is committed, and needs that holder to find out.
-            if (holder == null ? !peer.isConfirmedHolder(index) : holder.getRetired()) {
+            if (holder == null ? !replica.peer().isConfirmedHolder(replica) : !HolderSet.isLive(holder)) {
                 return false;
             }
         }
@@ -154,7 +168,7 @@ public final class Partition implements StateMachine {
     }
 
     @Override
-    public void requestMerge(Peer leader) {
+    public void requestMerge(RemoteReplica leader) {
         listener.requestMerge(this, leader);
     }
 
@@ -227,6 +241,7 @@ public final class Partition implements StateMachine {
             return false;
         }
         context.count(Counter.ENTRIES_APPLIED);
+        countWork();
         if (header.hasPlacement()) {
             customers.apply(digest, header, change);
             handlePlacementChange(digest, previous, header);

@@ -1,6 +1,6 @@
 package io.domicile.core.partition;
 
-import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.protocol.Digest;
 
 /** What a partition asks of the parts of the shard that are built on it. */
@@ -8,7 +8,7 @@ public interface PartitionListener {
     /** This replica needs the customer at {@code minSequence} or later, and no log is delivering it. */
     void requestCopy(Partition partition, Digest digest, long minSequence);
 
-    void requestMerge(Partition partition, Peer leader);
+    void requestMerge(Partition partition, RemoteReplica leader);
 
     boolean isMerging(Partition partition);
 
@@ -20,4 +20,7 @@ public interface PartitionListener {
 
     /** This replica has started to serve one of the groups of {@code partition}. */
     void notifyLeadership(Partition partition);
+
+    /** The replica has left this shard, and its data is about to be removed. */
+    void notifyRemoval(Partition partition);
 }

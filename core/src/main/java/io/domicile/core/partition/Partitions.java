@@ -1,83 +1,72 @@
 package io.domicile.core.partition;
 
-import io.domicile.core.peer.Peer;
-import io.domicile.core.peer.Session;
+import io.domicile.core.lease.Heartbeats;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The partitions of one shard, with their groups and peers. */
-public final class Partitions {
-    private final Topology topology;
+/** The replicas that one shard hosts at present. */
+public final class Partitions implements Heartbeats.Groups {
+    private final ShardContext context;
     private final @Nullable Partition[] partitionsByIndex;
     private final List<Partition> partitions = new ArrayList<>();
     private final List<RaftGroup> groups = new ArrayList<>();
-    private final Map<Integer, Peer> peersByNodeId = new LinkedHashMap<>();
 
-    public Partitions(
-            ShardContext context, Session session, Customers customers, WaitList waitList, PartitionListener listener) {
-        topology = context.getTopology();
-        partitionsByIndex = new Partition[topology.partitionCount()];
-        for (int index : topology.listPartitions(context.getIdentity().nodeId())) {
-            if (topology.getShard(index) == context.getIdentity().shardIndex()) {
-                Partition partition = new Partition(
-                        context, index, createPeers(context, session, index), customers, waitList, listener);
-                partitionsByIndex[index] = partition;
-                partitions.add(partition);
-                groups.addAll(partition.getGroups());
-            }
-        }
+    public Partitions(ShardContext context) {
+        this.context = context;
+        partitionsByIndex = new Partition[context.getTopology().getCatalogPartition() + 1];
     }
 
     public List<Partition> getAll() {
         return partitions;
     }
 
+    @Override
     public List<RaftGroup> getGroups() {
         return groups;
     }
 
-    public Collection<Peer> getPeers() {
-        return peersByNodeId.values();
+    @Override
+    public @Nullable RaftGroup findGroup(int index, int home) {
+        Partition partition = find(index);
+        return partition != null && home >= 0 && home < Topology.REGION_COUNT
+                ? partition.getGroups().get(home)
+                : null;
     }
 
-    public @Nullable Peer findPeer(int nodeId) {
-        return peersByNodeId.get(nodeId);
+    /** Returns whether {@code index} is a partition that this shard hosts or could host. */
+    public boolean belongsToShard(int index) {
+        return index >= 0
+                && index < partitionsByIndex.length
+                && context.getTopology().getShard(index)
+                        == context.getIdentity().shardIndex();
+    }
+
+    public boolean belongsToShard(Digest digest) {
+        return belongsToShard(context.getTopology().getPartition(digest));
     }
 
     public @Nullable Partition find(int index) {
         return index >= 0 && index < partitionsByIndex.length ? partitionsByIndex[index] : null;
     }
 
-    public boolean contains(Digest digest) {
-        return find(topology.getPartition(digest)) != null;
+    public @Nullable Partition find(Digest digest) {
+        return find(context.getTopology().getPartition(digest));
     }
 
-    public Partition get(Digest digest) {
-        Partition partition = find(topology.getPartition(digest));
-        if (partition == null) {
-            throw new IllegalStateException("digest " + digest + " belongs to another shard");
-        }
-        return partition;
+    void add(Partition partition) {
+        partitionsByIndex[partition.getIndex()] = partition;
+        partitions.add(partition);
+        groups.addAll(partition.getGroups());
     }
 
-    private List<Peer> createPeers(ShardContext context, Session session, int partition) {
-        List<Peer> peers = new ArrayList<>();
-        for (int region = 0; region < Topology.REGION_COUNT; region++) {
-            if (region != context.getRegion()) {
-                int nodeId = topology.getReplica(context.getJurisdiction(), partition, region)
-                        .id();
-                int peerRegion = region;
-                peers.add(peersByNodeId.computeIfAbsent(nodeId, id -> new Peer(context, session, id, peerRegion)));
-            }
-        }
-        return peers;
+    void remove(Partition partition) {
+        partitionsByIndex[partition.getIndex()] = null;
+        partitions.remove(partition);
+        groups.removeAll(partition.getGroups());
     }
 }

@@ -1,6 +1,6 @@
 package io.domicile.core.partition;
 
-import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.Leader;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -41,8 +41,11 @@ public abstract class RoutedTask {
      *
      * @param leader the leader of the group that owns the customer according to {@code header}, if one is known
      */
-    protected abstract boolean redirect(Partition partition, CustomerHeader header, @Nullable Peer leader);
+    protected abstract boolean redirect(Partition partition, CustomerHeader header, @Nullable RemoteReplica leader);
 
     /** The task has waited too long, or too many are waiting. It had no effect. */
     protected abstract void refuse(CustomerHeader header, boolean overloaded);
+
+    /** This shard has no replica of the customer's partition. */
+    protected abstract void reportNotHosted();
 }

@@ -1,7 +1,7 @@
 package io.domicile.core.partition;
 
 import io.domicile.core.lease.Heartbeats;
-import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
@@ -37,7 +37,10 @@ public final class Router {
 
     /** Returns the customer if this replica can act on it right now. */
     public @Nullable OwnedCustomer tryAcquire(Digest digest) {
-        Partition partition = partitions.get(digest);
+        Partition partition = partitions.find(digest);
+        if (partition == null) {
+            return null;
+        }
         CustomerHeader header = customers.getHeader(digest);
         RaftGroup group = partition.getOwner(header);
         Leader leader = group.getLeader();
@@ -49,7 +52,11 @@ public final class Router {
     /** Executes, redirects or refuses {@code task}, now or after it has waited. */
     public void dispatch(RoutedTask task) {
         Digest digest = task.digest;
-        Partition partition = partitions.get(digest);
+        Partition partition = partitions.find(digest);
+        if (partition == null) {
+            task.reportNotHosted();
+            return;
+        }
         CustomerHeader header = customers.getHeader(digest);
         RaftGroup group = partition.getOwner(header);
         Leader leader = group.getLeader();
@@ -60,7 +67,7 @@ public final class Router {
             }
             defer(task, digest, header);
         } else if (leader == null) {
-            Peer knownLeader = group.getFollower().getLeader();
+            RemoteReplica knownLeader = group.getFollower().getLeader();
             boolean electing = knownLeader == null && group.getFollower().getLeaderlessMillis() < ELECTION_WAIT_MILLIS;
             if (electing || !task.redirect(partition, header, knownLeader)) {
                 defer(task, group, header);
@@ -70,6 +77,8 @@ public final class Router {
         } else if (isBlocked(partition, group, digest)
                 || !task.execute(new OwnedCustomer(digest, partition, leader, customers, header))) {
             defer(task, digest, header);
+        } else {
+            partition.countWork();
         }
     }
 

@@ -3,27 +3,31 @@ package io.domicile.core.peer;
 import io.domicile.core.host.Network.Lane;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.PeerDisk;
 import io.domicile.protocol.wire.PeerFrame;
 import io.domicile.protocol.wire.PeerMessage;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The shard of the same index on another node of this jurisdiction, and the messages that wait to go to it. */
 public final class Peer {
+    public static final long CONTACT_MILLIS = 3_000;
+
     private static final int FRAME_BYTES = 1 << 20;
 
     private final ShardContext context;
     private final Session localSession;
     private final int nodeId;
-    private final int region;
+
     private final List<PeerMessage> replicationMessages = new ArrayList<>();
     private final List<PeerMessage> bulkMessages = new ArrayList<>();
 
-    private final BitSet confirmedHolderPartitions = new BitSet();
+    private final Set<RemoteReplica> confirmedHolders = new HashSet<>();
 
     /** The established session, or 0. */
     private long session;
@@ -33,23 +37,48 @@ public final class Peer {
 
     private long diskId;
     private long durablePosition;
+    private int region = -1;
+    private long contactUntilMillis;
     private long lastReplyMillis;
     private boolean healthy;
     private boolean hasCapacity;
 
-    public Peer(ShardContext context, Session localSession, int nodeId, int region) {
+    public Peer(ShardContext context, Session localSession, int nodeId) {
         this.context = context;
         this.localSession = localSession;
         this.nodeId = nodeId;
-        this.region = region;
     }
 
     public int getNodeId() {
         return nodeId;
     }
 
+    /** Returns the index of the peer's region, or -1 if the topology does not place it in this jurisdiction. */
     public int getRegion() {
+        if (region < 0 && nodeId != context.getIdentity().nodeId()) {
+            region = context.getTopology()
+                    .findLocation(nodeId)
+                    .filter(location -> location.jurisdiction()
+                            .name()
+                            .equals(context.getJurisdiction().name()))
+                    .map(Topology.Location::regionIndex)
+                    .orElse(-1);
+        }
         return region;
+    }
+
+    /** Keeps heartbeats going to a peer for a while, although it may share no partition with this shard. */
+    public void keepInContact() {
+        contactUntilMillis = context.getNowMillis() + CONTACT_MILLIS;
+    }
+
+    public boolean isInContact() {
+        return context.getNowMillis() < contactUntilMillis;
+    }
+
+    /** Forgets the disk of a peer that shares no partition, because it can change disks without this shard's knowledge. */
+    public void forgetDisk() {
+        knownSession = 0;
     }
 
     public long getSession() {
@@ -78,13 +107,13 @@ public final class Peer {
         return hasCapacity;
     }
 
-    /** Notes that the disk of this session has already received data of {@code partition}. */
-    public void confirmHolder(int partition) {
-        confirmedHolderPartitions.set(partition);
+    /** Notes that the disk of this session has already received data for {@code replica}. */
+    public void confirmHolder(RemoteReplica replica) {
+        confirmedHolders.add(replica);
     }
 
-    public boolean isConfirmedHolder(int partition) {
-        return confirmedHolderPartitions.get(partition);
+    public boolean isConfirmedHolder(RemoteReplica replica) {
+        return confirmedHolders.contains(replica);
     }
 
     /** Returns whether a new session trusts a disk that lacks something that the peer once reported durable. */
@@ -108,7 +137,7 @@ public final class Peer {
 
     public void closeSession() {
         session = 0;
-        confirmedHolderPartitions.clear();
+        confirmedHolders.clear();
         replicationMessages.clear();
         bulkMessages.clear();
     }

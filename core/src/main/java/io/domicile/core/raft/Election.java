@@ -1,9 +1,11 @@
 package io.domicile.core.raft;
 
 import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Handover;
+import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.Trust;
 import io.domicile.protocol.wire.VoteReply;
 import io.domicile.protocol.wire.VoteRequest;
@@ -12,7 +14,7 @@ import java.util.BitSet;
 /**
  * Campaigns and votes, with pre-vote.
  *
- * <p>A candidate wins with two trusted votes, or with all three. The second rule lets a group whose disks were all
+ * <p>A candidate wins with the trusted votes of a quorum, or with the votes of all voters. The second rule lets a group whose disks were all
  * copied start again: the winner's log is then at least as new as every log that exists.
  */
 final class Election {
@@ -44,7 +46,7 @@ final class Election {
 
     void tick() {
         long nowMillis = group.context.getNowMillis();
-        if (!mayCampaign() || (!handover && group.follower.isSupporting())) {
+        if ((!handover && group.follower.isSupporting()) || !mayCampaign()) {
             cancel();
         } else if (nowMillis >= deadlineMillis) {
             startPhase(Phase.PRE_VOTE, false);
@@ -65,8 +67,12 @@ final class Election {
     }
 
     void resetPeer(Peer peer) {
-        votes.clear(peer.getRegion());
-        trustedVotes.clear(peer.getRegion());
+        for (RemoteReplica voter : group.listOtherVoters()) {
+            if (voter.peer().equals(peer)) {
+                votes.clear(voter.id());
+                trustedVotes.clear(voter.id());
+            }
+        }
     }
 
     void receiveHandover(Handover message) {
@@ -75,7 +81,7 @@ final class Election {
         }
     }
 
-    void receiveVoteRequest(Peer from, VoteRequest request) {
+    void receiveVoteRequest(RemoteReplica from, VoteRequest request) {
         boolean committedToLeader = group.getLeader() != null || group.follower.isSupporting();
         boolean granted = false;
         if (request.getHandover() || !committedToLeader) {
@@ -90,17 +96,21 @@ final class Election {
         from.sendWhenDurable(group.createMessage().setVoteReply(reply));
     }
 
-    void receiveVoteReply(Peer from, VoteReply reply) {
+    void receiveVoteReply(RemoteReplica from, VoteReply reply) {
         if (!reply.getGranted()) {
             group.observeTerm(reply.getTerm());
             return;
         }
-        if (phase != (reply.getPreVote() ? Phase.PRE_VOTE : Phase.VOTE) || reply.getTerm() != getCampaignTerm()) {
+        if (phase != (reply.getPreVote() ? Phase.PRE_VOTE : Phase.VOTE)
+                || reply.getTerm() != getCampaignTerm()
+                || group.context.getNowMillis() >= deadlineMillis) {
             return;
         }
-        recordVote(from.getRegion(), reply.getRecovering());
-        boolean trustedQuorum = trustedVotes.cardinality() >= 2;
-        if (!trustedQuorum && votes.cardinality() < Topology.REGION_COUNT) {
+        recordVote(from.id(), reply.getRecovering());
+        Membership membership = group.state.getMembership();
+        boolean trustedQuorum = Quorums.computeQuorumValue(membership, id -> trustedVotes.get(id) ? 1 : 0) == 1;
+        if (!trustedQuorum
+                && !Quorums.listVoters(membership).stream().allMatch(voter -> votes.get(voter.getReplicaId()))) {
             return;
         }
         if (phase == Phase.PRE_VOTE) {
@@ -116,7 +126,7 @@ final class Election {
         group.becomeLeader();
     }
 
-    private boolean decidePreVote(Peer from, VoteRequest request) {
+    private boolean decidePreVote(RemoteReplica from, VoteRequest request) {
         if (request.getTerm() <= group.state.getTerm()
                 || group.context.getDurability().isStalled()) {
             return false;
@@ -125,7 +135,7 @@ final class Election {
         int comparison = compareLog(request);
         boolean outranks = phase == Phase.PRE_VOTE
                 && !group.isRecovering()
-                && getRank(group.context.getRegion()) < getRank(from.getRegion());
+                && getRank(group.context.getRegion()) < getRank(from.region());
         if (comparison < 0 || (comparison == 0 && outranks)) {
             nextSendMillis = 0;
             return false;
@@ -139,16 +149,16 @@ final class Election {
         return true;
     }
 
-    private boolean decideVote(Peer from, VoteRequest request) {
+    private boolean decideVote(RemoteReplica from, VoteRequest request) {
         group.observeTerm(request.getTerm());
-        int votedRegion = group.state.getVotedRegion();
+        int votedReplicaId = group.state.getVotedReplicaId();
         if (request.getTerm() < group.state.getTerm()
-                || (votedRegion != PersistentState.NO_REGION && votedRegion != from.getRegion())
+                || (votedReplicaId != PersistentState.NO_VOTE && votedReplicaId != from.id())
                 || compareLog(request) < 0) {
             return false;
         }
-        if (votedRegion == PersistentState.NO_REGION) {
-            group.state.setTermAndVote(request.getTerm(), from.getRegion());
+        if (votedReplicaId == PersistentState.NO_VOTE) {
+            group.state.setTermAndVote(request.getTerm(), from.id());
             postpone(TIMEOUT_MILLIS);
         }
         return true;
@@ -167,8 +177,11 @@ final class Election {
         return Math.floorMod(distance * direction, Topology.REGION_COUNT);
     }
 
+    /** A voter whose removal is not committed still campaigns, because its log may be the only one that can win. */
     private boolean mayCampaign() {
         return group.state.getTrust() != Trust.TRUST_EMPTY
+                && (Quorums.isVoter(group.state.getMembership(), group.getReplicaId())
+                        || Quorums.isVoter(group.getCommittedMembership(), group.getReplicaId()))
                 && !group.context.isShuttingDown()
                 && !group.context.getDurability().isStalled();
     }
@@ -180,7 +193,7 @@ final class Election {
     private void startPhase(Phase newPhase, boolean byHandover) {
         if (newPhase == Phase.VOTE) {
             group.stepDown();
-            group.state.setTermAndVote(group.state.getTerm() + 1, group.context.getRegion());
+            group.state.setTermAndVote(group.state.getTerm() + 1, group.getReplicaId());
         }
         phase = newPhase;
         handover = byHandover;
@@ -188,13 +201,13 @@ final class Election {
         deadlineMillis = group.context.drawDeadline(newPhase == Phase.VOTE ? 2 * TIMEOUT_MILLIS : TIMEOUT_MILLIS);
         votes.clear();
         trustedVotes.clear();
-        recordVote(group.context.getRegion(), group.isRecovering());
+        recordVote(group.getReplicaId(), group.isRecovering());
         sendRequests();
     }
 
-    private void recordVote(int region, boolean recovering) {
-        votes.set(region);
-        trustedVotes.set(region, !recovering);
+    private void recordVote(int replicaId, boolean recovering) {
+        votes.set(replicaId);
+        trustedVotes.set(replicaId, !recovering);
     }
 
     private void sendRequests() {
@@ -206,10 +219,10 @@ final class Election {
                 .setPreVote(phase == Phase.PRE_VOTE)
                 .setHandover(handover)
                 .build();
-        for (Peer peer : group.peers) {
-            if (peer.isReachable() && !votes.get(peer.getRegion())) {
+        for (RemoteReplica voter : group.listOtherVoters()) {
+            if (voter.isReachable() && !votes.get(voter.id())) {
                 group.context.count(Counter.VOTE_MESSAGES_SENT);
-                peer.sendWhenDurable(group.createMessage().setVoteRequest(request));
+                voter.sendWhenDurable(group.createMessage().setVoteRequest(request));
             }
         }
     }

@@ -1,6 +1,7 @@
 package io.domicile.core.raft;
 
 import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.protocol.wire.Append;
 import io.domicile.protocol.wire.AppendReply;
@@ -15,8 +16,9 @@ public final class Follower {
     private static final long HANDOVER_GRACE_MILLIS = 80;
 
     private final RaftGroup group;
-    private @Nullable Peer leader;
-    private long leaderlessSinceMillis;
+    private @Nullable RemoteReplica leader;
+    /** Starts long ago, because a replica that has just started knows of no election worth waiting for. */
+    private long leaderlessSinceMillis = Integer.MIN_VALUE;
 
     /** Until then this replica neither votes nor campaigns, except in a handover. */
     private long supportUntilMillis;
@@ -35,7 +37,7 @@ public final class Follower {
         this.group = group;
     }
 
-    public @Nullable Peer getLeader() {
+    public @Nullable RemoteReplica getLeader() {
         return leader;
     }
 
@@ -55,9 +57,11 @@ public final class Follower {
         return replicatedIndex;
     }
 
-    public ClaimReply receiveClaim(Peer from, Claim claim, long round) {
-        ClaimReply.Builder reply =
-                ClaimReply.newBuilder().setPartition(claim.getPartition()).setHome(claim.getHome());
+    public ClaimReply receiveClaim(RemoteReplica from, Claim claim, long round) {
+        ClaimReply.Builder reply = ClaimReply.newBuilder()
+                .setPartition(claim.getPartition())
+                .setHome(claim.getHome())
+                .setFromReplicaId(group.getReplicaId());
         if (claim.getTerm() >= group.state.getTerm()) {
             follow(from, claim.getTerm());
             extendSupport();
@@ -68,19 +72,21 @@ public final class Follower {
             group.advanceCommitIndex(Math.min(claim.getCommitIndex(), group.log.getLastIndex()));
             reply.setSupported(!group.isRecovering()).setReady(isCaughtUp());
         }
-        return reply.setTerm(group.state.getTerm()).setHolder(group.log.getLastIndex() > 0).build();
+        return reply.setTerm(group.state.getTerm())
+                .setHolder(group.log.getLastIndex() > 0)
+                .build();
     }
 
     /** Ends support early if the leader's later heartbeat omitted the claim, which means that it stepped down. */
     public void checkWithdrawal(Peer from, long round) {
-        if (from.equals(leader) && claimSession == from.getSession() && claimRound < round) {
+        if (leader != null && from.equals(leader.peer()) && claimSession == from.getSession() && claimRound < round) {
             supportUntilMillis = 0;
             group.election.postpone(HANDOVER_GRACE_MILLIS);
             forgetLeader();
         }
     }
 
-    void receiveAppend(Peer from, Append append, List<LogEntry> entries) {
+    void receiveAppend(RemoteReplica from, Append append, List<LogEntry> entries) {
         if (append.getTerm() < group.state.getTerm()) {
             reject(from, append, 0);
             return;
@@ -147,7 +153,7 @@ public final class Follower {
         leaderlessSinceMillis = group.context.getNowMillis();
     }
 
-    private void follow(Peer from, long term) {
+    private void follow(RemoteReplica from, long term) {
         group.observeTerm(term);
         if (!from.equals(leader)) {
             group.stepDown();
@@ -172,7 +178,7 @@ public final class Follower {
         group.state.writeEntry(index, group.stateMachine.filterErased(entry));
     }
 
-    private void reject(Peer from, Append append, long hintIndex) {
+    private void reject(RemoteReplica from, Append append, long hintIndex) {
         AppendReply.Builder reply = AppendReply.newBuilder()
                 .setTerm(group.state.getTerm())
                 .setIndex(append.getPreviousIndex())

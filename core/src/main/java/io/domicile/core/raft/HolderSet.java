@@ -7,24 +7,29 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The disks that may hold a partition's data. A disk is only ever added or retired, so merging is idempotent and
- * commutative, and replaying an old entry cannot undo a newer one.
+ * The disks that may hold a partition's data. A holder is only ever added, then retired or released, so merging is
+ * idempotent, and replaying an old entry cannot undo a newer one.
  */
 public final class HolderSet {
     private final List<Holder> holders = new ArrayList<>();
 
+    /** Returns whether the holder's disk is neither destroyed nor erased. */
+    public static boolean isLive(Holder holder) {
+        return !holder.getRetired() && !holder.hasRelease();
+    }
+
     public void merge(Holder holder) {
-        Holder existing = find(holder.getNodeId(), holder.getDiskId());
+        Holder existing = find(holder.getReplicaId(), holder.getDiskId());
         if (existing == null) {
             holders.add(holder);
-        } else if (holder.getRetired()) {
+        } else if (isLive(existing)) {
             holders.set(holders.indexOf(existing), holder);
         }
     }
 
-    public @Nullable Holder find(int nodeId, long diskId) {
+    public @Nullable Holder find(int replicaId, long diskId) {
         for (Holder holder : holders) {
-            if (holder.getNodeId() == nodeId && holder.getDiskId() == diskId) {
+            if (holder.getReplicaId() == replicaId && holder.getDiskId() == diskId) {
                 return holder;
             }
         }

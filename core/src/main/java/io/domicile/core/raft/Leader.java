@@ -1,15 +1,20 @@
 package io.domicile.core.raft;
 
 import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.wire.AppendReply;
 import io.domicile.protocol.wire.Claim;
 import io.domicile.protocol.wire.ClaimReply;
 import io.domicile.protocol.wire.Entry;
+import io.domicile.protocol.wire.Heartbeat;
 import io.domicile.protocol.wire.HeartbeatReply;
+import io.domicile.protocol.wire.Membership;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One term of leadership: it appends, commits and holds the lease. It is discarded when the replica steps down. */
 public final class Leader {
@@ -24,6 +29,8 @@ public final class Leader {
     private final List<Replicator> replicators = new ArrayList<>();
     private final Succession succession;
     private final long firstIndex;
+    private long lastMembershipIndex;
+    private long lastHolderIndex;
     private long durableIndex;
     private long syncRequestedIndex;
     private long lastSupportMillis;
@@ -37,7 +44,7 @@ public final class Leader {
     Leader(RaftGroup group) {
         this.group = group;
         context = group.context;
-        group.peers.forEach(peer -> replicators.add(new Replicator(group, peer, false)));
+        group.listRemoteReplicas().forEach(replica -> replicators.add(new Replicator(group, replica, false)));
         succession = new Succession(group, replicators);
         firstIndex = group.log.getLastIndex() + 1;
         lastSupportMillis = context.getNowMillis();
@@ -45,7 +52,9 @@ public final class Leader {
     }
 
     void start() {
-        propose(Entry.newBuilder());
+        propose(Entry.newBuilder()
+                .setMembership(group.state.getMembership())
+                .addAllHolders(group.state.getHolders().getHolders()));
     }
 
     /** Returns whether every entry of earlier terms is committed and no handover is in progress. */
@@ -68,6 +77,11 @@ public final class Leader {
         return !claimed;
     }
 
+    /** Returns whether a change of the holder set is proposed but not committed. */
+    public boolean isChangingHolders() {
+        return lastHolderIndex > group.getCommitIndex();
+    }
+
     public long getUncommittedBytes() {
         return group.log.countBytes(group.getCommitIndex(), group.log.getLastIndex());
     }
@@ -77,6 +91,8 @@ public final class Leader {
         long index = group.log.getLastIndex() + 1;
         group.state.writeEntry(
                 index, LogEntry.encode(entry.setTerm(group.state.getTerm()).build()));
+        lastMembershipIndex = entry.hasMembership() ? index : lastMembershipIndex;
+        lastHolderIndex = entry.getHoldersCount() > 0 ? index : lastHolderIndex;
         return index;
     }
 
@@ -85,47 +101,88 @@ public final class Leader {
         announceCommit = true;
     }
 
-    public Claim createClaim(Peer peer) {
+    /** Adds this leadership to a heartbeat, if {@code peer} hosts one of its followers. */
+    public void addClaim(Peer peer, Heartbeat.Builder heartbeat) {
         claimed = true;
-        Replicator replicator = getReplicator(peer);
-        return Claim.newBuilder()
-                .setPartition(group.getPartition())
-                .setHome(group.getHome())
-                .setTerm(group.state.getTerm())
-                .setCommitIndex(Math.min(group.getCommitIndex(), replicator.getMatchIndex()))
-                .setReplicatedIndex(getReplicatedIndex())
-                .setCaughtUp(replicator.isCaughtUp())
-                .build();
+        for (Replicator replicator : replicators) {
+            if (replicator.getReplica().peer().equals(peer)) {
+                heartbeat.addClaims(Claim.newBuilder()
+                        .setPartition(group.getPartition())
+                        .setHome(group.getHome())
+                        .setFromReplicaId(group.getReplicaId())
+                        .setToReplicaId(replicator.getReplica().id())
+                        .setTerm(group.state.getTerm())
+                        .setCommitIndex(Math.min(group.getCommitIndex(), replicator.getMatchIndex()))
+                        .setReplicatedIndex(getReplicatedIndex())
+                        .setCaughtUp(replicator.isCaughtUp()));
+            }
+        }
     }
 
     /** Processes the answer to a claim of this term. */
-    public void receiveClaimReply(Peer from, ClaimReply reply, HeartbeatReply heartbeat) {
-        getReplicator(from).receiveClaimReply(reply);
-        if (reply.getHolder()) {
-            from.confirmHolder(group.getPartition());
+    public void receiveClaimReply(ClaimReply reply, HeartbeatReply heartbeat) {
+        Replicator sender = findReplicator(reply.getFromReplicaId());
+        if (sender == null) {
+            return;
         }
-        if (reply.getSupported() && heartbeat.getRound() > confirmedRound) {
+        sender.receiveClaimReply(reply, heartbeat);
+        if (reply.getHolder()) {
+            sender.getReplica().peer().confirmHolder(sender.getReplica());
+        }
+        long round = computeQuorumValue(
+                Long.MAX_VALUE, replicator -> replicator.getLastSupport().getRound());
+        if (round > confirmedRound) {
+            // The quorum's oldest support bounds the lease.
+            HeartbeatReply support = replicators.stream()
+                    .map(Replicator::getLastSupport)
+                    .filter(candidate -> candidate.getRound() == round)
+                    .findFirst()
+                    .orElseThrow();
             long leaseMillis = (long) (context.getSettings().supportMillis() * LEASE_FRACTION);
-            confirmedRound = heartbeat.getRound();
-            leaseUntilMillis = heartbeat.getSentAtMillis() + leaseMillis;
-            leaseUntilWallMillis = heartbeat.getSentAtWallMillis() + leaseMillis;
+            confirmedRound = round;
+            leaseUntilMillis = support.getSentAtMillis() + leaseMillis;
+            leaseUntilWallMillis = support.getSentAtWallMillis() + leaseMillis;
             lastSupportMillis = context.getNowMillis();
             group.stateMachine.notifyLeadershipChange(group);
         }
     }
 
-    void receiveAppendReply(Peer from, AppendReply reply) {
-        getReplicator(from).receiveAppendReply(reply);
-        updateCommitIndex();
+    void receiveAppendReply(RemoteReplica from, AppendReply reply) {
+        Replicator sender = findReplicator(from.id());
+        if (sender != null) {
+            sender.receiveAppendReply(reply);
+            updateCommitIndex();
+        }
     }
 
     void resetPeer(Peer peer) {
-        replicators.set(replicators.indexOf(getReplicator(peer)), new Replicator(group, peer, true));
+        replicators.replaceAll(replicator -> replicator.getReplica().peer().equals(peer)
+                ? new Replicator(group, replicator.getReplica(), true)
+                : replicator);
     }
 
     long getReplicatedIndex() {
-        return Math.min(
-                replicators.getFirst().getMatchIndex(), replicators.getLast().getMatchIndex());
+        long index = group.log.getLastIndex();
+        for (Replicator replicator : replicators) {
+            index = Math.min(index, replicator.getMatchIndex());
+        }
+        return index;
+    }
+
+    /** Follows the topology: starts and stops replication, and takes the next step of a membership change. */
+    public void reconfigure() {
+        List<RemoteReplica> replicas = group.listRemoteReplicas();
+        replicators.removeIf(replicator -> !replicas.contains(replicator.getReplica()));
+        replicas.stream()
+                .filter(replica -> findReplicator(replica.id()) == null)
+                .forEach(replica -> replicators.add(new Replicator(group, replica, true)));
+        if (isServing() && lastMembershipIndex <= group.getCommitIndex()) {
+            Membership next = Reconfiguration.selectNext(group, replicators);
+            if (next != null) {
+                context.count(Counter.MEMBERSHIP_CHANGES);
+                propose(Entry.newBuilder().setMembership(next));
+            }
+        }
     }
 
     void tick() {
@@ -172,13 +229,11 @@ public final class Leader {
 
     /** Commits the highest index of this term that is durable in two regions. */
     private void updateCommitIndex() {
-        long first = replicators.getFirst().getQuorumIndex();
-        long second = replicators.getLast().getQuorumIndex();
-        long median = Math.max(Math.min(first, second), Math.min(Math.max(first, second), durableIndex));
-        if (median >= firstIndex && median > group.getCommitIndex()) {
+        long quorumIndex = computeQuorumValue(durableIndex, Replicator::getQuorumIndex);
+        if (quorumIndex >= firstIndex && quorumIndex > group.getCommitIndex()) {
             boolean firstCommit = group.getCommitIndex() < firstIndex;
             lastCommitMillis = context.getNowMillis();
-            group.advanceCommitIndex(median);
+            group.advanceCommitIndex(quorumIndex);
             if (firstCommit) {
                 announceCommit = true;
                 group.stateMachine.notifyLeadershipChange(group);
@@ -186,7 +241,22 @@ public final class Leader {
         }
     }
 
-    private Replicator getReplicator(Peer peer) {
-        return replicators.getFirst().getPeer().equals(peer) ? replicators.getFirst() : replicators.getLast();
+    private long computeQuorumValue(long ownValue, ToLongFunction<Replicator> followerValue) {
+        return Quorums.computeQuorumValue(group.state.getMembership(), replicaId -> {
+            Replicator replicator = findReplicator(replicaId);
+            if (replicator != null) {
+                return followerValue.applyAsLong(replicator);
+            }
+            return replicaId == group.getReplicaId() ? ownValue : 0;
+        });
+    }
+
+    private @Nullable Replicator findReplicator(int replicaId) {
+        for (Replicator replicator : replicators) {
+            if (replicator.getReplica().id() == replicaId) {
+                return replicator;
+            }
+        }
+        return null;
     }
 }

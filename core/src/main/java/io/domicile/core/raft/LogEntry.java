@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Entry;
+import io.domicile.protocol.wire.Membership;
 import org.jspecify.annotations.Nullable;
 
 /** An entry in its encoded form, which replication and the write-ahead log share, and until it is applied decoded. */
@@ -16,6 +17,7 @@ public final class LogEntry {
     private final @Nullable Digest contentOwner;
 
     private final int generation;
+    private final @Nullable Membership membership;
     private @Nullable Entry decoded;
 
     private LogEntry(Entry entry, ByteString encoded) {
@@ -23,6 +25,7 @@ public final class LogEntry {
         this.term = entry.getTerm();
         this.encoded = encoded;
         this.decoded = entry;
+        this.membership = entry.hasMembership() ? entry.getMembership() : null;
         this.generation = change.getHeader().getGeneration();
         this.contentOwner =
                 change.getMutationsCount() == 0 ? null : new Digest(change.getDigestHigh(), change.getDigestLow());
@@ -46,6 +49,11 @@ public final class LogEntry {
 
     public @Nullable Digest getContentOwner() {
         return contentOwner;
+    }
+
+    @Nullable
+    Membership getMembership() {
+        return membership;
     }
 
     public int getGeneration() {

@@ -6,25 +6,28 @@ import io.domicile.protocol.wire.HardState;
 import io.domicile.protocol.wire.IndexedEntry;
 import io.domicile.protocol.wire.LogBase;
 import io.domicile.protocol.wire.LogRecord;
+import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.Trust;
 
 /** The state of one group that survives a restart. Every change is appended to the write-ahead log. */
 public final class PersistentState {
-    static final int NO_REGION = -1;
+    static final int NO_VOTE = 0;
 
     /** After a truncation, entries are replayed before the record that gives their base's term. */
     private static final long UNKNOWN_TERM = -1;
 
     private final Durability durability;
     private final int partition;
+    private final int replicaId;
     private final int home;
     private final RaftLog log = new RaftLog();
     private final HolderSet holders = new HolderSet();
     private long term;
-    private int votedRegion = NO_REGION;
+    private int votedReplicaId = NO_VOTE;
     private Trust trust = Trust.TRUST_FULL;
 
-    PersistentState(Durability durability, int partition, int home) {
+    PersistentState(Durability durability, int partition, int replicaId, int home) {
+        this.replicaId = replicaId;
         this.durability = durability;
         this.partition = partition;
         this.home = home;
@@ -38,21 +41,26 @@ public final class PersistentState {
         return holders;
     }
 
+    /** Returns the membership in force, which is the last one in the log even if it is not committed. */
+    public Membership getMembership() {
+        return log.getMembership(log.getLastIndex());
+    }
+
     public long getTerm() {
         return term;
     }
 
-    int getVotedRegion() {
-        return votedRegion;
+    int getVotedReplicaId() {
+        return votedReplicaId;
     }
 
     Trust getTrust() {
         return trust;
     }
 
-    void setTermAndVote(long newTerm, int region) {
+    void setTermAndVote(long newTerm, int candidateId) {
         term = newTerm;
-        votedRegion = region;
+        votedReplicaId = candidateId;
         persistHardState();
     }
 
@@ -73,6 +81,7 @@ public final class PersistentState {
         return LogBase.newBuilder()
                 .setIndex(index)
                 .setTerm(log.getTerm(index))
+                .setMembership(log.getMembership(index))
                 .addAllHolders(holders.getHolders())
                 .build();
     }
@@ -92,7 +101,7 @@ public final class PersistentState {
     /** Replaces the log by one that starts after {@code base}. */
     void resetLog(LogBase base) {
         base.getHoldersList().forEach(holders::merge);
-        log.reset(base.getIndex(), base.getTerm());
+        log.reset(base.getIndex(), base.getTerm(), base.getMembership());
         persistBase(base.toBuilder().setReset(true).build());
     }
 
@@ -106,7 +115,7 @@ public final class PersistentState {
             case HARD_STATE -> {
                 HardState state = record.getHardState();
                 term = state.getTerm();
-                votedRegion = state.hasVotedRegion() ? state.getVotedRegion() : NO_REGION;
+                votedReplicaId = state.getVotedReplicaId();
                 trust = state.getTrust();
             }
             case ENTRY ->
@@ -123,7 +132,7 @@ public final class PersistentState {
             return;
         }
         if (index > log.getLastIndex() + 1) {
-            log.reset(index - 1, UNKNOWN_TERM);
+            log.reset(index - 1, UNKNOWN_TERM, Membership.getDefaultInstance());
         }
         log.truncateFrom(index);
         log.append(entry);
@@ -132,21 +141,22 @@ public final class PersistentState {
     private void replayBase(LogBase base) {
         base.getHoldersList().forEach(holders::merge);
         if (base.getReset()) {
-            log.reset(base.getIndex(), base.getTerm());
+            log.reset(base.getIndex(), base.getTerm(), base.getMembership());
         } else if (base.getIndex() == log.getBaseIndex()) {
-            log.setBaseTerm(base.getTerm());
+            log.setBaseState(base.getTerm(), base.getMembership());
         } else if (log.contains(base.getIndex(), base.getTerm())) {
             log.compactThrough(base.getIndex());
+            log.setBaseState(base.getTerm(), base.getMembership());
         } else if (base.getIndex() > log.getBaseIndex()) {
-            log.reset(base.getIndex(), base.getTerm());
+            log.reset(base.getIndex(), base.getTerm(), base.getMembership());
         }
     }
 
     void persistHardState() {
-        HardState.Builder state = HardState.newBuilder().setTerm(term).setTrust(trust);
-        if (votedRegion != NO_REGION) {
-            state.setVotedRegion(votedRegion);
-        }
+        HardState.Builder state = HardState.newBuilder()
+                .setTerm(term)
+                .setVotedReplicaId(votedReplicaId)
+                .setTrust(trust);
         durability.append(createRecord().setHardState(state).build());
     }
 
@@ -158,6 +168,9 @@ public final class PersistentState {
     }
 
     private LogRecord.Builder createRecord() {
-        return LogRecord.newBuilder().setPartition(partition).setHome(home);
+        return LogRecord.newBuilder()
+                .setPartition(partition)
+                .setReplicaId(replicaId)
+                .setHome(home);
     }
 }

@@ -2,12 +2,19 @@ package io.domicile.core.raft;
 
 import io.domicile.core.host.ShardIdentity;
 import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.LogBase;
+import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.Trust;
+import io.domicile.protocol.wire.Voter;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +39,7 @@ public final class RaftGroup {
     final StateMachine stateMachine;
     final PersistentState state;
     final RaftLog log;
-    final List<Peer> peers;
+    final ReplicaSet replicas;
     final Follower follower;
     final Election election;
     final Recovery recovery;
@@ -41,23 +48,48 @@ public final class RaftGroup {
     private @Nullable Leader leader;
     private long commitIndex;
 
-    public RaftGroup(ShardContext context, int partition, int home, List<Peer> peers, StateMachine stateMachine) {
+    public RaftGroup(ShardContext context, ReplicaSet replicas, int home, StateMachine stateMachine) {
         this.context = context;
-        this.partition = partition;
+        partition = replicas.getPartition();
         this.home = home;
-        this.peers = peers;
+        this.replicas = replicas;
         this.stateMachine = stateMachine;
-        state = new PersistentState(context.getDurability(), partition, home);
+        state = new PersistentState(context.getDurability(), partition, replicas.getLocalId(), home);
         log = state.getLog();
         follower = new Follower(this);
         election = new Election(this);
         recovery = new Recovery(this);
-        addInitialHolder(context.getIdentity().nodeId());
-        peers.forEach(peer -> addInitialHolder(peer.getNodeId()));
     }
 
     public int getPartition() {
         return partition;
+    }
+
+    public int getReplicaId() {
+        return replicas.getLocalId();
+    }
+
+    /** Returns the replica that sent a message from {@code peer}. */
+    public RemoteReplica resolve(int replicaId, Peer peer) {
+        return replicas.resolve(replicaId, peer, peer.getRegion());
+    }
+
+    public Membership getCommittedMembership() {
+        return log.getMembership(commitIndex);
+    }
+
+    /** Lists the other voters and the other replicas that the topology names, which are learners or leaving. */
+    public List<RemoteReplica> listRemoteReplicas() {
+        Set<RemoteReplica> others = new LinkedHashSet<>(replicas.getListedOthers());
+        others.addAll(listOtherVoters());
+        return List.copyOf(others);
+    }
+
+    List<RemoteReplica> listOtherVoters() {
+        return Quorums.listVoters(state.getMembership()).stream()
+                .filter(voter -> voter.getNodeId() != context.getIdentity().nodeId())
+                .map(replicas::resolve)
+                .toList();
     }
 
     public int getHome() {
@@ -88,15 +120,15 @@ public final class RaftGroup {
     /**
      * Ends replay.
      *
-     * @param storeDamaged the store lacks applied entries, so the log must start again from nothing
+     * @param empty the store lacks applied entries, so the log must start again from nothing
      */
-    public void start(boolean untrusted, boolean storeDamaged) {
+    public void start(boolean untrusted, boolean empty) {
         boolean replacementDisk = context.getIdentity().diskId() != ShardIdentity.INITIAL_DISK_ID;
-        if (storeDamaged || !state.hasBase()) {
+        if (empty || !state.hasBase()) {
             state.setTrust(Trust.TRUST_EMPTY);
             state.resetLog(LogBase.getDefaultInstance());
         } else if (log.getLastIndex() == 0
-                && (replacementDisk || context.getHost().log().isDamaged())) {
+                && (replacementDisk || context.getHost().log().isDamaged() || !tryBootstrap())) {
             state.setTrust(Trust.TRUST_EMPTY);
         } else if (untrusted) {
             distrust();
@@ -114,7 +146,7 @@ public final class RaftGroup {
         recovery.reset();
     }
 
-    public void receive(Peer from, PeerMessage message, List<LogEntry> appendedEntries) {
+    public void receive(RemoteReplica from, PeerMessage message, List<LogEntry> appendedEntries) {
         switch (message.getBodyCase()) {
             case APPEND -> follower.receiveAppend(from, message.getAppend(), appendedEntries);
             case APPEND_REPLY -> {
@@ -162,7 +194,7 @@ public final class RaftGroup {
     public void observeTerm(long term) {
         if (term > state.getTerm()) {
             stepDown();
-            state.setTermAndVote(term, PersistentState.NO_REGION);
+            state.setTermAndVote(term, PersistentState.NO_VOTE);
         }
     }
 
@@ -201,7 +233,7 @@ public final class RaftGroup {
     }
 
     /** Becomes a follower that knows no leader. Support that this replica has promised stays in force. */
-    void stepDown() {
+    public void stepDown() {
         election.cancel();
         follower.forgetLeader();
         if (leader != null) {
@@ -213,15 +245,34 @@ public final class RaftGroup {
     }
 
     PeerMessage.Builder createMessage() {
-        return PeerMessage.newBuilder().setPartition(partition).setHome(home);
+        return PeerMessage.newBuilder().setHome(home);
     }
 
-    private void addInitialHolder(int nodeId) {
-        state.getHolders()
-                .merge(Holder.newBuilder()
-                        .setNodeId(nodeId)
-                        .setDiskId(ShardIdentity.INITIAL_DISK_ID)
-                        .build());
+    /** Gives an initial replica the initial membership and holders. Any other replica learns them from a leader. */
+    private boolean tryBootstrap() {
+        List<Topology.Replica> initial = replicas.getListed().stream()
+                .filter(replica -> replica.id() <= Topology.REGION_COUNT)
+                .toList();
+        if (state.getTrust() == Trust.TRUST_EMPTY
+                || getReplicaId() > Topology.REGION_COUNT
+                || initial.size() < Topology.REGION_COUNT) {
+            return false;
+        }
+        LogBase.Builder base = LogBase.newBuilder();
+        base.getMembershipBuilder().setVersion(1);
+        for (Topology.Replica replica : initial) {
+            base.getMembershipBuilder()
+                    .addVoters(Voter.newBuilder()
+                            .setReplicaId(replica.id())
+                            .setNodeId(replica.nodeId())
+                            .setRegion(replica.region()));
+            base.addHolders(Holder.newBuilder()
+                    .setReplicaId(replica.id())
+                    .setNodeId(replica.nodeId())
+                    .setDiskId(ShardIdentity.INITIAL_DISK_ID));
+        }
+        state.resetLog(base.build());
+        return true;
     }
 
     @Override

@@ -1,8 +1,11 @@
 package io.domicile.core.raft;
 
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.Membership;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of one group that are in memory: those after {@link #getBaseIndex}, in a ring. */
@@ -13,6 +16,9 @@ public final class RaftLog {
 
     /** For each entry, the total size of all entries up to and including it. */
     private long[] endOffsets = new long[INITIAL_CAPACITY];
+
+    /** The memberships by the index from which they hold; the first is at or below the base. */
+    private final TreeMap<Long, Membership> memberships = new TreeMap<>();
 
     private long baseIndex;
     private long baseTerm;
@@ -34,6 +40,12 @@ public final class RaftLog {
     /** Returns the term at an index from the base to the last. */
     public long getTerm(long index) {
         return index == baseIndex ? baseTerm : get(index).getTerm();
+    }
+
+    /** Returns the membership in force at {@code index}; one without voters if this replica does not know it. */
+    Membership getMembership(long index) {
+        Map.Entry<Long, Membership> entry = memberships.floorEntry(index);
+        return entry == null ? Membership.getDefaultInstance() : entry.getValue();
     }
 
     public boolean contains(long index, long term) {
@@ -60,18 +72,25 @@ public final class RaftLog {
         int slot = getSlot(++lastIndex);
         entries[slot] = entry;
         endOffsets[slot] = endOffset;
+        if (entry.getMembership() != null) {
+            memberships.put(lastIndex, entry.getMembership());
+        }
     }
 
     /** Removes the entries from {@code index} on. */
     void truncateFrom(long index) {
         for (; lastIndex >= index; lastIndex--) {
             entries[getSlot(lastIndex)] = null;
+            memberships.remove(lastIndex);
         }
     }
 
     /** Removes the entries up to {@code index}, which becomes the base. */
     void compactThrough(long index) {
         if (index > baseIndex) {
+            Membership membership = getMembership(index);
+            memberships.headMap(index).clear();
+            memberships.put(index, membership);
             baseTerm = getTerm(index);
             baseOffset = getEndOffset(index);
             while (baseIndex < index) {
@@ -80,16 +99,18 @@ public final class RaftLog {
         }
     }
 
-    void reset(long index, long term) {
+    void reset(long index, long term, Membership membership) {
         Arrays.fill(entries, null);
+        memberships.clear();
         baseIndex = index;
         lastIndex = index;
-        baseTerm = term;
+        setBaseState(term, membership);
     }
 
-    /** Sets the term of a base that was created before its term was known. */
-    void setBaseTerm(long term) {
+    /** Sets the term and the membership at the base index. */
+    void setBaseState(long term, Membership membership) {
         baseTerm = term;
+        memberships.put(baseIndex, membership);
     }
 
     /** Removes the contents of the customer's generations below {@code generation}; returns the entry count. */

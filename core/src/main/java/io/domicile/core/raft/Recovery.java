@@ -1,25 +1,35 @@
 package io.domicile.core.raft;
 
-import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.protocol.wire.Append;
 import io.domicile.protocol.wire.Empty;
+import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.TermReply;
 import io.domicile.protocol.wire.Trust;
+import io.domicile.protocol.wire.Voter;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
- * Restores the right to vote of a replica whose disk is empty, old or damaged.
+ * Gives the right to vote to a replica that is new, or whose disk is empty, old or damaged.
  *
- * <p>Every vote and acknowledgement that it forgot involved one of its two peers, so their terms bound the terms in
- * which it acted. It adopts the higher one without a free vote, then copies the log of a leader of at least that term
- * up to the leader's end. That log holds every entry that was committed with this replica's help.
+ * <p>Every vote and acknowledgement that it forgot involved another voter, so their terms bound the terms in which it
+ * acted. It adopts the highest one without a free vote, then copies the log of a leader of at least that term up to the
+ * leader's end. That log holds every entry that was committed with this replica's help.
  */
 final class Recovery {
     private static final long QUERY_INTERVAL_MILLIS = 100;
 
     private final RaftGroup group;
-    private final BitSet answeredRegions = new BitSet();
+    private final BitSet answeredReplicas = new BitSet();
+
+    /** The newest membership that any replica has reported. */
+    private Membership membership = Membership.getDefaultInstance();
+
+    private boolean termsKnown;
     private long nextQueryMillis;
     private long targetTerm;
     private long targetIndex;
@@ -29,48 +39,51 @@ final class Recovery {
     }
 
     void reset() {
-        answeredRegions.clear();
+        answeredReplicas.clear();
+        termsKnown = false;
         targetTerm = 0;
     }
 
     void tick() {
-        if (group.isRecovering() && group.context.getNowMillis() >= nextQueryMillis) {
+        if (group.isRecovering() && !termsKnown && group.context.getNowMillis() >= nextQueryMillis) {
             nextQueryMillis = group.context.getNowMillis() + QUERY_INTERVAL_MILLIS;
-            for (Peer peer : group.peers) {
-                if (!answeredRegions.get(peer.getRegion())) {
-                    peer.send(group.createMessage().setTermQuery(Empty.getDefaultInstance()));
-                }
-            }
+            Set<RemoteReplica> targets = new LinkedHashSet<>(group.listRemoteReplicas());
+            listRequiredVoters().forEach(voter -> targets.add(group.replicas.resolve(voter)));
+            targets.forEach(replica -> replica.send(group.createMessage().setTermQuery(Empty.getDefaultInstance())));
         }
     }
 
-    void receiveTermQuery(Peer from) {
-        from.send(group.createMessage().setTermReply(TermReply.newBuilder().setTerm(group.state.getTerm())));
+    void receiveTermQuery(RemoteReplica from) {
+        TermReply.Builder reply =
+                TermReply.newBuilder().setTerm(group.state.getTerm()).setMembership(group.state.getMembership());
+        from.send(group.createMessage().setTermReply(reply));
     }
 
-    void receiveTermReply(Peer from, TermReply reply) {
-        if (group.isRecovering() && !answeredRegions.get(from.getRegion())) {
-            answeredRegions.set(from.getRegion());
+    void receiveTermReply(RemoteReplica from, TermReply reply) {
+        if (!group.isRecovering() || termsKnown) {
+            return;
+        }
+        for (Membership known : List.of(group.state.getMembership(), reply.getMembership())) {
+            membership = known.getVersion() > membership.getVersion() ? known : membership;
+        }
+        if (!answeredReplicas.get(from.id())) {
+            answeredReplicas.set(from.id());
             group.observeTerm(reply.getTerm());
-            if (group.state.getVotedRegion() == PersistentState.NO_REGION) {
-                group.state.setTermAndVote(group.state.getTerm(), group.context.getRegion());
+            if (group.state.getVotedReplicaId() == PersistentState.NO_VOTE) {
+                giveUpVote();
             }
         }
+        termsKnown = membership.getVersion() > 0
+                && listRequiredVoters().stream().allMatch(voter -> answeredReplicas.get(voter.getReplicaId()));
     }
 
     /** Returns whether this replica may process {@code append}, whose term is its own. */
     boolean mayAppend(Append append) {
-        if (!group.isRecovering()) {
-            return true;
-        }
-        if (answeredRegions.cardinality() < group.peers.size()) {
-            return false;
-        }
-        if (targetTerm != append.getTerm()) {
+        if (group.isRecovering() && termsKnown && targetTerm != append.getTerm()) {
             targetTerm = append.getTerm();
             targetIndex = append.getLastIndex();
         }
-        return true;
+        return !group.isRecovering() || termsKnown;
     }
 
     void observeMatch(long matchIndex) {
@@ -81,8 +94,22 @@ final class Recovery {
 
     void finish() {
         // A vote that it gave while recovering may repeat a forgotten one, so it must not be given again as trusted.
-        group.state.setTermAndVote(group.state.getTerm(), group.context.getRegion());
+        giveUpVote();
         group.state.setTrust(Trust.TRUST_FULL);
         group.context.count(Counter.GROUPS_RECOVERED);
+    }
+
+    private void giveUpVote() {
+        group.state.setTermAndVote(group.state.getTerm(), group.getReplicaId());
+    }
+
+    /** A learner has never voted, so it need not hear from the replica that it replaces, which may be dead. */
+    private List<Voter> listRequiredVoters() {
+        boolean voter = Quorums.isVoter(membership, group.getReplicaId());
+        return Quorums.listVoters(membership).stream()
+                .filter(other ->
+                        other.getNodeId() != group.context.getIdentity().nodeId())
+                .filter(other -> voter || other.getRegion() != group.context.getRegion())
+                .toList();
     }
 }

@@ -1,9 +1,10 @@
 package io.domicile.core.raft;
 
-import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.protocol.wire.Append;
 import io.domicile.protocol.wire.AppendReply;
 import io.domicile.protocol.wire.ClaimReply;
+import io.domicile.protocol.wire.HeartbeatReply;
 
 /**
  * A leader's view of one follower in one session. It probes with empty appends until the logs match, then streams
@@ -19,7 +20,7 @@ final class Replicator {
     private static final long LAG_SAMPLE_MILLIS = 200;
 
     private final RaftGroup group;
-    private final Peer peer;
+    private final RemoteReplica replica;
     private long nextIndex;
     private long matchIndex;
 
@@ -35,14 +36,15 @@ final class Replicator {
     /** When to send the next probe, or when streaming, when to give up waiting for an acknowledgement. */
     private long deadlineMillis;
 
+    private HeartbeatReply lastSupport = HeartbeatReply.getDefaultInstance();
     private boolean caughtUp;
     private long sampledLastIndex;
     private long nextSampleMillis;
     private long readySinceMillis = NOT_READY;
 
-    Replicator(RaftGroup group, Peer peer, boolean probing) {
+    Replicator(RaftGroup group, RemoteReplica replica, boolean probing) {
         this.group = group;
-        this.peer = peer;
+        this.replica = replica;
         this.probing = probing;
         nextIndex = group.log.getLastIndex() + 1;
         windowBaseIndex = nextIndex - 1;
@@ -50,8 +52,8 @@ final class Replicator {
         deadlineMillis = probing ? 0 : group.context.getNowMillis() + ACKNOWLEDGEMENT_TIMEOUT_MILLIS;
     }
 
-    Peer getPeer() {
-        return peer;
+    RemoteReplica getReplica() {
+        return replica;
     }
 
     long getMatchIndex() {
@@ -68,11 +70,21 @@ final class Replicator {
 
     /** Returns whether the follower has been able to take over for at least {@code durationMillis}. */
     boolean isReadyFor(long durationMillis) {
-        return caughtUp && peer.isHealthy() && readySinceMillis <= group.context.getNowMillis() - durationMillis;
+        return caughtUp
+                && replica.peer().isHealthy()
+                && readySinceMillis <= group.context.getNowMillis() - durationMillis;
     }
 
-    void receiveClaimReply(ClaimReply reply) {
-        boolean ready = reply.getReady() && peer.isHealthy();
+    /** Returns the latest heartbeat reply in which the follower supported this leadership. */
+    HeartbeatReply getLastSupport() {
+        return lastSupport;
+    }
+
+    void receiveClaimReply(ClaimReply reply, HeartbeatReply heartbeat) {
+        if (reply.getSupported() && heartbeat.getRound() > lastSupport.getRound()) {
+            lastSupport = heartbeat;
+        }
+        boolean ready = reply.getReady() && replica.peer().isHealthy();
         readySinceMillis = ready ? Math.min(readySinceMillis, group.context.getNowMillis()) : NOT_READY;
     }
 
@@ -102,7 +114,7 @@ final class Replicator {
     void tick() {
         long nowMillis = group.context.getNowMillis();
         if (nowMillis >= nextSampleMillis) {
-            caughtUp = peer.isReachable() && quorumIndex >= sampledLastIndex;
+            caughtUp = replica.isReachable() && quorumIndex >= sampledLastIndex;
             sampledLastIndex = group.log.getLastIndex();
             nextSampleMillis = nowMillis + LAG_SAMPLE_MILLIS;
             readySinceMillis = caughtUp ? readySinceMillis : NOT_READY;
@@ -136,11 +148,11 @@ final class Replicator {
                 append.addEntries(log.get(nextIndex++).getEncoded());
             } while (nextIndex <= log.getLastIndex()
                     && log.countBytes(append.getPreviousIndex(), nextIndex) <= chunkBytes);
-            peer.send(group.createMessage().setAppend(append));
+            replica.send(group.createMessage().setAppend(append));
             sent = true;
         }
         if (announceCommit && !sent) {
-            peer.send(group.createMessage().setAppend(createAppend()));
+            replica.send(group.createMessage().setAppend(createAppend()));
         }
     }
 
@@ -148,12 +160,12 @@ final class Replicator {
         deadlineMillis = group.context.getNowMillis() + PROBE_INTERVAL_MILLIS;
         nextIndex = Math.max(nextIndex, group.log.getBaseIndex() + 1);
         if (mayReceive()) {
-            peer.send(group.createMessage().setAppend(createAppend()));
+            replica.send(group.createMessage().setAppend(createAppend()));
         }
     }
 
     private boolean mayReceive() {
-        return peer.isReachable() && group.stateMachine.isHolder(peer);
+        return replica.isReachable() && group.stateMachine.isHolder(replica);
     }
 
     private Append.Builder createAppend() {

@@ -1,6 +1,6 @@
 package io.domicile.core.raft;
 
-import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
 
 /** What a Raft group needs from its partition. */
 public interface StateMachine {
@@ -14,10 +14,10 @@ public interface StateMachine {
     LogEntry filterErased(LogEntry entry);
 
     /** Returns whether the peer's disk is in the holder set of all three groups, so that it may receive data. */
-    boolean isHolder(Peer peer);
+    boolean isHolder(RemoteReplica peer);
 
     /** The leader no longer has the entries that this replica needs. */
-    void requestMerge(Peer leader);
+    void requestMerge(RemoteReplica leader);
 
     boolean isMerging();
 

@@ -2,12 +2,13 @@ package io.domicile.core.raft;
 
 import io.domicile.core.runtime.Counter;
 import io.domicile.protocol.wire.Handover;
+import io.domicile.protocol.wire.Membership;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands leadership to the home replica once it has caught up, or to any follower when this shard is unhealthy. The
- * leader stops proposing, waits until the successor has its whole log, and steps down before it tells the successor.
+ * Hands leadership to the home replica once it has caught up, or to any voter when this replica is unhealthy or being
+ * replaced. The leader stops proposing, waits until the successor has its whole log, and steps down before it tells it.
  */
 final class Succession {
     /** How long the home replica must be ready, so that a flapping node does not take its groups back. */
@@ -44,13 +45,9 @@ final class Succession {
             group.stateMachine.notifyLeadershipChange(group);
             return;
         }
-        boolean healthy = group.context.isHealthy();
-        for (Replicator replicator : replicators) {
-            boolean home = replicator.getPeer().getRegion() == group.getHome();
-            if (healthy ? home && replicator.isReadyFor(FAILBACK_DELAY_MILLIS) : replicator.isReadyFor(0)) {
-                successor = replicator;
-                deadlineMillis = nowMillis + TIMEOUT_MILLIS;
-            }
+        successor = selectSuccessor();
+        if (successor != null) {
+            deadlineMillis = nowMillis + TIMEOUT_MILLIS;
         }
     }
 
@@ -59,10 +56,29 @@ final class Succession {
         if (successor != null && successor.getQuorumIndex() == lastIndex && group.getCommitIndex() == lastIndex) {
             group.stepDown();
             group.election.postpone(TIMEOUT_MILLIS);
-            successor
-                    .getPeer()
-                    .send(group.createMessage()
-                            .setHandover(Handover.newBuilder().setTerm(group.state.getTerm())));
+            Handover.Builder handover = Handover.newBuilder().setTerm(group.state.getTerm());
+            successor.getReplica().send(group.createMessage().setHandover(handover));
         }
+    }
+
+    private @Nullable Replicator selectSuccessor() {
+        Membership target = Quorums.complete(group.state.getMembership());
+        boolean staying = target.getVoters(group.context.getRegion()).getReplicaId() == group.getReplicaId();
+        boolean urgent = !staying || !group.context.isHealthy();
+        Replicator selected = null;
+        for (Replicator replicator : replicators) {
+            int region = replicator.getReplica().region();
+            if (target.getVoters(region).getReplicaId()
+                    != replicator.getReplica().id()) {
+                continue;
+            }
+            if (region == group.getHome() && replicator.isReadyFor(urgent ? 0 : FAILBACK_DELAY_MILLIS)) {
+                return replicator;
+            }
+            if (urgent && selected == null && replicator.isReadyFor(0)) {
+                selected = replicator;
+            }
+        }
+        return selected;
     }
 }

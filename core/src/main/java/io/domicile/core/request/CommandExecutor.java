@@ -2,15 +2,17 @@ package io.domicile.core.request;
 
 import io.domicile.core.move.Locator;
 import io.domicile.core.move.MoveDriver;
+import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
-import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
@@ -28,11 +30,13 @@ final class CommandExecutor {
     private final Locator locator;
     private final Deduplicator deduplicator;
     private final PlacementCommands placements;
+    private final HomeAdvisor homeAdvisor;
 
     CommandExecutor(ShardContext context, MoveDriver driver, Locator locator) {
         this.context = context;
         this.locator = locator;
         deduplicator = new Deduplicator(context);
+        homeAdvisor = new HomeAdvisor(context);
         placements = new PlacementCommands(context, driver);
     }
 
@@ -59,6 +63,8 @@ final class CommandExecutor {
             return false;
         } else if (!Customers.isResident(header) && !(request.hasCreateCustomer() && header.getSequence() == 0)) {
             answerAbsent(customer, request, responder);
+        } else if (Customers.isResident(header) && followTraffic(customer, request)) {
+            return false;
         } else if (!Requests.isWrite(request)) {
             responder.accept(markResidence(read(customer, request), header));
         } else if (residence == Residence.RESIDENCE_FROZEN) {
@@ -156,9 +162,8 @@ final class CommandExecutor {
     private Response.@Nullable Builder checkAdmission(OwnedCustomer customer, Request request) {
         boolean erase = request.hasStartMove()
                 && request.getStartMove().getDestinationJurisdiction().isEmpty();
-        Peer firstPeer = customer.getPartition().getPeers().getFirst();
-        Peer secondPeer = customer.getPartition().getPeers().getLast();
-        if (!erase && !(context.hasCapacity() && (firstPeer.hasCapacity() || secondPeer.hasCapacity()))) {
+
+        if (!erase && !(context.hasCapacity() && hasFollowerWithCapacity(customer))) {
             return Failures.createUnavailable("too few replicas have free disk space");
         }
         if (customer.countGroupProposals() >= context.getSettings().maxPendingRequests()
@@ -167,6 +172,30 @@ final class CommandExecutor {
             return Failures.create(FailureCode.FAILURE_CODE_OVERLOADED, "too many writes are in progress");
         }
         return null;
+    }
+
+    private static boolean hasFollowerWithCapacity(OwnedCustomer customer) {
+        for (RemoteReplica replica : customer.getPartition().getReplicas().getListedOthers()) {
+            if (replica.peer().hasCapacity()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Re-homes the customer if its traffic has moved. The request that triggers it waits, and is then redirected. */
+    private boolean followTraffic(OwnedCustomer customer, Request request) {
+        if (!request.hasClientRegion()
+                || !Requests.needsResidence(request)
+                || !homeAdvisor.observeRequest(customer, request.getClientRegion())) {
+            return false;
+        }
+        context.count(Counter.HOMES_FOLLOWED);
+        Change.Builder change = customer.createChange();
+        placements.rehome(
+                customer, Rehome.newBuilder().setHome(request.getClientRegion()).build(), change);
+        customer.propose(change, Completion.IGNORE);
+        return true;
     }
 
     private static void propose(

@@ -1,7 +1,7 @@
 package io.domicile.core.request;
 
-import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.wire.FailureCode;
@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 final class Relay {
     private static final long TIMEOUT_MILLIS = 1_500;
 
-    private record Call(Peer leader, long deadlineMillis, Consumer<Response.Builder> responder) {}
+    private record Call(RemoteReplica leader, long deadlineMillis, Consumer<Response.Builder> responder) {}
 
     private record LastCall(long session, long callId) {}
 
@@ -35,14 +35,13 @@ final class Relay {
         return calls.size() >= context.getSettings().maxPendingRequests();
     }
 
-    void send(Partition partition, Peer leader, Request request, boolean admin, Consumer<Response.Builder> responder) {
+    void send(RemoteReplica leader, Request request, boolean admin, Consumer<Response.Builder> responder) {
         context.count(Counter.REQUESTS_RELAYED);
         calls.put(++lastCallId, new Call(leader, context.getNowMillis() + TIMEOUT_MILLIS, responder));
         RelayedRequest.Builder relayed = RelayedRequest.newBuilder()
                 .setRequest(request.toBuilder().setCallId(lastCallId).setRelay(false))
                 .setAdmin(admin);
-        leader.sendBulk(
-                PeerMessage.newBuilder().setPartition(partition.getIndex()).setRelayedRequest(relayed));
+        leader.sendBulk(PeerMessage.newBuilder().setRelayedRequest(relayed));
     }
 
     /** Returns false for a repeated message. A second execution could follow a failure that was reported as definite. */

@@ -9,7 +9,7 @@ import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.partition.RoutedTask;
 import io.domicile.core.partition.Router;
-import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.Session;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
@@ -78,7 +78,7 @@ public final class RequestHandler {
             task.accept(Failures.create(FailureCode.FAILURE_CODE_PERMISSION_DENIED, "the request needs role admin"));
             return;
         }
-        if (request.hasGetShardStatus() || request.hasRetireDisk()) {
+        if (request.hasGetShardStatus() || request.hasRetireDisk() || request.hasGetTopology()) {
             task.accept(operatorCommands.apply(request));
             return;
         }
@@ -94,14 +94,12 @@ public final class RequestHandler {
         }
     }
 
-    public void receiveRelayedRequest(Partition partition, Peer from, RelayedRequest relayed) {
-        if (relay.acceptOnce(from, relayed.getRequest())) {
+    public void receiveRelayedRequest(RemoteReplica from, RelayedRequest relayed) {
+        if (relay.acceptOnce(from.peer(), relayed.getRequest())) {
             long requesterSession = from.getSession();
             receive(relayed.getRequest(), relayed.getAdmin() ? Role.ADMIN : Role.APP, response -> {
                 if (from.getSession() == requesterSession) {
-                    from.sendBulk(PeerMessage.newBuilder()
-                            .setPartition(partition.getIndex())
-                            .setRelayedResponse(response));
+                    from.sendBulk(PeerMessage.newBuilder().setRelayedResponse(response));
                 }
             });
         }
@@ -120,8 +118,11 @@ public final class RequestHandler {
         if (failure != null) {
             return Response.newBuilder().setFailure(failure);
         }
-        if (!partitions.contains(digest)) {
-            return Failures.createInvalid("shard " + context + " has no replica of the customer's partition");
+        if (!partitions.belongsToShard(digest)) {
+            return Failures.createInvalid("the customer's partition does not belong to shard " + context);
+        }
+        if (digest.isCatalog() && !request.hasTransaction() && !request.hasScan() && !request.hasProbe()) {
+            return Failures.createInvalid("the catalog cannot be created, moved or erased");
         }
         // A move id holds only the digest, so requests by move id name no issuer.
         if (!jurisdictionNames.contains(request.getIssuer()) && !request.hasGetMove() && !request.hasAbortMove()) {
@@ -145,7 +146,8 @@ public final class RequestHandler {
      */
     private Response.@Nullable Builder confirmLocally(Digest digest) {
         CustomerHeader header = customers.getHeader(digest);
-        return Customers.isResident(header) && isTrusted(partitions.get(digest))
+        Partition partition = partitions.find(digest);
+        return partition != null && Customers.isResident(header) && isTrusted(partition)
                 ? executor.confirmResidence(header)
                 : null;
     }
@@ -177,28 +179,39 @@ public final class RequestHandler {
         }
 
         @Override
-        protected boolean redirect(Partition partition, CustomerHeader header, @Nullable Peer leader) {
+        protected boolean redirect(Partition partition, CustomerHeader header, @Nullable RemoteReplica leader) {
             if (leader != null && request.getRelay() && mayRelay(partition, header)) {
-                if (leader.getSilenceMillis() > MAX_RELAY_SILENCE_MILLIS) {
+                if (leader.peer().getSilenceMillis() > MAX_RELAY_SILENCE_MILLIS) {
                     return false;
                 }
                 Request relayed = request.toBuilder()
                         .setMinSequence(Math.max(request.getMinSequence(), header.getSequence()))
                         .build();
-                relay.send(partition, leader, relayed, role != Role.APP, this);
+                relay.send(leader, relayed, role != Role.APP, this);
                 return true;
             }
             context.count(Counter.REDIRECTS);
             Redirect.Builder redirect = Redirect.newBuilder()
                     .setHome(header.getPlacement().getHome())
                     .setSequence(header.getSequence())
-                    .setIsolated(
-                            partition.getPeers().stream().allMatch(peer -> peer.getSilenceMillis() > ISOLATION_MILLIS));
+                    .setTopologyVersion(context.getJurisdiction().version())
+                    .setIsolated(partition.getReplicas().getListedOthers().stream()
+                            .allMatch(replica -> replica.region() == context.getRegion()
+                                    || replica.peer().getSilenceMillis() > ISOLATION_MILLIS));
             if (leader != null) {
-                redirect.setLeaderRegion(leader.getRegion());
+                redirect.setLeaderRegion(leader.region())
+                        .setLeaderNodeId(leader.peer().getNodeId());
             }
             accept(Response.newBuilder().setRedirect(redirect));
             return true;
+        }
+
+        @Override
+        protected void reportNotHosted() {
+            accept(Response.newBuilder()
+                    .setRedirect(Redirect.newBuilder()
+                            .setNotHosted(true)
+                            .setTopologyVersion(context.getJurisdiction().version())));
         }
 
         @Override

@@ -16,18 +16,21 @@ public final class ShardContext {
     private final ShardIdentity identity;
     private final ShardSettings settings;
     private final Host host;
-    private final Topology.Location location;
+
     private final String nodeName;
     private final long startNanos;
     private final long[] counts = new long[Counter.values().length];
     private final Durability durability;
+    private Topology topology;
+    private Topology.Location location;
     private boolean shuttingDown;
 
     public ShardContext(ShardIdentity identity, ShardSettings settings, Host host) {
         this.identity = identity;
         this.settings = settings;
         this.host = host;
-        location = identity.topology().locateNode(identity.nodeId());
+        topology = identity.topology();
+        location = topology.locateNode(identity.nodeId());
         nodeName = identity.topology().getNode(identity.nodeId()).name();
         startNanos = host.clock().getMonotonicNanos();
         durability = new Durability(host.log());
@@ -46,7 +49,15 @@ public final class ShardContext {
     }
 
     public Topology getTopology() {
-        return identity.topology();
+        return topology;
+    }
+
+    /** Adopts each jurisdiction's map that is newer than the known one. */
+    public void mergeTopology(Topology update) {
+        for (Topology.Jurisdiction jurisdiction : update.jurisdictions()) {
+            topology = topology.withJurisdiction(jurisdiction);
+        }
+        location = topology.locateNode(identity.nodeId());
     }
 
     public Topology.Jurisdiction getJurisdiction() {

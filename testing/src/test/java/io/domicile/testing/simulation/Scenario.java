@@ -58,7 +58,8 @@ record Scenario(
                 drawLogUniform(random, 400, 16_000),
                 drawLogUniform(random, 1, 16),
                 drawChance(random, 0.2) ? random.nextInt(2, 8) : 1_000,
-                ShardSettings.DEFAULT.idempotencyRetentionMillis());
+                ShardSettings.DEFAULT.idempotencyRetentionMillis(),
+                ShardSettings.DEFAULT.homeFollowMillis());
         int extentBytes = drawLogUniform(random, 256, 8_192);
         SegmentStoreSettings storeSettings = new SegmentStoreSettings(
                 drawElement(random, List.of(4_096, 16_384, 32_768)),

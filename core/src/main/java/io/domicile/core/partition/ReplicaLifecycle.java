@@ -1,0 +1,189 @@
+package io.domicile.core.partition;
+
+import io.domicile.core.peer.Peers;
+import io.domicile.core.peer.ReplicaSet;
+import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ReleaseStatement;
+import io.domicile.protocol.wire.Signed;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens the replicas that the topology gives this shard, and erases those that have left. A new replica is opened only
+ * after its digest range has been erased, so it never inherits data, not even after a crash.
+ */
+public final class ReplicaLifecycle {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaLifecycle.class);
+    private static final int RELEASE_FORMAT_VERSION = 1;
+
+    private record Release(int partition, int replicaId, int requesterNodeId) {}
+
+    private final ShardContext context;
+    private final Partitions partitions;
+    private final Peers peers;
+    private final Customers customers;
+    private final Checkpointer checkpointer;
+    private final PartitionListener listener;
+    private final Function<ReplicaSet, Partition> partitionFactory;
+    private final Set<Integer> erasingPartitions = new HashSet<>();
+    private final Set<Release> pendingReleases = new HashSet<>();
+
+    public ReplicaLifecycle(
+            ShardContext context,
+            Partitions partitions,
+            Peers peers,
+            Customers customers,
+            Checkpointer checkpointer,
+            PartitionListener listener,
+            Function<ReplicaSet, Partition> partitionFactory) {
+        this.context = context;
+        this.partitions = partitions;
+        this.peers = peers;
+        this.customers = customers;
+        this.checkpointer = checkpointer;
+        this.listener = listener;
+        this.partitionFactory = partitionFactory;
+    }
+
+    /** Returns the replica that wrote a record of the write-ahead log, or null if it has left since. */
+    public @Nullable Partition openForReplay(int index, int replicaId) {
+        if (!partitions.belongsToShard(index)) {
+            throw new IllegalStateException("the write-ahead log holds partition " + index + " of another shard");
+        }
+        Partition partition = partitions.find(index);
+        if (partition != null && partition.getReplicas().getLocalId() >= replicaId) {
+            return partition.getReplicas().getLocalId() == replicaId ? partition : null;
+        }
+        if (ReplicaSet.hasLeft(listReplicas(index), replicaId)) {
+            return null;
+        }
+        if (partition != null) {
+            partitions.remove(partition);
+        }
+        return open(index, replicaId);
+    }
+
+    /** Ends replay: opens the initial replicas that have no record yet, and erases data that no replica owns. */
+    public void finishReplay() {
+        for (int index : listShardPartitions()) {
+            Topology.Replica assigned = findAssigned(index);
+            if (partitions.find(index) != null) {
+                continue;
+            }
+            if (assigned != null && assigned.id() <= Topology.REGION_COUNT) {
+                open(index, assigned.id());
+            } else if (assigned != null || hasData(index)) {
+                erase(index);
+            }
+        }
+    }
+
+    /** Follows a change of the topology. */
+    public void reconcile() {
+        for (int index : listShardPartitions()) {
+            Partition partition = partitions.find(index);
+            if (partition == null) {
+                if (findAssigned(index) != null) {
+                    erase(index);
+                }
+            } else if (ReplicaSet.hasLeft(
+                    listReplicas(index), partition.getReplicas().getLocalId())) {
+                LOG.info("{}: erases partition {}, which has left this node", context, index);
+                context.count(Counter.REPLICAS_DROPPED);
+                partitions.remove(partition);
+                partition.getGroups().forEach(RaftGroup::stepDown);
+                listener.notifyRemoval(partition);
+                erase(index);
+            } else {
+                partition.getReplicas().refresh();
+            }
+        }
+    }
+
+    /** Passes a signed statement to {@code onReleased} once no file holds anything of the replica, if it has left. */
+    public void release(int index, int replicaId, int requesterNodeId, Consumer<Signed> onReleased) {
+        Release release = new Release(index, replicaId, requesterNodeId);
+        if (!ReplicaSet.hasLeft(listReplicas(index), release.replicaId()) || !pendingReleases.add(release)) {
+            return;
+        }
+        if (partitions.find(index) == null) {
+            removeData(index);
+        }
+        checkpointer.requestPurge(() -> {
+            pendingReleases.remove(release);
+            ReleaseStatement statement = ReleaseStatement.newBuilder()
+                    .setFormatVersion(RELEASE_FORMAT_VERSION)
+                    .setClusterId(context.getTopology().clusterId())
+                    .setNode(context.getNodeName())
+                    .setDiskId(context.getIdentity().diskId())
+                    .setPartition(index)
+                    .setReplicaId(release.replicaId())
+                    .setErasedAtMillis(context.getWallMillis())
+                    .build();
+            onReleased.accept(context.getHost().signer().sign(statement.toByteString()));
+        });
+    }
+
+    private Partition open(int index, int replicaId) {
+        Partition partition = partitionFactory.apply(new ReplicaSet(context, peers, index, replicaId));
+        partitions.add(partition);
+        return partition;
+    }
+
+    /** Erases the partition's range, then opens the replica that the topology assigns to this node by then, if any. */
+    private void erase(int index) {
+        if (!erasingPartitions.add(index)) {
+            return;
+        }
+        removeData(index);
+        checkpointer.requestPurge(() -> {
+            erasingPartitions.remove(index);
+            Topology.Replica assigned = findAssigned(index);
+            if (assigned != null) {
+                LOG.info("{}: starts to build a replica of partition {}", context, index);
+                context.count(Counter.REPLICAS_CREATED);
+                open(index, assigned.id()).getGroups().forEach(group -> group.start(true, true));
+            }
+        });
+    }
+
+    private void removeData(int index) {
+        Topology topology = context.getTopology();
+        customers.removeRange(topology.getFirstDigest(index), topology.getLastDigest(index));
+    }
+
+    private boolean hasData(int index) {
+        Digest first = context.getTopology().getFirstDigest(index);
+        Digest last = context.getTopology().getLastDigest(index);
+        return !customers.getStore().listCustomers(first, last, 1).isEmpty();
+    }
+
+    private List<Integer> listShardPartitions() {
+        return IntStream.rangeClosed(0, context.getTopology().getCatalogPartition())
+                .filter(partitions::belongsToShard)
+                .boxed()
+                .toList();
+    }
+
+    private List<Topology.Replica> listReplicas(int index) {
+        return context.getTopology().listReplicas(context.getJurisdiction(), index);
+    }
+
+    private Topology.@Nullable Replica findAssigned(int index) {
+        return listReplicas(index).stream()
+                .filter(replica -> replica.nodeId() == context.getIdentity().nodeId())
+                .findFirst()
+                .orElse(null);
+    }
+}

@@ -1,0 +1,26 @@
+package io.domicile.core.peer;
+
+import io.domicile.core.runtime.ShardContext;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Every peer that this shard has had contact with. */
+public final class Peers {
+    private final ShardContext context;
+    private final Session session;
+    private final Map<Integer, Peer> peersByNodeId = new LinkedHashMap<>();
+
+    public Peers(ShardContext context, Session session) {
+        this.context = context;
+        this.session = session;
+    }
+
+    public Peer get(int nodeId) {
+        return peersByNodeId.computeIfAbsent(nodeId, _ -> new Peer(context, session, nodeId));
+    }
+
+    public Collection<Peer> getAll() {
+        return peersByNodeId.values();
+    }
+}

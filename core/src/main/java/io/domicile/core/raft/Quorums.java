@@ -1,0 +1,57 @@
+package io.domicile.core.raft;
+
+import io.domicile.protocol.wire.Membership;
+import io.domicile.protocol.wire.Voter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+
+/** Quorum arithmetic. A membership has one voter per region, so every quorum spans two regions. */
+final class Quorums {
+    private Quorums() {}
+
+    /** Returns the highest value that two regions have reached, both before and after a change in progress. */
+    static long computeQuorumValue(Membership membership, IntToLongFunction valueByReplicaId) {
+        long[] values = new long[membership.getVotersCount()];
+        for (int region = 0; region < values.length; region++) {
+            values[region] =
+                    valueByReplicaId.applyAsLong(membership.getVoters(region).getReplicaId());
+        }
+        long quorumValue = computeMedian(values);
+        if (membership.hasIncoming()) {
+            Voter incoming = membership.getIncoming();
+            values[incoming.getRegion()] = valueByReplicaId.applyAsLong(incoming.getReplicaId());
+            quorumValue = Math.min(quorumValue, computeMedian(values));
+        }
+        return quorumValue;
+    }
+
+    /** Lists the voters, including the incoming one. */
+    static List<Voter> listVoters(Membership membership) {
+        List<Voter> voters = new ArrayList<>(membership.getVotersList());
+        if (membership.hasIncoming()) {
+            voters.add(membership.getIncoming());
+        }
+        return voters;
+    }
+
+    static boolean isVoter(Membership membership, int replicaId) {
+        return listVoters(membership).stream().anyMatch(voter -> voter.getReplicaId() == replicaId);
+    }
+
+    /** Returns the membership that a change in progress leads to. */
+    static Membership complete(Membership membership) {
+        if (!membership.hasIncoming()) {
+            return membership;
+        }
+        return membership.toBuilder()
+                .setVersion(membership.getVersion() + 1)
+                .setVoters(membership.getIncoming().getRegion(), membership.getIncoming())
+                .clearIncoming()
+                .build();
+    }
+
+    private static long computeMedian(long[] values) {
+        return Math.max(Math.min(values[0], values[1]), Math.min(Math.max(values[0], values[1]), values[2]));
+    }
+}

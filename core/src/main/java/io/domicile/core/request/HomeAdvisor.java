@@ -1,0 +1,64 @@
+package io.domicile.core.request;
+
+import io.domicile.core.move.Moves;
+import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.raft.Leader;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.Placement;
+import java.util.LinkedHashMap;
+
+/**
+ * Notices a customer whose requests have all come from one other region for a while. A single request from elsewhere
+ * starts the count again, so a customer who is used from two regions stays. Only a leader in the home region counts, so
+ * the traffic of a dead region moves nobody.
+ */
+final class HomeAdvisor {
+    private static final int MIN_REQUESTS = 8;
+    private static final int MAX_TRACKED_CUSTOMERS = 50_000;
+
+    private static final class Streak {
+        final Leader leader;
+        final int region;
+        final long startMillis;
+        int requestCount;
+
+        Streak(Leader leader, int region, long startMillis) {
+            this.leader = leader;
+            this.region = region;
+            this.startMillis = startMillis;
+        }
+    }
+
+    private final ShardContext context;
+    private final LinkedHashMap<Digest, Streak> streaks = new LinkedHashMap<>();
+
+    HomeAdvisor(ShardContext context) {
+        this.context = context;
+    }
+
+    /** Counts a request, and returns whether the home should now move to {@code clientRegion}. */
+    boolean observeRequest(OwnedCustomer customer, int clientRegion) {
+        Placement placement = customer.getPlacement();
+        Streak streak = streaks.remove(customer.getDigest());
+        if (clientRegion == placement.getHome()
+                || context.getRegion() != placement.getHome()
+                || placement.getPinned()) {
+            return false;
+        }
+        long nowMillis = context.getNowMillis();
+        if (streak == null || streak.region != clientRegion || !streak.leader.equals(customer.getLeader())) {
+            streak = new Streak(customer.getLeader(), clientRegion, nowMillis);
+        }
+        if (++streak.requestCount >= MIN_REQUESTS
+                && nowMillis - streak.startMillis >= context.getSettings().homeFollowMillis()
+                && Moves.findUndecided(placement) == null) {
+            return true;
+        }
+        streaks.put(customer.getDigest(), streak);
+        if (streaks.size() > MAX_TRACKED_CUSTOMERS) {
+            streaks.pollFirstEntry();
+        }
+        return false;
+    }
+}
