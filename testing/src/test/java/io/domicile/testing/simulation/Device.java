@@ -1,5 +1,9 @@
 package io.domicile.testing.simulation;
 
+import java.util.List;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import io.domicile.storage.disk.DiskFile;
 import io.domicile.storage.disk.SimulatedDisk;
 
 /** A disk that a node has or once had, and which customers' markers were written to it. */
@@ -29,6 +33,22 @@ final class Device {
     boolean containsMarker(Customer customer) {
         return (writtenCustomerMask & customer.getMask()) != 0
                 && disk.containsBytes(Markers.getSearchPattern(customer.index()));
+    }
+
+    /** Lists the files that show a marker now. Deleted files and bytes with an unsynced overwrite are not among them. */
+    List<String> listFilesWithMarker(Customer customer) {
+        return disk.listPaths().stream()
+                .filter(path -> (Markers.findCustomers(readFile(path), true) & customer.getMask()) != 0)
+                .toList();
+    }
+
+    private String readFile(String path) {
+        String[] names = path.split("/", 2);
+        ByteBuffer bytes = ByteBuffer.allocate(disk.getFileSizeBytes(path));
+        try (DiskFile file = disk.openDirectory(names[0], Runnable::run, error -> {}).openFile(names[1])) {
+            file.read(0, bytes);
+        }
+        return new String(bytes.array(), StandardCharsets.ISO_8859_1);
     }
 
     @Override
