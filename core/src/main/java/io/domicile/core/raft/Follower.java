@@ -68,7 +68,9 @@ public final class Follower {
             group.advanceCommitIndex(Math.min(claim.getCommitIndex(), group.log.getLastIndex()));
             reply.setSupported(!group.isRecovering()).setReady(isCaughtUp());
         }
-        return reply.setTerm(group.state.getTerm()).setHolder(group.log.getLastIndex() > 0).build();
+        return reply.setTerm(group.state.getTerm())
+                .setHolder(group.log.getLastIndex() > 0)
+                .build();
     }
 
     /** Ends support early if the leader's later heartbeat omitted the claim, which means that it stepped down. */

@@ -104,6 +104,8 @@ public final class RaftGroup {
             // Every start advances the durable position, by which peers recognize an old disk.
             state.persistHardState();
         }
+        // The store may have saved a tombstone before the log was truncated. Applying it again scrubs nothing.
+        log.filterEntries(stateMachine::filterErased);
         commitIndex = log.getBaseIndex();
     }
 

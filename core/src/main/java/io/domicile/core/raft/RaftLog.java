@@ -3,6 +3,7 @@ package io.domicile.core.raft;
 import io.domicile.protocol.Digest;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of one group that are in memory: those after {@link #getBaseIndex}, in a ring. */
@@ -103,6 +104,13 @@ public final class RaftLog {
             }
         }
         return scrubbedCount;
+    }
+
+    /** Replaces each entry by the result of {@code filter}, which keeps its term. */
+    void filterEntries(UnaryOperator<LogEntry> filter) {
+        for (long index = baseIndex + 1; index <= lastIndex; index++) {
+            entries[getSlot(index)] = filter.apply(get(index));
+        }
     }
 
     private long getEndOffset(long index) {

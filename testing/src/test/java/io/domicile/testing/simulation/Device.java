@@ -1,10 +1,10 @@
 package io.domicile.testing.simulation;
 
-import java.util.List;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import io.domicile.storage.disk.DiskFile;
 import io.domicile.storage.disk.SimulatedDisk;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /** A disk that a node has or once had, and which customers' markers were written to it. */
 final class Device {
@@ -45,7 +45,8 @@ final class Device {
     private String readFile(String path) {
         String[] names = path.split("/", 2);
         ByteBuffer bytes = ByteBuffer.allocate(disk.getFileSizeBytes(path));
-        try (DiskFile file = disk.openDirectory(names[0], Runnable::run, error -> {}).openFile(names[1])) {
+        try (DiskFile file =
+                disk.openDirectory(names[0], Runnable::run, error -> {}).openFile(names[1])) {
             file.read(0, bytes);
         }
         return new String(bytes.array(), StandardCharsets.ISO_8859_1);

@@ -11,12 +11,12 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.testing.simulation.Environment.TraceLevel;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
-import io.domicile.testing.simulation.Environment.TraceLevel;
 import java.util.function.Supplier;
 
 /** Demands progress once the faults have healed. Each method runs the simulation until its condition holds. */
@@ -169,7 +169,11 @@ final class LivenessChecker {
     private void traceStatuses() {
         for (SimulatedNode node : cluster.nodes) {
             for (SimulatedShard shard : node.getShards()) {
-                cluster.environment.trace(TraceLevel.EVENTS, () -> node.machine + " has status " + TraceText.describeMessage(shard.getStatus().toBuilder().clearCounters()));
+                cluster.environment.trace(
+                        TraceLevel.EVENTS,
+                        () -> node.machine + " has status "
+                                + TraceText.describeMessage(
+                                        shard.getStatus().toBuilder().clearCounters()));
             }
         }
     }

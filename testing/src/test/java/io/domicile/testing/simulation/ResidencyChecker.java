@@ -87,7 +87,8 @@ final class ResidencyChecker implements PlacementTracker.MoveListener {
                 require(
                         !holdsForbiddenCopy(device, customer, allowedMask),
                         Invariant.ERASURE,
-                        () -> device + " holds a marker in " + device.listFilesWithMarker(customer) + " at the end of " + move + "; all moves: " + tracker.getMoves());
+                        () -> device + " holds a marker in " + device.listFilesWithMarker(customer) + " at the end of "
+                                + move + "; all moves: " + tracker.getMoves());
             }
         }
         environment.addCount("erasures_verified", 1);
