@@ -87,6 +87,7 @@ public final class Heartbeats {
             listener.distrustDisk();
             return;
         }
+        from.recordHeartbeat(heartbeat);
         HeartbeatReply.Builder reply = HeartbeatReply.newBuilder()
                 .setRound(heartbeat.getRound())
                 .setSentAtMillis(heartbeat.getSentAtMillis())

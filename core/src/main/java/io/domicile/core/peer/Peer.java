@@ -3,6 +3,7 @@ package io.domicile.core.peer;
 import io.domicile.core.host.Network.Lane;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.wire.Heartbeat;
 import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.PeerDisk;
@@ -34,6 +35,7 @@ public final class Peer {
     private long diskId;
     private long durablePosition;
     private long lastReplyMillis;
+    private long wallMillis;
     private boolean healthy;
     private boolean hasCapacity;
 
@@ -111,6 +113,15 @@ public final class Peer {
         confirmedHolderPartitions.clear();
         replicationMessages.clear();
         bulkMessages.clear();
+    }
+
+    /** Returns the peer's wall clock as of its last heartbeat, or 0. */
+    public long getWallMillis() {
+        return wallMillis;
+    }
+
+    public void recordHeartbeat(Heartbeat heartbeat) {
+        wallMillis = heartbeat.getSentAtWallMillis();
     }
 
     public void recordReply(HeartbeatReply reply) {

@@ -128,7 +128,7 @@ final class CommandExecutor {
             return;
         }
         if (!change.getClear()) {
-            deduplicator.recordAnswer(change, request, response.build());
+            deduplicator.recordAnswer(customer, change, request, response.build());
         }
         propose(customer, change, response, responder);
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.peer.Peer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Limits;
@@ -56,12 +57,19 @@ final class Deduplicator {
     }
 
     /** Adds the record that answers every later attempt of {@code request} with {@code response}. */
-    void recordAnswer(Change.Builder change, Request request, Response response) {
+    void recordAnswer(OwnedCustomer customer, Change.Builder change, Request request, Response response) {
         CustomerHeader.Builder header = change.getHeaderBuilder();
         long createdAtMillis = request.getRequestId().getCreatedAtMillis();
         long wallMillis = context.getWallMillis();
-        // The lower of two clocks advances the watermark, so that one wrong clock expires nothing early.
-        header.setWatermarkMillis(Math.max(header.getWatermarkMillis(), Math.min(wallMillis, createdAtMillis)));
+        // A watermark ahead of real time refuses every write, so the earliest clock advances it. The client's clock is
+        // no second opinion: the HTTP gateway shares the leader's.
+        long earliestClockMillis = Math.min(wallMillis, createdAtMillis);
+        for (Peer peer : customer.getPartition().getPeers()) {
+            if (peer.isReachable()) {
+                earliestClockMillis = Math.min(earliestClockMillis, peer.getWallMillis());
+            }
+        }
+        header.setWatermarkMillis(Math.max(header.getWatermarkMillis(), earliestClockMillis));
         StoredResult.Builder result = StoredResult.newBuilder().setResponse(response.toByteString());
         StoredRecord.Builder record = StoredRecord.newBuilder();
         if (request.getIdempotencyKey().isEmpty() || response.hasFailure()) {
