@@ -23,18 +23,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class CopyReceiver {
     private static final long TIMEOUT_MILLIS = 1_000;
+
+    /** A continuation is repeated, since one lost frame would otherwise restart the copy of a large customer. */
+    private static final long RESEND_MILLIS = 300;
+
     private static final int MAX_QUEUED_CUSTOMERS = 10_000;
     private static final int MAX_REQUESTED_CUSTOMERS = 256;
 
     private record Need(Peer peer, long minSequence) {}
 
-    private record Flight(Peer peer, long session, List<Digest> digests, long deadlineMillis) {}
+    private record Flight(Peer peer, long session, List<Digest> digests, CopyRequest request, long deadlineMillis) {}
 
     private final ShardContext context;
     private final Partition partition;
     private final Customers customers;
     private final LinkedHashMap<Digest, Need> needs = new LinkedHashMap<>();
     private long requestId;
+    private long resendMillis;
     private @Nullable Flight flight;
 
     /** The customer that the last reply left incomplete. */
@@ -76,6 +81,8 @@ final class CopyReceiver {
             flight.digests().forEach(needs::remove);
             flight = null;
             discardImport();
+        } else if (flight != null && importing != null && context.getNowMillis() >= resendMillis) {
+            sendRequest(flight);
         }
     }
 
@@ -106,11 +113,19 @@ final class CopyReceiver {
             discardImport();
         }
         if (peer != null) {
-            flight = new Flight(peer, peer.getSession(), digests, context.getNowMillis() + TIMEOUT_MILLIS);
-            peer.sendBulk(PeerMessage.newBuilder()
-                    .setPartition(partition.getIndex())
-                    .setCopyRequest(request.setRequestId(++requestId)));
+            request.setRequestId(++requestId);
+            flight = new Flight(
+                    peer, peer.getSession(), digests, request.build(), context.getNowMillis() + TIMEOUT_MILLIS);
+            sendRequest(flight);
         }
+    }
+
+    private void sendRequest(Flight sent) {
+        resendMillis = context.getNowMillis() + RESEND_MILLIS;
+        sent.peer()
+                .sendBulk(PeerMessage.newBuilder()
+                        .setPartition(partition.getIndex())
+                        .setCopyRequest(sent.request()));
     }
 
     private static boolean isAnswerTo(Flight flight, Peer from, CopyReply reply) {

@@ -39,6 +39,9 @@ final class CopySender {
     /** The customer that the last reply left incomplete. */
     private @Nullable Export openExport;
 
+    /** The last reply, if it holds only a chunk of {@link #openExport}. It answers a repeated request. */
+    private @Nullable CopyReply lastContinuation;
+
     CopySender(ShardContext context, Partition partition, Customers customers, Peer peer) {
         this.context = context;
         this.partition = partition;
@@ -72,7 +75,13 @@ final class CopySender {
             lastRequestId = 0;
             closeExport();
         }
-        if (request.getRequestId() <= lastRequestId || !partition.isHolder(peer)) {
+        if (!partition.isHolder(peer)) {
+            return;
+        }
+        if (request.getRequestId() <= lastRequestId) {
+            if (request.getRequestId() == lastRequestId && lastContinuation != null && isExportOpen()) {
+                peer.sendBulk(createMessage().setCopyReply(lastContinuation));
+            }
             return;
         }
         boolean continues = request.getContinuedRequestId() != 0;
@@ -92,11 +101,12 @@ final class CopySender {
                 break;
             }
         }
+        lastContinuation = openExport != null && reply.getChunksCount() == 1 ? reply.build() : null;
         peer.sendBulk(createMessage().setCopyReply(reply));
     }
 
     void tick() {
-        if (openExport != null && context.getNowMillis() - lastRequestMillis > EXPORT_TIMEOUT_MILLIS) {
+        if (!isExportOpen() || context.getNowMillis() - lastRequestMillis > EXPORT_TIMEOUT_MILLIS) {
             closeExport();
         }
     }
@@ -123,7 +133,12 @@ final class CopySender {
         return chunk.build();
     }
 
+    private boolean isExportOpen() {
+        return openExport != null && openExport.isOpen();
+    }
+
     private void closeExport() {
+        lastContinuation = null;
         if (openExport != null) {
             openExport.close();
             openExport = null;
