@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** The files of a cluster with jurisdictions eu (node ids 0 to 2) and us (3 to 5), and one app user in each. */
+/** The files of a cluster with jurisdictions eu (node ids 0 to 2) and us (3 to 5), and an app and an admin in each. */
 public final class TestCluster {
     private final Path directory;
     private final Topology topology;
@@ -29,6 +29,9 @@ public final class TestCluster {
             authority
                     .issueUserCredential(name + "-1", Role.APP, "app", CertificateAuthority.DEFAULT_VALIDITY)
                     .write(getFile(name + "-app.pem"), getFile(name + "-app.key"));
+            authority
+                    .issueUserCredential(name + "-1", Role.ADMIN, "admin", CertificateAuthority.DEFAULT_VALIDITY)
+                    .write(getFile(name + "-admin.pem"), getFile(name + "-admin.key"));
             List<Topology.Region> regions = new ArrayList<>();
             for (int index = 1; index <= Topology.REGION_COUNT; index++) {
                 String region = name + "-" + index;

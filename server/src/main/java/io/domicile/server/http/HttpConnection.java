@@ -40,6 +40,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     static final int BODY_TIMEOUT_SECONDS = 4;
     static final int IDLE_TIMEOUT_SECONDS = 120;
     private static final int LINGER_SECONDS = 5;
+    private static final int MAX_PIPELINED_REQUESTS = 4096;
     private static final int MAX_LINE_BYTES = 8 << 10;
     private static final int MAX_HEADER_BYTES = 16 << 10;
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
@@ -90,7 +91,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         HttpDecoderConfig limits =
                 new HttpDecoderConfig().setMaxInitialLineLength(MAX_LINE_BYTES).setMaxHeaderSize(MAX_HEADER_BYTES);
         pipeline.addLast(
-                new HttpServerCodec(limits),
+                new HttpServerCodec(limits, MAX_PIPELINED_REQUESTS),
                 new FlowControlHandler(),
                 new IdleStateHandler(true, BODY_TIMEOUT_SECONDS, 0, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS),
                 this);

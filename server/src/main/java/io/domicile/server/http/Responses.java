@@ -43,8 +43,7 @@ final class Responses {
 
     static FullHttpResponse createErrorResponse(Throwable error) {
         return switch (error) {
-            case CompletionException wrapper
-            when wrapper.getCause() instanceof Throwable cause -> createErrorResponse(cause);
+            case CompletionException wrapper when wrapper.getCause() != null -> createErrorResponse(wrapper.getCause());
             case DomicileException failure -> createProblem(getStatus(failure.getCode()), ProblemJson.of(failure));
             case InvalidJsonException invalid ->
                 createErrorResponse(new DomicileException(

@@ -133,7 +133,7 @@ final class OutboundLink {
             if (attempt.isSuccess()) {
                 adoptConnection(attempt.getNow());
             } else if (connection == null) {
-                reportDown(attempt.cause().toString());
+                reportDown(String.valueOf(attempt.cause().getMessage()));
                 boolean isLatestAttempt = nextDialNanos == parallelDialNanos;
                 if (isLatestAttempt && getNanosAfter(backoffMillis) - nextDialNanos < 0) {
                     scheduleDial();
@@ -220,7 +220,7 @@ final class OutboundLink {
 
         @Override
         public void handleClose(@Nullable Throwable cause) {
-            if (source.equals(connection)) {
+            if (source.equals(connection) && !source.getChannel().eventLoop().isShuttingDown()) {
                 disconnect("the connection closed");
             }
         }

@@ -66,8 +66,8 @@ class HttpConnectionTest {
 
     @Test
     void answersALongPipelineOfRefusals() {
-        assertThat(sendText("GET /nothing HTTP/1.1\r\n\r\n".repeat(100)).split("HTTP/1.1 404"))
-                .hasSize(101);
+        assertThat(sendText("GET /nothing HTTP/1.1\r\n\r\n".repeat(1000)).split("HTTP/1.1 404"))
+                .hasSize(1001);
     }
 
     @Test
