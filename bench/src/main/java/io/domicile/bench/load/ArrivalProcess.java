@@ -1,5 +1,6 @@
 package io.domicile.bench.load;
 
+import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -41,15 +42,30 @@ final class ArrivalProcess {
         return nextNanos >= endNanos;
     }
 
-    /** Reports the arrivals that are due, and returns whether there was any. */
-    boolean pollArrivals(long nowNanos) {
-        int count = 0;
-        for (; count < MAX_ARRIVALS_PER_POLL && nextNanos <= nowNanos && !isFinished(); count++) {
-            if (random.nextDouble() < peakFraction.applyAsDouble(nextNanos / 1e9)) {
-                onArrival.accept((long) nextNanos);
+    /**
+     * Reports due arrivals, and returns whether there was any. They are in order of time across all processes, so a
+     * worker that is behind its schedule keeps the mix of the streams.
+     */
+    static boolean pollArrivals(List<ArrivalProcess> processes, long nowNanos) {
+        for (int count = 0; count < MAX_ARRIVALS_PER_POLL; count++) {
+            ArrivalProcess earliest = null;
+            for (ArrivalProcess process : processes) {
+                if (earliest == null || process.nextNanos < earliest.nextNanos) {
+                    earliest = process;
+                }
             }
-            nextNanos += meanGapNanos * random.nextExponential();
+            if (earliest == null || earliest.nextNanos > nowNanos || earliest.isFinished()) {
+                return count > 0;
+            }
+            earliest.reportArrival();
         }
-        return count > 0;
+        return true;
+    }
+
+    private void reportArrival() {
+        if (random.nextDouble() < peakFraction.applyAsDouble(nextNanos / 1e9)) {
+            onArrival.accept((long) nextNanos);
+        }
+        nextNanos += meanGapNanos * random.nextExponential();
     }
 }

@@ -17,10 +17,10 @@ import java.util.stream.IntStream;
 
 /** One run of a workload, from loading the customers to the report. Closing it closes its clients. */
 public final class BenchRun implements AutoCloseable {
-    private static final int RATE_PER_WORKER = 150_000;
+    private static final int RATE_PER_WORKER = 100_000;
     private static final int WORKERS_PER_IO_THREAD = 4;
 
-    /** The model's heap use per customer, with a margin for requests in flight. */
+    /** A lower bound of the model's size, by which a run that cannot fit is refused before it loads anything. */
     private static final long HEAP_BYTES_PER_CUSTOMER = 512;
 
     private final BenchCluster cluster;
@@ -57,7 +57,7 @@ public final class BenchRun implements AutoCloseable {
         this.progress = progress;
         workerCount = workload.concurrency() > 0
                 ? Math.clamp(coreCount / 4, 1, Math.max(1, workload.concurrency() / 64))
-                : Math.clamp((long) Math.ceil(workload.rate() / RATE_PER_WORKER), 1, Math.max(1, coreCount / 2));
+                : Math.clamp((long) Math.ceil(workload.rate() / RATE_PER_WORKER), 1, Math.max(1, coreCount * 3 / 4));
         random = new SplittableRandom(seed);
         contents = new ContentGenerator(seed);
         regions = new RegionMap(cluster.getTopology());

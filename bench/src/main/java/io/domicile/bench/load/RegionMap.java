@@ -4,6 +4,7 @@ import io.domicile.client.RequestTrace;
 import io.domicile.protocol.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,9 @@ final class RegionMap {
     private final AtomicLongArray graceStartNanos;
     private final AtomicLongArray graceEndNanos;
     private final AtomicLongArray healthySinceNanos;
-    private volatile Set<Integer> downRegions = Set.of();
+
+    /** Replaced on each change, and never modified. */
+    private volatile BitSet downRegions = new BitSet();
 
     RegionMap(Topology topology) {
         jurisdictionNames = topology.jurisdictions().stream()
@@ -74,7 +77,7 @@ final class RegionMap {
 
     /** Returns the region in which the clients of {@code region} run: itself, or the nearest live one. */
     int findLiveRegion(int region) {
-        return downRegions.contains(region) ? findNearestLivePeer(region) : region;
+        return downRegions.get(region) ? findNearestLivePeer(region) : region;
     }
 
     /** Returns the network time of an attempt: its redirects, its final round trip, and a write's replication. */
@@ -114,7 +117,9 @@ final class RegionMap {
     }
 
     void setDownRegions(Set<Integer> regions) {
-        downRegions = Set.copyOf(regions);
+        BitSet bits = new BitSet();
+        regions.forEach(bits::set);
+        downRegions = bits;
     }
 
     /** Returns {@code region} itself if both other regions of its jurisdiction are down. */
@@ -123,7 +128,7 @@ final class RegionMap {
         for (int home = 0; home < Topology.REGION_COUNT; home++) {
             int peer = getRegion(getJurisdiction(region), home);
             if (peer != region
-                    && !downRegions.contains(peer)
+                    && !downRegions.get(peer)
                     && (nearest == region || roundTripNanos[region][peer] < roundTripNanos[region][nearest])) {
                 nearest = peer;
             }

@@ -93,11 +93,8 @@ final class Worker implements Runnable {
         while (!isStopped) {
             long nowNanos = clock.getNanos();
             boolean isBusy = tasks.runReadyTasks(nowNanos);
-            boolean hasArrivals = nowNanos < endNanos;
-            for (ArrivalProcess process : arrivals) {
-                isBusy |= process.pollArrivals(nowNanos);
-                hasArrivals |= !process.isFinished();
-            }
+            isBusy |= ArrivalProcess.pollArrivals(arrivals, nowNanos);
+            boolean hasArrivals = nowNanos < endNanos || !arrivals.stream().allMatch(ArrivalProcess::isFinished);
             for (; idleLoopCount > 0 && nowNanos < endNanos; idleLoopCount--) {
                 long sendNanos = clock.getNanos();
                 streams.get(streamSampler.sampleIndex(random.nextDouble()))

@@ -62,8 +62,10 @@ class LoadModelTest {
         List<Long> times = new ArrayList<>();
         ArrivalProcess process = new ArrivalProcess(
                 20_000, seconds -> seconds < 1 ? 0.5 : 1, 0, 2 * SECOND, new SplittableRandom(1), times::add);
+        ArrivalProcess rareProcess =
+                new ArrivalProcess(100, seconds -> 1, 0, 2 * SECOND, new SplittableRandom(2), times::add);
         while (!process.isFinished()) {
-            process.pollArrivals(60 * SECOND);
+            ArrivalProcess.pollArrivals(List.of(process, rareProcess), 60 * SECOND);
         }
         assertThat(times).isSorted().allMatch(nanos -> nanos < 2 * SECOND);
         assertThat(times.stream().filter(nanos -> nanos < SECOND).count()).isCloseTo(10_000, withinPercentage(5));

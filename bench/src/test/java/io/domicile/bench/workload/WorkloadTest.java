@@ -124,10 +124,13 @@ class WorkloadTest {
     }
 
     @Test
-    void samplerSkipsZeroWeights() {
-        WeightedSampler sampler = new WeightedSampler(0, 1, 0, 0, 1, 0);
-        assertThat(IntStream.range(0, 4).map(quarter -> sampler.sampleIndex(quarter / 4.0)))
-                .containsExactly(1, 1, 4, 4);
+    void samplerFollowsWeights() {
+        WeightedSampler sampler = new WeightedSampler(0, 700, 0, 1, 250, 49, 0);
+        int[] counts = new int[7];
+        for (int step = 0; step < 7000; step++) {
+            counts[sampler.sampleIndex((step + 0.5) / 7000)]++;
+        }
+        assertThat(counts).containsExactly(0, 4900, 0, 7, 1750, 343, 0);
     }
 
     private Workload readText(String text) throws IOException {
