@@ -4,6 +4,7 @@ import static io.domicile.testing.simulation.Draws.drawChance;
 import static io.domicile.testing.simulation.Draws.drawElement;
 import static io.domicile.testing.simulation.Draws.drawLogUniform;
 
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.Move;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,7 @@ final class FaultInjector implements PlacementTracker.MoveListener {
     private static final int SHUTDOWN_POLL_MILLIS = 20;
     private static final int SHUTDOWN_TIMEOUT_MILLIS = 1_000;
     private static final int MAX_WALL_STEP_MILLIS = 600_000;
+    private static final int MAX_TIME_JUMP_MILLIS = 2 * (int) Limits.REQUEST_ID_RETENTION_MILLIS;
     private static final int PERMANENT_MILLIS = 3_600_000;
 
     private final Cluster cluster;
@@ -102,8 +104,13 @@ final class FaultInjector implements PlacementTracker.MoveListener {
         switch (kind) {
             case KILL, POWER_LOSS -> holdNodeDown(node, millis, kind == FaultKind.POWER_LOSS);
             case POWER_LOSS_IN_TASK -> {
-                device.disk.armCrashPoint(drawLogUniform(random, 1, 100) - 1, () -> node.crash(true));
+                device.disk.armCrashPoint(
+                        drawLogUniform(random, 1, 100) - 1, () -> node.crash(drawChance(random, 0.8)));
                 active.addFault(jurisdiction, "crash point on " + machine, millis, device.disk::disarmCrashPoint);
+            }
+            case POWER_LOSS_IN_RECOVERY -> {
+                holdNodeDown(node, millis, random.nextBoolean());
+                node.interruptNextStart(drawLogUniform(random, 1, 30) - 1);
             }
             case JURISDICTION_POWER_LOSS ->
                 cluster.listNodes(jurisdiction).forEach(each -> holdNodeDown(each, random.nextInt(millis), true));
@@ -129,6 +136,10 @@ final class FaultInjector implements PlacementTracker.MoveListener {
             case BORDER_PARTITION -> cutBorder(jurisdiction, millis);
             case NETWORK_NOISE -> addNoise(jurisdiction, millis);
             case WALL_CLOCK_STEP -> stepWallClock(drawElement(random, cluster.listMachines(jurisdiction)), millis);
+            case TIME_JUMP -> {
+                int stepMillis = random.nextInt(MAX_TIME_JUMP_MILLIS);
+                cluster.machines.forEach(each -> each.clock.stepWallClock(stepMillis));
+            }
             case DISK_STALL -> stallDisk(node, millis);
             case DISK_FULL -> {
                 device.disk.setCapacityBytes(random.nextBoolean() ? 0 : device.disk.getUsedBytes());

@@ -6,8 +6,10 @@ enum FaultKind {
     KILL,
     /** Unsynced writes are lost or torn. */
     POWER_LOSS,
-    /** A power loss between two writes or syncs of one background task. */
+    /** A power loss, or sometimes a kill, between two writes or syncs of one background task. */
     POWER_LOSS_IN_TASK,
+    /** A power loss, and another while the next start repairs the files. */
+    POWER_LOSS_IN_RECOVERY,
     JURISDICTION_POWER_LOSS,
     /** The node hands its leaderships over, then restarts. */
     SHUTDOWN,
@@ -26,6 +28,8 @@ enum FaultKind {
     /** A jurisdiction's frames are delayed, lost, repeated and reordered. */
     NETWORK_NOISE,
     WALL_CLOCK_STEP,
+    /** All wall clocks advance by minutes, so that request ids expire. */
+    TIME_JUMP,
     DISK_STALL,
     DISK_FULL,
     SYNC_FAILURE,

@@ -29,6 +29,9 @@ final class SimulatedNode {
     private int holdCount;
     private int startCount;
 
+    /** The disk mutations after which the next start crashes, or -1. */
+    private int startMutationLimit = -1;
+
     SimulatedNode(Cluster cluster, Machine machine) {
         this.cluster = cluster;
         this.machine = machine;
@@ -115,6 +118,11 @@ final class SimulatedNode {
         crash(random.nextBoolean());
     }
 
+    /** Cuts the power during the next start, if that makes more than {@code mutationCount} disk mutations. */
+    void interruptNextStart(int mutationCount) {
+        startMutationLimit = mutationCount;
+    }
+
     /** Makes the next start treat the disk as possibly old. The node must be down. */
     void markUntrusted() {
         untrusted = true;
@@ -141,16 +149,25 @@ final class SimulatedNode {
         environment.trace(TraceLevel.EVENTS, () -> machine + " starts" + (untrusted ? " untrusted" : ""));
         startCount++;
         Topology topology = cluster.scenario.topology();
+        if (startMutationLimit >= 0) {
+            device.disk.armCrashPointIncludingForeground(startMutationLimit, () -> crash(true));
+            startMutationLimit = -1;
+        }
         try {
             for (int index = 0; index < topology.shardCount(); index++) {
                 ShardIdentity identity = new ShardIdentity(
                         topology, machine.id, index, device.diskId, untrusted, List.copyOf(retiredDiskIds));
                 shards.add(new SimulatedShard(cluster, this, identity, random.split()));
             }
+        } catch (SimulatedDisk.CrashPoint e) {
+            environment.addCount("starts_interrupted", 1);
+            crash(true);
+            return;
         } catch (RuntimeException e) {
             handleFatalError(e);
             return;
         }
+        device.disk.disarmCrashPoint();
         int[] startingCount = {shards.size()};
         for (SimulatedShard shard : List.copyOf(shards)) {
             shard.start(() -> untrusted &= --startingCount[0] > 0);
