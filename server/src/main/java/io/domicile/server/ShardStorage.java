@@ -4,13 +4,17 @@ import io.domicile.storage.DataDirectory;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.disk.FileDisk;
-import io.domicile.storage.rocksdb.RocksDbRecordStore;
+import io.domicile.storage.segment.SegmentStore;
+import io.domicile.storage.segment.SegmentStoreSettings;
 import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SegmentedLog;
 import java.util.concurrent.Executor;
 
 /** The log and record store of one shard. This is the only class that chooses their implementations. */
 record ShardStorage(WriteAheadLog log, RecordStore store) implements AutoCloseable {
+    /** The store's cache gets this fraction of the shard's memory. */
+    private static final int CACHE_DIVISOR = 8;
+
     /** Opens both. {@code completionExecutor} runs their callbacks on the shard's thread. */
     static ShardStorage open(DataDirectory directory, int shardIndex, long memoryBytes, Executor completionExecutor) {
         FileDisk logDisk =
@@ -19,7 +23,10 @@ record ShardStorage(WriteAheadLog log, RecordStore store) implements AutoCloseab
                 new FileDisk(directory.getStoreDirectory(shardIndex), completionExecutor, FatalErrors::haltProcess);
         WriteAheadLog log = SegmentedLog.open(logDisk, LogSettings.DEFAULT);
         try {
-            return new ShardStorage(log, RocksDbRecordStore.open(storeDisk, memoryBytes));
+            return new ShardStorage(
+                    log,
+                    SegmentStore.open(
+                            storeDisk, SegmentStoreSettings.DEFAULT.withCacheBytes(memoryBytes / CACHE_DIVISOR)));
         } catch (RuntimeException e) {
             log.close();
             throw e;

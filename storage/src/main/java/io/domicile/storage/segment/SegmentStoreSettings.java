@@ -30,6 +30,10 @@ public record SegmentStoreSettings(
         }
     }
 
+    public SegmentStoreSettings withCacheBytes(long newCacheBytes) {
+        return new SegmentStoreSettings(segmentBytes, extentBytes, blockBytes, stepBytes, stepCustomers, newCacheBytes);
+    }
+
     private static void checkRange(String name, long value, long minimum, long maximum) {
         if (value < minimum || value > maximum) {
             throw new IllegalArgumentException(name + " must be from " + minimum + " to " + maximum + ", not " + value);
