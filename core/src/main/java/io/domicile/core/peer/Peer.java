@@ -4,6 +4,7 @@ import io.domicile.core.host.Network.Lane;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.Heartbeat;
 import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.PeerDisk;
@@ -40,6 +41,7 @@ public final class Peer {
     private int region = -1;
     private long contactUntilMillis;
     private long lastReplyMillis;
+    private long wallMillis;
     private boolean healthy;
     private boolean hasCapacity;
 
@@ -140,6 +142,15 @@ public final class Peer {
         confirmedHolders.clear();
         replicationMessages.clear();
         bulkMessages.clear();
+    }
+
+    /** Returns the peer's wall clock as of its last heartbeat, or 0. */
+    public long getWallMillis() {
+        return wallMillis;
+    }
+
+    public void recordHeartbeat(Heartbeat heartbeat) {
+        wallMillis = heartbeat.getSentAtWallMillis();
     }
 
     public void recordReply(HeartbeatReply reply) {

@@ -134,7 +134,7 @@ final class CommandExecutor {
             return;
         }
         if (!change.getClear()) {
-            deduplicator.recordAnswer(change, request, response.build());
+            deduplicator.recordAnswer(customer, change, request, response.build());
         }
         propose(customer, change, response, responder);
     }
