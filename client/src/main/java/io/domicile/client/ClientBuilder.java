@@ -1,6 +1,7 @@
 package io.domicile.client;
 
 import io.domicile.client.internal.ClientSettings;
+import io.domicile.client.internal.SharedTopology;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.transport.Connector;
@@ -128,11 +129,12 @@ public final class ClientBuilder {
                 Math.max(1, maxOutstandingRequests / loops.size()),
                 ClientSettings.DEFAULT.maxOutstandingBytes(),
                 ClientSettings.DEFAULT.maxCachedCustomers());
+        SharedTopology sharedTopology = new SharedTopology(clusterTopology);
         List<IoWorker> workers = new ArrayList<>();
         for (EventExecutor loop : loops) {
-            workers.add(new IoWorker((EventLoop) loop, clusterTopology, identity.region(), settings, connector));
+            workers.add(new IoWorker((EventLoop) loop, sharedTopology, identity.region(), settings, connector));
         }
-        return new DomicileClient(clusterTopology, secret, location, new CallDispatcher(workers, ownedGroup));
+        return new DomicileClient(sharedTopology, secret, location, new CallDispatcher(workers, ownedGroup));
     }
 
     private void validateSettings() {

@@ -1,6 +1,8 @@
 package io.domicile.client;
 
 import io.domicile.client.internal.ShardAddress;
+import io.domicile.client.internal.SharedTopology;
+import io.domicile.protocol.Digester;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.CreateCustomer;
@@ -11,6 +13,7 @@ import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.Scan;
+import io.domicile.protocol.wire.ScanResult;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.Transaction;
 import java.util.ArrayList;
@@ -29,18 +32,19 @@ import org.jspecify.annotations.Nullable;
  * not block. Concurrent requests have no defined order.
  */
 public final class DomicileClient implements AutoCloseable {
-    private final Topology topology;
+    private final SharedTopology topology;
     private final Topology.Location location;
     private final CallDispatcher dispatcher;
     private final ResultDecoder decoder;
     private final RequestSender sender;
 
-    DomicileClient(Topology topology, byte[] clusterSecret, Topology.Location location, CallDispatcher dispatcher) {
+    DomicileClient(
+            SharedTopology topology, byte[] clusterSecret, Topology.Location location, CallDispatcher dispatcher) {
         this.topology = topology;
         this.location = location;
         this.dispatcher = dispatcher;
-        this.decoder = new ResultDecoder(topology, location.jurisdiction());
-        this.sender = new RequestSender(topology, clusterSecret, decoder, dispatcher);
+        this.decoder = new ResultDecoder(topology, location.jurisdiction().name());
+        this.sender = new RequestSender(topology.getTopology(), clusterSecret, decoder, dispatcher);
     }
 
     public static ClientBuilder builder() {
@@ -62,8 +66,23 @@ public final class DomicileClient implements AutoCloseable {
         return location.getRegion().name();
     }
 
+    /** Returns the newest topology that the client knows. */
     public Topology getTopology() {
-        return topology;
+        return topology.getTopology();
+    }
+
+    /**
+     * Adopts the maps in {@code update} that are newer than the known ones. Calling it is optional, since the client
+     * fetches newer maps by itself.
+     *
+     * @throws DomicileException {@code invalid_argument} if {@code update} describes another cluster
+     */
+    public void updateTopology(Topology update) {
+        try {
+            topology.mergeTopology(update);
+        } catch (IllegalArgumentException e) {
+            throw new DomicileException(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+        }
     }
 
     /** Creates a customer, whose id must start with this jurisdiction, as in {@code eu:12345}. */
@@ -251,6 +270,18 @@ public final class DomicileClient implements AutoCloseable {
                 .build());
     }
 
+    /** Runs a transaction on this jurisdiction's catalog. For Domicile's own nodes and tools; needs role admin. */
+    public CompletableFuture<io.domicile.protocol.wire.TransactionResult> transactOnCatalog(Transaction transaction) {
+        return sender.sendRequest(
+                () -> createCatalogRequest().setTransaction(transaction),
+                (response, trace) -> response.getTransaction());
+    }
+
+    /** Reads one page of this jurisdiction's catalog. For Domicile's own nodes and tools; needs role admin. */
+    public CompletableFuture<ScanResult> scanCatalog(Scan scan) {
+        return sender.sendRequest(() -> createCatalogRequest().setScan(scan), (response, trace) -> response.getScan());
+    }
+
     /** Closes all connections. Unfinished requests fail with {@code unavailable} or {@code outcome_unknown}. */
     @Override
     public void close() {
@@ -277,15 +308,24 @@ public final class DomicileClient implements AutoCloseable {
                 resultFactory);
     }
 
+    private Request.Builder createCatalogRequest() {
+        return sender.createRequest(getJurisdiction() + Digester.CATALOG_SUFFIX, RequestOptions.DEFAULT);
+    }
+
     private CompletableFuture<Move> sendMoveRequest(Supplier<Request.Builder> requestFactory) {
         return sender.sendRequest(requestFactory, (response, trace) -> decoder.decodeMove(response.getMove()));
     }
 
     private CompletableFuture<List<ShardReport>> sendToAllShards(Request request) {
         List<CompletableFuture<ShardReport>> reports = new ArrayList<>();
-        for (Topology.Region region : location.jurisdiction().regions()) {
+        Topology current = getTopology();
+        for (Topology.Region region :
+                current.findJurisdiction(getJurisdiction()).orElseThrow().regions()) {
             for (Topology.Node node : region.nodes()) {
-                for (int index = 0; index < topology.shardCount(); index++) {
+                if (node.state() == Topology.NodeState.REMOVED) {
+                    continue;
+                }
+                for (int index = 0; index < current.shardCount(); index++) {
                     reports.add(requestReport(region, node, index, request));
                 }
             }
@@ -325,11 +365,12 @@ public final class DomicileClient implements AutoCloseable {
     }
 
     private Topology.Location getLocation(String region) {
-        return topology.findRegion(region)
+        return getTopology()
+                .findRegion(region)
                 .orElseThrow(() -> new DomicileException(
                         ErrorCode.INVALID_ARGUMENT,
                         "home must be one of the regions "
-                                + topology.listRegions().stream()
+                                + getTopology().listRegions().stream()
                                         .map(each -> each.getRegion().name())
                                         .toList()));
     }

@@ -5,9 +5,9 @@ import io.domicile.client.internal.ClientCore;
 import io.domicile.client.internal.ClientNetwork;
 import io.domicile.client.internal.ClientSettings;
 import io.domicile.client.internal.ShardAddress;
+import io.domicile.client.internal.SharedTopology;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.Requests;
-import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.RequestFrame;
@@ -44,7 +44,7 @@ final class IoWorker implements ClientNetwork {
     private static final int MAX_CALLS_PER_TASK = 1024;
 
     private final EventLoop loop;
-    private final Topology topology;
+    private final SharedTopology topology;
     private final Connector connector;
     private final int maxInboxSize;
     private final ClientCore core;
@@ -59,7 +59,7 @@ final class IoWorker implements ClientNetwork {
     private boolean isFlushScheduled;
     private boolean isClosed;
 
-    IoWorker(EventLoop loop, Topology topology, String region, ClientSettings settings, Connector connector) {
+    IoWorker(EventLoop loop, SharedTopology topology, String region, ClientSettings settings, Connector connector) {
         this.loop = loop;
         this.topology = topology;
         this.connector = connector;
@@ -103,8 +103,8 @@ final class IoWorker implements ClientNetwork {
     public void connect(ShardAddress address) {
         Future<Connection> connecting = connector.connectNode(
                 loop,
-                topology,
-                topology.getNode(address.nodeId()),
+                topology.getTopology(),
+                topology.getTopology().getNode(address.nodeId()),
                 ConnectionKind.CONNECTION_KIND_CLIENT,
                 address.shardIndex(),
                 0,
@@ -201,7 +201,7 @@ final class IoWorker implements ClientNetwork {
         if (cause != null && nodesReportedDown.add(address.nodeId())) {
             LOG.warn(
                     "The connection to node {} failed: {}",
-                    topology.getNode(address.nodeId()).name(),
+                    topology.getTopology().getNode(address.nodeId()).name(),
                     cause.toString());
         }
         core.handleDisconnect(address);

@@ -1,6 +1,7 @@
 package io.domicile.client;
 
 import io.domicile.client.internal.Call;
+import io.domicile.client.internal.SharedTopology;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Failure;
@@ -19,12 +20,17 @@ final class ResultDecoder {
     private static final Failure RECORD_NOT_FOUND =
             Requests.createFailure(FailureCode.FAILURE_CODE_RECORD_NOT_FOUND, "the record does not exist");
 
-    private final Topology topology;
-    private final Topology.Jurisdiction jurisdiction;
+    private final SharedTopology topology;
+    private final String jurisdiction;
+    private final int jurisdictionIndex;
 
-    ResultDecoder(Topology topology, Topology.Jurisdiction jurisdiction) {
+    ResultDecoder(SharedTopology topology, String jurisdiction) {
         this.topology = topology;
         this.jurisdiction = jurisdiction;
+        this.jurisdictionIndex = topology.getTopology().jurisdictions().stream()
+                .map(Topology.Jurisdiction::name)
+                .toList()
+                .indexOf(jurisdiction);
     }
 
     RequestTrace decodeTrace(Call call, Response response) {
@@ -44,7 +50,7 @@ final class ResultDecoder {
         if (result.getVersion() == 0) {
             throw new DomicileException(RECORD_NOT_FOUND, trace);
         }
-        return new GetResult(Contents.wrap(result.getValue()), result.getVersion(), jurisdiction.name(), trace);
+        return new GetResult(Contents.wrap(result.getValue()), result.getVersion(), jurisdiction, trace);
     }
 
     WriteResult decodeWrite(Response response, RequestTrace trace) {
@@ -58,7 +64,7 @@ final class ResultDecoder {
             var result = transaction.getResults(index);
             results[index] = new OperationResult(result.getVersion(), Contents.wrap(result.getValue()));
         }
-        return new TransactionResult(transaction.getVersion(), List.of(results), jurisdiction.name(), trace);
+        return new TransactionResult(transaction.getVersion(), List.of(results), jurisdiction, trace);
     }
 
     ScanPage decodeScan(ScanQuery query, Response response, RequestTrace trace) {
@@ -70,7 +76,7 @@ final class ResultDecoder {
         Optional<ScanQuery> nextQuery = response.getScan().getHasMore()
                 ? Optional.of(query.withAfterKey(records.get(records.size() - 1).key()))
                 : Optional.empty();
-        return new ScanPage(records, nextQuery, jurisdiction.name(), trace);
+        return new ScanPage(records, nextQuery, jurisdiction, trace);
     }
 
     Placement decodePlacement(Response response, RequestTrace trace) {
@@ -98,11 +104,17 @@ final class ResultDecoder {
     }
 
     private String getRegionName(int regionIndex) {
-        return jurisdiction.regions().get(regionIndex).name();
+        return topology.getTopology()
+                .jurisdictions()
+                .get(jurisdictionIndex)
+                .regions()
+                .get(regionIndex)
+                .name();
     }
 
     private String getRegionName(String jurisdictionName, int regionIndex) {
-        return topology.findJurisdiction(jurisdictionName)
+        return topology.getTopology()
+                .findJurisdiction(jurisdictionName)
                 .orElseThrow()
                 .regions()
                 .get(regionIndex)

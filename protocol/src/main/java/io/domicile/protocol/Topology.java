@@ -1,5 +1,6 @@
 package io.domicile.protocol;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -120,6 +121,7 @@ public record Topology(
         return new Topology(clusterId, partitionCount, shardCount, merged, emulatedDelays);
     }
 
+    @JsonIgnore
     public int getCatalogPartition() {
         return partitionCount;
     }

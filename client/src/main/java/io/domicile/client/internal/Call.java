@@ -47,8 +47,11 @@ public abstract class Call {
     long minSequence;
     boolean isRelayed;
 
-    /** A bit per region that could not serve this call since its last backoff. */
-    int triedRegions;
+    /** The client's region, for the requests that a home follows. */
+    int clientRegion = NONE;
+
+    /** The links that could not serve this call since its last backoff; null if there is none. */
+    private @Nullable List<Link> triedLinks;
 
     /** The call tests whether its blocked group has a leader again. */
     boolean isTrial;
@@ -155,7 +158,30 @@ public abstract class Call {
         if (requestId != null) {
             attempt.setRequestId(requestId);
         }
+        if (clientRegion != NONE) {
+            attempt.setClientRegion(clientRegion);
+        }
         return attempt.build();
+    }
+
+    final boolean hasTried(Link link) {
+        return triedLinks != null && triedLinks.contains(link);
+    }
+
+    final void markTried(Link link) {
+        if (triedLinks == null) {
+            triedLinks = new ArrayList<>(3);
+        }
+        if (!triedLinks.contains(link)) {
+            triedLinks.add(link);
+        }
+    }
+
+    /** Makes every replica eligible again, before the call waits. */
+    final void resetRouting() {
+        triedLinks = null;
+        isTrial = false;
+        isRelayed = false;
     }
 
     final void recordRedirect(int region) {

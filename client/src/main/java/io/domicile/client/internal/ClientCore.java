@@ -30,7 +30,8 @@ public final class ClientCore {
     /** A longer interval between ticks means that this thread did not run. */
     private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(5 * TICK_MILLIS);
 
-    private final Topology topology;
+    private final SharedTopology sharedTopology;
+    private final int regionIndex;
     private final String jurisdiction;
     private final Clock clock;
     private final CallTable calls;
@@ -38,6 +39,7 @@ public final class ClientCore {
     private final LinkTable links;
     private final ArrayDeque<Call> submittedCalls = new ArrayDeque<>();
     private final long clientId;
+    private Topology topology;
     private long requestCounter;
     private long lastTickNanos;
     private boolean isClosed;
@@ -54,16 +56,34 @@ public final class ClientCore {
             Clock clock,
             RandomGenerator random,
             ClientNetwork network) {
+        this(new SharedTopology(topology), region, settings, clock, random, network);
+    }
+
+    /** Creates a core that routes by {@code sharedTopology}, and adds the maps that it fetches to it. */
+    public ClientCore(
+            SharedTopology sharedTopology,
+            String region,
+            ClientSettings settings,
+            Clock clock,
+            RandomGenerator random,
+            ClientNetwork network) {
+        this.sharedTopology = sharedTopology;
+        this.topology = sharedTopology.getTopology();
         Topology.Location location = topology.findRegion(region)
                 .orElseThrow(() -> new IllegalArgumentException("the topology has no region " + region));
-        this.topology = topology;
         this.jurisdiction = location.jurisdiction().name();
+        this.regionIndex = location.regionIndex();
         this.clock = clock;
         this.clientId = random.nextLong();
         this.calls = new CallTable(settings);
-        this.router = new Router(topology, location, settings, random, network, calls);
-        this.links = router.getLinks();
         this.lastTickNanos = clock.getMonotonicNanos();
+        this.router = new Router(sharedTopology, location, settings, random, network, calls, lastTickNanos);
+        this.links = router.getLinks();
+    }
+
+    /** Adopts the maps in {@code update} that are newer than the known ones, at the next {@link #flush}. */
+    public void updateTopology(Topology update) {
+        sharedTopology.mergeTopology(update);
     }
 
     /** Queues a call, which starts at the next {@link #flush}. Its request has a digest, an issuer and a command. */
@@ -78,6 +98,7 @@ public final class ClientCore {
 
     /** Starts the submitted calls, and writes queued attempts to every writable connection. */
     public void flush() {
+        adoptSharedTopology();
         if (!submittedCalls.isEmpty()) {
             long nowNanos = readClock();
             long wallMillis = clock.getWallMillis();
@@ -113,20 +134,21 @@ public final class ClientCore {
             allLinks.get(index).tick(nowNanos, Math.max(0, intervalNanos - STALL_NANOS));
         }
         router.tick();
+        links.closeUnneededLinks(nowNanos);
     }
 
     public void handleConnect(ShardAddress address) {
-        links.getLink(address).handleConnect(readClock());
+        links.getConnectedLink(address).handleConnect(readClock());
     }
 
     /** Reports that a connect failed or a connection closed. */
     public void handleDisconnect(ShardAddress address) {
-        links.getLink(address).handleDisconnect(readClock());
+        links.getConnectedLink(address).handleDisconnect(readClock());
     }
 
     /** Reports that part of a frame arrived, so that a large response is not mistaken for silence. */
     public void handleReceivedBytes(ShardAddress address) {
-        links.getLink(address).handleReceivedBytes(readClock());
+        links.getConnectedLink(address).handleReceivedBytes(readClock());
     }
 
     /**
@@ -136,7 +158,7 @@ public final class ClientCore {
      */
     public void receiveFrame(ShardAddress address, ResponseFrame frame) {
         long nowNanos = readClock();
-        Link link = links.getLink(address);
+        Link link = links.getConnectedLink(address);
         link.handleReceivedBytes(nowNanos);
         for (int index = 0; index < frame.getResponsesCount(); index++) {
             Response response = frame.getResponses(index);
@@ -155,6 +177,16 @@ public final class ClientCore {
         flush();
     }
 
+    @SuppressWarnings("ReferenceEquality") // The instance changes with the maps, and equals would compare every node.
+    private void adoptSharedTopology() {
+        Topology latest = sharedTopology.getTopology();
+        if (latest != topology && !isClosed) {
+            topology = latest;
+            readClock();
+            router.adoptMap(latest);
+        }
+    }
+
     private void startCall(Call call, long nowNanos, long wallMillis) {
         Request request = call.request;
         Failure failure = isClosed ? CLOSED : validateRequest(request);
@@ -164,6 +196,9 @@ public final class ClientCore {
             call.startNanos = nowNanos;
             call.partition = topology.getPartition(Requests.getDigest(request));
             call.needsResidence = Requests.needsResidence(request);
+            if ((request.hasTransaction() || request.hasScan()) && call.partition != topology.getCatalogPartition()) {
+                call.clientRegion = regionIndex;
+            }
             if (Requests.isWrite(request)) {
                 call.requestId = RequestId.newBuilder()
                         .setClientId(clientId)

@@ -1,6 +1,9 @@
 package io.domicile.client.internal;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the client knows about one (partition, home) group.
@@ -11,7 +14,11 @@ import java.util.ArrayDeque;
 final class Group {
     final int partition;
     final ArrayDeque<Call> blockedCalls = new ArrayDeque<>(0);
-    int leaderRegion;
+
+    /** The replica that was last known to lead, or null. */
+    @Nullable
+    Link leader;
+
     boolean isBlocked;
 
     /** The group is in the router's queue of blocked groups. */
@@ -19,11 +26,11 @@ final class Group {
 
     long nextTrialNanos;
 
-    /** A bit per region whose last redirect said that its replica is isolated. */
-    int isolatedRegions;
+    /** The replicas whose last redirect said that they are isolated. */
+    final List<Link> isolatedReplicas = new ArrayList<>(0);
 
-    Group(int partition, int home) {
+    Group(int partition, @Nullable Link leader) {
         this.partition = partition;
-        this.leaderRegion = home;
+        this.leader = leader;
     }
 }

@@ -33,6 +33,7 @@ final class Link {
     private static final long MIN_RECONNECT_NANOS = MILLISECONDS.toNanos(20);
     private static final long MAX_RECONNECT_NANOS = MILLISECONDS.toNanos(200);
     private static final long UNUSED_AFTER_NANOS = MILLISECONDS.toNanos(30_000);
+    private static final long CLOSE_AFTER_NANOS = MILLISECONDS.toNanos(5_000);
 
     /** A ping waits behind large requests, which get this long (10 MB/s) to upload. */
     private static final long UPLOAD_NANOS_PER_BYTE = 100;
@@ -49,6 +50,10 @@ final class Link {
 
     final ShardAddress address;
     final int region;
+
+    /** The map lists this shard as a replica of a partition that the client uses. */
+    boolean isReplica;
+
     private final ClientNetwork network;
     private final RandomGenerator random;
     private final Consumer<Call> rerouter;
@@ -72,6 +77,9 @@ final class Link {
     private long lastNeededNanos;
     private long minRoundTripNanos;
 
+    /** The bytes of small requests that were sent while the first of {@link #largeCalls} waited. */
+    private long overtakingByteCount;
+
     /** Creates a link that gives the calls that it cannot deliver to {@code rerouter}. */
     Link(ShardAddress address, int region, ClientNetwork network, RandomGenerator random, Consumer<Call> rerouter) {
         this.address = address;
@@ -89,6 +97,38 @@ final class Link {
 
     boolean isDown() {
         return isDown;
+    }
+
+    boolean isConnected() {
+        return state == State.CONNECTED && isReachable;
+    }
+
+    void connectIfUnused(long nowNanos) {
+        if (state == State.UNUSED) {
+            lastNeededNanos = nowNanos;
+            startConnecting(nowNanos);
+        }
+    }
+
+    /** Skips the rest of the reconnect delay, because there is evidence that the node is up. */
+    void reconnectNow(long nowNanos) {
+        if (state == State.AWAITING_RECONNECT) {
+            startConnecting(nowNanos);
+        }
+    }
+
+    /** Closes the link if nothing has needed it for a while, and returns whether it did. It then stays unreachable. */
+    boolean closeIfIdle(long nowNanos) {
+        boolean isNeeded = state != State.UNUSED && nowNanos - lastNeededNanos < CLOSE_AFTER_NANOS;
+        if (isNeeded || state == State.CONNECTING || !attempts.isEmpty() || hasQueuedCalls()) {
+            return false;
+        }
+        if (state == State.CONNECTED) {
+            network.disconnect(address);
+        }
+        state = State.UNUSED;
+        isReachable = false;
+        return true;
     }
 
     long getUnreachableNanos(long nowNanos) {
@@ -118,11 +158,15 @@ final class Link {
     }
 
     /**
-     * Sends a batch of small requests or, if there is none, one large request. {@code nowNanos} must have been read just
-     * now: this is the last check of residence, and the send time from which a confirmation counts.
+     * Sends a batch of small requests or one large request. Small ones overtake a large one by at most its own size, so
+     * each kind gets half of a saturated connection. {@code nowNanos} must have been read just now: this is the last
+     * check of residence, and the send time from which a confirmation counts.
      */
     void sendFrame(long nowNanos) {
-        ArrayDeque<Call> queue = smallCalls.isEmpty() ? largeCalls : smallCalls;
+        Call largeCall = largeCalls.peek();
+        boolean sendsLarge = largeCall != null
+                && (smallCalls.isEmpty() || overtakingByteCount >= largeCall.request.getSerializedSize());
+        ArrayDeque<Call> queue = sendsLarge ? largeCalls : smallCalls;
         RequestFrame.Builder frame = RequestFrame.newBuilder();
         int byteCount = 0;
         for (int remaining = queue.size(); remaining > 0 && byteCount < TARGET_FRAME_BYTES; remaining--) {
@@ -136,6 +180,7 @@ final class Link {
                 byteCount += call.request.getSerializedSize();
             }
         }
+        overtakingByteCount = sendsLarge || largeCall == null ? 0 : overtakingByteCount + byteCount;
         if (frame.getRequestsCount() > 0) {
             long backlogNanos = Math.max(0, uploadEndNanos - nowNanos);
             if (byteCount >= LARGE_REQUEST_BYTES) {
@@ -238,7 +283,7 @@ final class Link {
             }
             iterator.remove();
             call.abandonAttempt();
-            call.triedRegions |= 1 << region;
+            call.markTried(this);
             rerouter.accept(call);
         }
     }

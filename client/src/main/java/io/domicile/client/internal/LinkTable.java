@@ -3,24 +3,61 @@ package io.domicile.client.internal;
 import io.domicile.protocol.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
-/** The links to the shards of one jurisdiction, created when a partition is first used. */
+/** The map of the client's jurisdiction, and the links to its shards, created when a partition is first used. */
 final class LinkTable {
     private final Topology topology;
-    private final Topology.Location location;
+    private final int clientRegion;
     private final BiFunction<ShardAddress, Integer, Link> linkFactory;
     private final Map<ShardAddress, Link> linksByAddress = new HashMap<>();
     private final List<Link> links = new ArrayList<>();
     private final Link[][] replicaLinks;
 
+    /** The region index of every node that is not removed. */
+    private final Map<Integer, Integer> regionsByNodeId = new LinkedHashMap<>();
+
+    private Topology.Jurisdiction map;
+
     LinkTable(Topology topology, Topology.Location location, BiFunction<ShardAddress, Integer, Link> linkFactory) {
         this.topology = topology;
-        this.location = location;
+        this.clientRegion = location.regionIndex();
+        this.map = location.jurisdiction();
         this.linkFactory = linkFactory;
-        this.replicaLinks = new Link[topology.partitionCount()][];
+        this.replicaLinks = new Link[topology.getCatalogPartition() + 1][];
+        indexNodes();
+    }
+
+    long getMapVersion() {
+        return map.version();
+    }
+
+    /** Adopts the jurisdiction's map in {@code update} if it is newer, and returns whether it was. */
+    boolean adoptMap(Topology update, long nowNanos) {
+        Topology.Jurisdiction newMap = update.findJurisdiction(map.name()).orElseThrow();
+        if (newMap.version() <= map.version()) {
+            return false;
+        }
+        map = newMap;
+        indexNodes();
+        links.forEach(link -> link.isReplica = false);
+        for (int partition = 0; partition < replicaLinks.length; partition++) {
+            Link[] previous = replicaLinks[partition];
+            if (previous != null) {
+                replicaLinks[partition] = null;
+                for (Link link : getReplicaLinks(partition)) {
+                    if (!List.of(previous).contains(link)) {
+                        // The handshake ends while the new replica is still copying, so no request waits for it.
+                        link.connectIfUnused(nowNanos);
+                    }
+                }
+            }
+        }
+        return true;
     }
 
     /** Returns all links in order of creation. Routing a call may append to the list. */
@@ -28,50 +65,111 @@ final class LinkTable {
         return links;
     }
 
-    Link getLink(ShardAddress address) {
+    /** Returns the ids of the nodes that are not removed. */
+    List<Integer> listNodeIds() {
+        return List.copyOf(regionsByNodeId.keySet());
+    }
+
+    /** Returns the link that asked the network for a connection to {@code address}. */
+    Link getConnectedLink(ShardAddress address) {
         Link link = linksByAddress.get(address);
         if (link == null) {
-            link = linkFactory.apply(
-                    address, topology.locateNode(address.nodeId()).regionIndex());
+            throw new IllegalStateException("the client has no connection to " + address);
+        }
+        return link;
+    }
+
+    /** Returns the link to {@code address}, or null if the map lacks that node or lists it as removed. */
+    @Nullable
+    Link findLink(ShardAddress address) {
+        Integer region = regionsByNodeId.get(address.nodeId());
+        if (region == null) {
+            return null;
+        }
+        Link link = linksByAddress.get(address);
+        if (link == null) {
+            link = linkFactory.apply(address, region);
             linksByAddress.put(address, link);
             links.add(link);
         }
         return link;
     }
 
-    /** Returns the links to the replicas of {@code partition}, by region index. */
+    /** Returns the links to the listed replicas of {@code partition}, oldest first, without removed nodes. */
     Link[] getReplicaLinks(int partition) {
         if (replicaLinks[partition] == null) {
-            Link[] replicas = new Link[Topology.REGION_COUNT];
-            for (int region = 0; region < replicas.length; region++) {
-                Topology.Node node = topology.getReplica(location.jurisdiction(), partition, region);
-                replicas[region] = getLink(new ShardAddress(node.id(), topology.getShard(partition)));
+            List<Link> replicas = new ArrayList<>();
+            for (Topology.Replica replica : topology.listReplicas(map, partition)) {
+                Link link = findLink(new ShardAddress(replica.nodeId(), topology.getShard(partition)));
+                if (link != null) {
+                    link.isReplica = true;
+                    replicas.add(link);
+                }
             }
-            replicaLinks[partition] = replicas;
+            replicaLinks[partition] = replicas.toArray(Link[]::new);
         }
         return replicaLinks[partition];
     }
 
+    /** Returns the link to the oldest replica of {@code partition} in {@code region}, or null. */
+    @Nullable
+    Link findOldestReplica(int partition, int region) {
+        for (Link link : getReplicaLinks(partition)) {
+            if (link.region == region) {
+                return link;
+            }
+        }
+        return null;
+    }
+
     /**
-     * Returns the region of the reachable replica that is in the client's region or else nearest to it, or {@link
-     * Call#NONE}. It skips the regions whose bits are set in {@code excludedRegions}.
+     * Returns the reachable replica that {@code call} has not tried and that is in the client's region or else nearest
+     * to it, or null. Within a region it prefers the oldest replica, because a newer one may still be copying.
      */
-    int findNearestRegion(int partition, int excludedRegions, long nowNanos) {
-        Link[] replicas = getReplicaLinks(partition);
-        int nearest = Call.NONE;
-        for (int offset = 0; offset < replicas.length; offset++) {
-            int region = (location.regionIndex() + offset) % replicas.length;
-            if ((excludedRegions & (1 << region)) != 0 || !replicas[region].checkReachable(nowNanos)) {
-                continue;
+    @Nullable
+    Link findNearestReplica(Call call, long nowNanos) {
+        Link[] replicas = getReplicaLinks(call.partition);
+        Link nearest = null;
+        for (int offset = 0; offset < Topology.REGION_COUNT; offset++) {
+            Link link = findUntriedReplica(replicas, (clientRegion + offset) % Topology.REGION_COUNT, call, nowNanos);
+            if (link != null && offset == 0) {
+                return link;
             }
-            if (offset == 0) {
-                return region;
-            }
-            if (nearest == Call.NONE
-                    || replicas[region].getMinRoundTripNanos() < replicas[nearest].getMinRoundTripNanos()) {
-                nearest = region;
+            if (link != null && (nearest == null || link.getMinRoundTripNanos() < nearest.getMinRoundTripNanos())) {
+                nearest = link;
             }
         }
         return nearest;
+    }
+
+    /** Closes and forgets the idle links to shards that hold no replica of a partition in use. */
+    void closeUnneededLinks(long nowNanos) {
+        for (int index = links.size() - 1; index >= 0; index--) {
+            Link link = links.get(index);
+            if (!link.isReplica && link.closeIfIdle(nowNanos)) {
+                links.remove(index);
+                linksByAddress.remove(link.address);
+            }
+        }
+    }
+
+    private void indexNodes() {
+        regionsByNodeId.clear();
+        for (int region = 0; region < Topology.REGION_COUNT; region++) {
+            for (Topology.Node node : map.regions().get(region).nodes()) {
+                if (node.state() != Topology.NodeState.REMOVED) {
+                    regionsByNodeId.put(node.id(), region);
+                }
+            }
+        }
+    }
+
+    private static @Nullable Link findUntriedReplica(Link[] replicas, int region, Call call, long nowNanos) {
+        for (Link link : replicas) {
+            if (link.region == region && !call.hasTried(link) && link.checkReachable(nowNanos)) {
+                return link;
+            }
+        }
+        return null;
     }
 }

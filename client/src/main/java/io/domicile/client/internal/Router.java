@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides where and when each attempt of a call is sent, and which response ends the call. */
@@ -30,16 +31,22 @@ final class Router {
     /** Longer than the reconnect interval, so that a call never fails on evidence that is older than the call. */
     private static final long FAIL_FAST_AFTER_NANOS = MILLISECONDS.toNanos(300);
 
+    /** The replicas may have moved, so calls wait longer while other nodes are asked for a newer map. */
+    private static final long FAIL_DURING_SEARCH_AFTER_NANOS = MILLISECONDS.toNanos(1_500);
+
     private static final Failure NO_QUORUM = Requests.createFailure(
             FailureCode.FAILURE_CODE_UNAVAILABLE, "every replica of the customer is unreachable or isolated");
     private static final Failure NO_LEADER = Requests.createFailure(
             FailureCode.FAILURE_CODE_UNAVAILABLE, "no reachable replica of the customer has a leader");
     private static final Failure NODE_DOWN =
             Requests.createFailure(FailureCode.FAILURE_CODE_UNAVAILABLE, "the node is unreachable");
+    private static final Failure NODE_UNLISTED =
+            Requests.createFailure(FailureCode.FAILURE_CODE_UNAVAILABLE, "the node is removed or not in the map");
 
     private final CallTable calls;
     private final LinkTable links;
     private final ResidenceChecker residence;
+    private final TopologyFetcher fetcher;
     private final RandomGenerator random;
     private final @Nullable Group[] groups;
     private final ArrayDeque<Group> blockedGroups = new ArrayDeque<>();
@@ -50,18 +57,21 @@ final class Router {
     private long nowNanos;
 
     Router(
-            Topology topology,
+            SharedTopology sharedTopology,
             Topology.Location location,
             ClientSettings settings,
             RandomGenerator random,
             ClientNetwork network,
-            CallTable calls) {
+            CallTable calls,
+            long nowNanos) {
+        Topology topology = sharedTopology.getTopology();
         this.calls = calls;
         this.random = random;
-        this.groups = new Group[topology.partitionCount() * Topology.REGION_COUNT];
+        this.groups = new Group[(topology.getCatalogPartition() + 1) * Topology.REGION_COUNT];
         this.links = new LinkTable(
                 topology, location, (address, region) -> new Link(address, region, network, random, this::routeCall));
         this.residence = new ResidenceChecker(new CustomerCache(settings.maxCachedCustomers()), calls, this::routeCall);
+        this.fetcher = new TopologyFetcher(sharedTopology, links, random, nowNanos);
     }
 
     LinkTable getLinks() {
@@ -78,7 +88,7 @@ final class Router {
             return;
         }
         if (call.target != null) {
-            routeToShard(call, links.getLink(call.target));
+            routeToShard(call, call.target);
             return;
         }
         boolean isProbe = call instanceof Probe;
@@ -93,33 +103,61 @@ final class Router {
             return;
         }
         // A probe has no home until it is redirected, so it starts at the nearest replica.
-        Link[] replicas = links.getReplicaLinks(call.partition);
         if (call.home != Call.NONE) {
             Group group = getGroup(call);
             if (group.isBlocked && !call.isTrial) {
                 blockCall(call);
                 return;
             }
-            Link leader = replicas[group.leaderRegion];
-            if (!hasTried(call, leader.region) && leader.checkReachable(nowNanos)) {
+            Link leader = group.leader;
+            if (leader != null && !call.hasTried(leader) && leader.checkReachable(nowNanos)) {
                 call.isRelayed = false;
                 leader.enqueueCall(call, nowNanos);
                 return;
             }
         }
-        int region = links.findNearestRegion(call.partition, call.triedRegions, nowNanos);
-        if (region == Call.NONE) {
+        Link nearest = links.findNearestReplica(call, nowNanos);
+        if (nearest == null) {
             blockCall(call);
         } else {
-            replicas[region].enqueueCall(call, nowNanos);
+            nearest.enqueueCall(call, nowNanos);
+        }
+    }
+
+    /** Routes by the jurisdiction's map in {@code topology}, if it is newer. */
+    void adoptMap(Topology topology) {
+        if (!links.adoptMap(topology, nowNanos)) {
+            return;
+        }
+        fetcher.resetBackoff(nowNanos);
+        for (Group group : groups) {
+            if (group != null) {
+                List<Link> replicas = List.of(links.getReplicaLinks(group.partition));
+                if (group.leader != null && !replicas.contains(group.leader)) {
+                    group.leader = links.findOldestReplica(group.partition, group.leader.region);
+                }
+                group.isolatedReplicas.retainAll(replicas);
+                group.nextTrialNanos = nowNanos;
+            }
         }
     }
 
     /** Handles the response to the last attempt of {@code call}. */
     void handleResponse(Call call, Link link, Response response) {
+        if (call instanceof TopologyFetcher.Fetch) {
+            call.complete(response);
+            return;
+        }
         if (response.hasRedirect()) {
-            handleRedirect(call, link, response.getRedirect());
-            residence.recordResponse(call, response);
+            Redirect redirect = response.getRedirect();
+            call.recordRedirect(link.region);
+            fetcher.observeVersion(link, redirect.getTopologyVersion(), nowNanos);
+            if (redirect.getNotHosted()) {
+                handleNotHosted(call, link);
+            } else {
+                handleRedirect(call, link, redirect);
+                residence.recordResponse(call, response);
+            }
             return;
         }
         boolean isUnavailable = response.hasFailure() && isUnavailable(response.getFailure());
@@ -151,6 +189,7 @@ final class Router {
     }
 
     void tick() {
+        fetcher.tick(nowNanos);
         while (!backoffQueue.isEmpty() && nowNanos - backoffQueue.element().retryNanos >= 0) {
             routeCall(backoffQueue.remove());
         }
@@ -166,8 +205,13 @@ final class Router {
         }
     }
 
-    private void routeToShard(Call call, Link link) {
-        if (link.checkReachable(nowNanos)) {
+    private void routeToShard(Call call, ShardAddress target) {
+        Link link = links.findLink(target);
+        if (call instanceof TopologyFetcher.Fetch) {
+            call.reject(NODE_DOWN);
+        } else if (link == null) {
+            calls.failCall(call, NODE_UNLISTED);
+        } else if (link.checkReachable(nowNanos)) {
             link.enqueueCall(call, nowNanos);
         } else if (link.isDown() && nowNanos - call.startNanos >= FAIL_FAST_AFTER_NANOS) {
             calls.failCall(call, NODE_DOWN);
@@ -176,8 +220,17 @@ final class Router {
         }
     }
 
+    /** The replica has left the node, or the node has not yet seen the map that lists it. */
+    private void handleNotHosted(Call call, Link link) {
+        Group group = getGroup(call);
+        if (link.equals(group.leader)) {
+            group.leader = null;
+        }
+        call.markTried(link);
+        routeCall(call);
+    }
+
     private void handleRedirect(Call call, Link link, Redirect redirect) {
-        call.recordRedirect(link.region);
         boolean wasRelayed = call.isRelayed;
         call.isRelayed = false;
         if (call.home == Call.NONE || redirect.getSequence() >= call.minSequence) {
@@ -186,26 +239,40 @@ final class Router {
             call.minSequence = Math.max(call.minSequence, redirect.getSequence());
         }
         Group group = getGroup(call.partition, redirect.getHome());
-        int regionBit = 1 << link.region;
-        group.isolatedRegions =
-                redirect.getIsolated() ? group.isolatedRegions | regionBit : group.isolatedRegions & ~regionBit;
-        call.triedRegions |= regionBit;
-        if (!redirect.hasLeaderRegion()) {
-            routeCall(call);
+        group.isolatedReplicas.remove(link);
+        if (redirect.getIsolated()) {
+            group.isolatedReplicas.add(link);
+        }
+        Link leader = redirect.hasLeaderRegion()
+                ? links.findLink(new ShardAddress(redirect.getLeaderNodeId(), link.address.shardIndex()))
+                : null;
+        if (leader == null) {
+            // If the leader is a node of a newer map, the relay serves the call while that map is fetched.
+            retryElsewhere(call, link, redirect.hasLeaderRegion() && !wasRelayed);
             return;
         }
-        group.leaderRegion = redirect.getLeaderRegion();
-        Link leader = links.getReplicaLinks(call.partition)[group.leaderRegion];
+        if (!leader.equals(group.leader)) {
+            // A restarted node has its leadership back.
+            leader.reconnectNow(nowNanos);
+            group.leader = leader;
+        }
         if (!leader.checkReachable(nowNanos)) {
-            if (!wasRelayed && leader.getUnreachableNanos(nowNanos) >= RELAY_AFTER_NANOS) {
-                call.isRelayed = true;
-                call.triedRegions &= ~regionBit;
-            }
-            routeCall(call);
-        } else if (hasTried(call, leader.region)) {
+            retryElsewhere(call, link, !wasRelayed && leader.getUnreachableNanos(nowNanos) >= RELAY_AFTER_NANOS);
+        } else if (leader.equals(link) || call.hasTried(leader)) {
             // The replicas disagree, as during a handover.
             backOff(call, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
         } else {
+            retryElsewhere(call, link, false);
+        }
+    }
+
+    /** Sends {@code call} to another replica or, if {@code relays}, asks the replica of {@code link} to forward it. */
+    private void retryElsewhere(Call call, Link link, boolean relays) {
+        if (relays) {
+            call.isRelayed = true;
+            link.enqueueCall(call, nowNanos);
+        } else {
+            call.markTried(link);
             routeCall(call);
         }
     }
@@ -219,9 +286,9 @@ final class Router {
         Group group = getGroup(call);
         boolean isFromLeader = !call.isRelayed && (response.hasTransaction() || response.hasScan());
         if (isFromLeader && response.getResident() && response.getHome() == call.home) {
-            group.leaderRegion = link.region;
+            group.leader = link;
         }
-        group.isolatedRegions = 0;
+        group.isolatedReplicas.clear();
         if (group.isBlocked) {
             group.isBlocked = false;
             for (int remaining = group.blockedCalls.size(); remaining > 0; remaining--) {
@@ -235,9 +302,9 @@ final class Router {
         if (failure.getCode() == FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN) {
             call.abandonAttempt();
         }
-        call.triedRegions |= 1 << link.region;
+        call.markTried(link);
         // The cause may be this one customer, so it must not block the group.
-        if (call.target == null && links.findNearestRegion(call.partition, call.triedRegions, nowNanos) != Call.NONE) {
+        if (call.target == null && links.findNearestReplica(call, nowNanos) != null) {
             routeCall(call);
         } else {
             backOff(call, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
@@ -249,13 +316,13 @@ final class Router {
         long limitNanos = Math.max(maxNanos, Math.min(MAX_AGED_BACKOFF_NANOS, (nowNanos - call.startNanos) / 8));
         long delayNanos = Math.min(limitNanos, minNanos << Math.min(call.backoffCount++, 16));
         call.retryNanos = nowNanos + random.nextLong(delayNanos / 2, delayNanos);
-        resetRouting(call);
+        call.resetRouting();
         backoffQueue.add(call);
     }
 
     private void blockCall(Call call) {
         Group group = getGroup(call);
-        resetRouting(call);
+        call.resetRouting();
         if (call.lastFailure == null) {
             call.lastFailure = NO_LEADER;
         }
@@ -272,8 +339,13 @@ final class Router {
 
     private void startTrial(Group group) {
         group.nextTrialNanos = nowNanos + random.nextLong(TRIAL_INTERVAL_NANOS / 2, TRIAL_INTERVAL_NANOS);
-        if (lacksQuorum(group)) {
-            failBlockedCalls(group);
+        if (!hasUsableReplica(group)) {
+            Link[] replicas = links.getReplicaLinks(group.partition);
+            fetcher.searchNodes(replicas, nowNanos);
+            // A slow connect or a short silence alone is no proof: it needs an isolated replica, or only failed links.
+            if (!group.isolatedReplicas.isEmpty() || Stream.of(replicas).allMatch(Link::isDown)) {
+                failBlockedCalls(group, fetcher.isBusy() ? FAIL_DURING_SEARCH_AFTER_NANOS : FAIL_FAST_AFTER_NANOS);
+            }
         }
         while (!group.blockedCalls.isEmpty()) {
             Call call = group.blockedCalls.remove();
@@ -286,27 +358,24 @@ final class Router {
         group.isBlocked = false;
     }
 
-    /** A slow connect or a short silence alone is no proof: it needs an isolated replica, or three failed links. */
-    private boolean lacksQuorum(Group group) {
-        boolean areAllDown = true;
+    private boolean hasUsableReplica(Group group) {
         for (Link link : links.getReplicaLinks(group.partition)) {
-            if (link.checkReachable(nowNanos) && (group.isolatedRegions & (1 << link.region)) == 0) {
-                return false;
+            if (link.checkReachable(nowNanos) && !group.isolatedReplicas.contains(link)) {
+                return true;
             }
-            areAllDown &= link.isDown();
         }
-        return areAllDown || group.isolatedRegions != 0;
+        return false;
     }
 
     /** A call with an unknown outcome keeps trying until its timeout, since it may still get a definite result. */
-    private void failBlockedCalls(Group group) {
+    private void failBlockedCalls(Group group, long minAgeNanos) {
         List<Call> blockedCalls = new ArrayList<>(group.blockedCalls);
         group.blockedCalls.clear();
         for (Call call : blockedCalls) {
             if (discardIfAbandoned(call)) {
                 continue;
             }
-            if (call.hasUnknownOutcome || nowNanos - call.startNanos < FAIL_FAST_AFTER_NANOS) {
+            if (call.hasUnknownOutcome || nowNanos - call.startNanos < minAgeNanos) {
                 group.blockedCalls.add(call);
             } else if (call instanceof Probe) {
                 call.reject(NO_QUORUM);
@@ -345,20 +414,10 @@ final class Router {
         int index = partition * Topology.REGION_COUNT + home;
         Group group = groups[index];
         if (group == null) {
-            group = new Group(partition, home);
+            group = new Group(partition, links.findOldestReplica(partition, home));
             groups[index] = group;
         }
         return group;
-    }
-
-    private static void resetRouting(Call call) {
-        call.triedRegions = 0;
-        call.isTrial = false;
-        call.isRelayed = false;
-    }
-
-    private static boolean hasTried(Call call, int region) {
-        return (call.triedRegions & (1 << region)) != 0;
     }
 
     private static boolean isUnavailable(Failure failure) {

@@ -185,6 +185,33 @@ class RoutingTest {
     }
 
     @Test
+    void smallRequestsOvertakeALargeOneByAtMostItsSize() {
+        cluster.runCall(createRead(1));
+        cluster.frameSizes.clear();
+        cluster.submitCall(createTransaction(1, OperationType.OPERATION_TYPE_PUT, 100_000));
+        for (int index = 0; index < 8; index++) {
+            cluster.submitCall(createTransaction(1, OperationType.OPERATION_TYPE_PUT, 40_000));
+        }
+        cluster.deliverEvents();
+
+        assertThat(cluster.frameSizes).containsExactly(2, 2, 1, 2, 2);
+    }
+
+    @Test
+    void reconnectsAtOnceToARestartedNodeThatLeadsAgain() {
+        cluster.nodeStates[0] = NodeState.REFUSING;
+        cluster.runCall(createWrite(1));
+        cluster.advanceMillis(1_000);
+        cluster.nodeStates[0] = NodeState.UP;
+        cluster.answerRequests(attempt -> attempt.region() == 0 ? serve(attempt, 0) : redirect(0, 0));
+
+        RecordedCall call = cluster.runCall(createWrite(1));
+        cluster.advanceMillis(10);
+
+        assertThat(call.hasSucceeded()).isTrue();
+    }
+
+    @Test
     void sendsAnOperatorRequestOnlyToItsShard() {
         cluster.nodeStates[2] = NodeState.REFUSING;
         RecordedCall call = new RecordedCall(

@@ -17,13 +17,16 @@ import io.domicile.protocol.wire.Transaction;
 import io.domicile.protocol.wire.TransactionResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A client in region 0 and three scripted replicas of one partition, on a virtual clock with no network delay. */
+/** A client in region 0 and scripted nodes with one partition, on a virtual clock with no network delay. */
 final class ScriptedCluster implements ClientNetwork, Clock {
     enum NodeState {
         UP,
@@ -31,7 +34,11 @@ final class ScriptedCluster implements ClientNetwork, Clock {
         REFUSING
     }
 
-    record Attempt(int region, Request request, long sentMillis) {
+    record Attempt(int nodeId, Request request, long sentMillis) {
+        int region() {
+            return nodeId % 3;
+        }
+
         boolean isProbe() {
             return request.hasProbe();
         }
@@ -66,7 +73,8 @@ final class ScriptedCluster implements ClientNetwork, Clock {
     }
 
     final ClientCore core;
-    final NodeState[] nodeStates = {NodeState.UP, NodeState.UP, NodeState.UP};
+    final NodeState[] nodeStates = new NodeState[9];
+    final Set<Integer> connectedNodeIds = new TreeSet<>();
     final List<Attempt> attempts = new ArrayList<>();
     final List<Integer> frameSizes = new ArrayList<>();
 
@@ -79,12 +87,32 @@ final class ScriptedCluster implements ClientNetwork, Clock {
     private final List<ShardAddress> pendingConnects = new ArrayList<>();
 
     ScriptedCluster(ClientSettings settings) {
-        List<Topology.Region> regions = IntStream.range(0, 3)
-                .mapToObj(index -> new Topology.Region(
-                        "eu-" + index, List.of(new Topology.Node(index, "node-" + index, "localhost", 0, 0, 0))))
-                .toList();
-        Topology topology = new Topology("bank", 1, 1, List.of(new Topology.Jurisdiction("eu", regions)), List.of());
+        this(settings, createTopology(0, 3, 0, 1, 2));
+    }
+
+    ScriptedCluster(ClientSettings settings, Topology topology) {
+        Arrays.fill(nodeStates, NodeState.UP);
         core = new ClientCore(topology, "eu-0", settings, this, new Random(1), this);
+    }
+
+    /** Returns a map in which node {@code n} is in region {@code n % 3}, and the catalog is on nodes 0 to 2. */
+    static Topology createTopology(long version, int nodeCount, int... replicaNodeIds) {
+        List<Topology.Region> regions = IntStream.range(0, 3)
+                .mapToObj(region -> new Topology.Region(
+                        "eu-" + region,
+                        IntStream.iterate(region, id -> id < nodeCount, id -> id + 3)
+                                .mapToObj(id -> new Topology.Node(id, "node-" + id, "localhost", 0, 0, 0))
+                                .toList()))
+                .toList();
+        var replicas = List.of(createReplicas(replicaNodeIds), createReplicas(0, 1, 2));
+        return new Topology(
+                "bank", 1, 1, List.of(new Topology.Jurisdiction("eu", regions, version, replicas)), List.of());
+    }
+
+    private static List<Topology.Replica> createReplicas(int... nodeIds) {
+        return IntStream.of(nodeIds)
+                .mapToObj(nodeId -> new Topology.Replica(nodeId + 1, nodeId, nodeId % 3))
+                .toList();
     }
 
     static Request.Builder createRequest(long customer) {
@@ -119,10 +147,10 @@ final class ScriptedCluster implements ClientNetwork, Clock {
         return Response.newBuilder().setFailure(Failure.newBuilder().setCode(code));
     }
 
-    static Response.Builder redirect(int home, @Nullable Integer leaderRegion) {
+    static Response.Builder redirect(int home, @Nullable Integer leaderNodeId) {
         Redirect.Builder redirect = Redirect.newBuilder().setHome(home);
-        if (leaderRegion != null) {
-            redirect.setLeaderRegion(leaderRegion);
+        if (leaderNodeId != null) {
+            redirect.setLeaderRegion(leaderNodeId % 3).setLeaderNodeId(leaderNodeId);
         }
         return Response.newBuilder().setRedirect(redirect);
     }
@@ -146,7 +174,7 @@ final class ScriptedCluster implements ClientNetwork, Clock {
 
     void sendResponse(Attempt attempt, Response.Builder response) {
         core.receiveFrame(
-                new ShardAddress(attempt.region(), 0),
+                new ShardAddress(attempt.nodeId(), 0),
                 ResponseFrame.newBuilder()
                         .addResponses(response.setCallId(attempt.request().getCallId()))
                         .build());
@@ -181,7 +209,9 @@ final class ScriptedCluster implements ClientNetwork, Clock {
     }
 
     @Override
-    public void disconnect(ShardAddress address) {}
+    public void disconnect(ShardAddress address) {
+        connectedNodeIds.remove(address.nodeId());
+    }
 
     @Override
     public boolean isWritable(ShardAddress address) {
@@ -223,6 +253,7 @@ final class ScriptedCluster implements ClientNetwork, Clock {
             if (state != NodeState.SILENT) {
                 pendingConnects.remove(address);
                 if (state == NodeState.UP) {
+                    connectedNodeIds.add(address.nodeId());
                     core.handleConnect(address);
                 } else {
                     core.handleDisconnect(address);
