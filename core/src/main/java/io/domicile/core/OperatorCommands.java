@@ -79,7 +79,7 @@ final class OperatorCommands {
         Leader leadership = group.getLeader();
         RemoteReplica leader = group.getFollower().getLeader();
         if (leadership != null) {
-            status.setLeaderRegion(context.getRegion()).setCaughtUp(leadership.isServing());
+            status.setLeading(true).setLeaderRegion(context.getRegion()).setCaughtUp(leadership.isServing());
         } else if (leader != null) {
             status.setLeaderRegion(leader.region())
                     .setCaughtUp(group.getFollower().isCaughtUp());

@@ -1,0 +1,181 @@
+package io.domicile.core.catalog;
+
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.Topology.Jurisdiction;
+import io.domicile.protocol.Topology.Node;
+import io.domicile.protocol.Topology.NodeState;
+import io.domicile.protocol.wire.NodeReport;
+import io.domicile.protocol.wire.ReplicaReport;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Computes the next map from the current one and the nodes' reports. The unfinished moves are listed in the map, so any
+ * node can resume them. A replica only ever moves to a live, active node of its own region.
+ *
+ * <p>A move for balance must leave the target lighter than the source was, by a margin. Each such move lowers the sum
+ * of the squared node weights, so no placement recurs under constant load, and the margin absorbs noise in the rates.
+ */
+public final class Balancer {
+    private static final double MIN_MARGIN = 0.5;
+
+    /** The part of a node's measured work that is treated as noise. */
+    private static final double WORK_MARGIN_FRACTION = 0.2;
+
+    private record Move(int partition, int sourceId, int targetId) {}
+
+    private final MapDraft draft;
+    private final ClusterView view;
+    private final BalancerSettings settings;
+    private final NodeLoads loads;
+
+    private Balancer(MapDraft draft, ClusterView view, BalancerSettings settings) {
+        this.draft = draft;
+        this.view = view;
+        this.settings = settings;
+        this.loads = new NodeLoads(draft, view);
+    }
+
+    /** Returns the next version of {@code map}, or {@code map} itself if there is nothing to do now. */
+    public static Jurisdiction planMap(
+            Topology topology, Jurisdiction map, ClusterView view, BalancerSettings settings) {
+        MapDraft draft = new MapDraft(topology, map);
+        pruneFinishedMoves(draft, view.reports());
+        Balancer balancer = new Balancer(draft, view, settings);
+        for (int region = 0; region < Topology.REGION_COUNT; region++) {
+            balancer.evacuateNodes(region);
+        }
+        for (int region = 0; region < Topology.REGION_COUNT && view.hasStableRates(); region++) {
+            balancer.balanceRegion(region);
+        }
+        return draft.build();
+    }
+
+    /** Voter ids are committed and only rise, so a report of any age is evidence. */
+    private static void pruneFinishedMoves(MapDraft draft, List<NodeReport> reports) {
+        for (NodeReport report : reports) {
+            for (ReplicaReport replica : report.getReplicasList()) {
+                for (int region = 0; region < replica.getVoterIdsCount(); region++) {
+                    draft.removeReplaced(replica.getPartition(), region, replica.getVoterIds(region));
+                }
+            }
+        }
+    }
+
+    /** Moves replicas off the nodes that are leaving, first off those that are down. */
+    private void evacuateNodes(int region) {
+        List<Node> sources = draft.getRegion(region).nodes().stream()
+                .filter(this::isLeaving)
+                .sorted(Comparator.comparing(node -> view.isLive(node.id())))
+                .toList();
+        for (Node source : sources) {
+            // A node that is down sends nothing, so only the targets limit its replacement.
+            for (int partition : List.copyOf(loads.getPartitions(source.id()))) {
+                if (isBlocked(partition) || (view.isLive(source.id()) && isBusy(source.id()))) {
+                    continue;
+                }
+                List<Move> moves = listTargets(region).stream()
+                        .filter(targetId -> !isBusy(targetId) && !draft.isListed(partition, targetId))
+                        .map(targetId -> new Move(partition, source.id(), targetId))
+                        .toList();
+                selectMove(moves, region).ifPresent(move -> loads.startMove(partition, region, move.targetId()));
+            }
+        }
+    }
+
+    private void balanceRegion(int region) {
+        List<Integer> nodeIds = listTargets(region);
+        List<Integer> sourceIds = nodeIds.stream()
+                .sorted(Comparator.comparingDouble(loads::getWeight).reversed())
+                .toList();
+        double meanWeight =
+                nodeIds.stream().mapToDouble(loads::getWeight).average().orElse(0);
+        boolean heavierSourceWaits = false;
+        for (int sourceId : sourceIds) {
+            List<Move> moves = listImprovingMoves(sourceId, nodeIds, region);
+            // A source below the mean would get back from the heavier one what it gives up now.
+            while (!moves.isEmpty()
+                    && !isBusy(sourceId)
+                    && (!heavierSourceWaits || loads.getWeight(sourceId) > meanWeight + 1)) {
+                Optional<Move> selected = selectMove(moves, region);
+                if (selected.isEmpty()) {
+                    break;
+                }
+                loads.startMove(
+                        selected.get().partition(), region, selected.get().targetId());
+                moves = listImprovingMoves(sourceId, nodeIds, region);
+            }
+            heavierSourceWaits |= !moves.isEmpty();
+        }
+    }
+
+    private List<Move> listImprovingMoves(int sourceId, List<Integer> targetIds, int region) {
+        double sourceWeight = loads.getWeight(sourceId);
+        List<Integer> partitions = loads.getPartitions(sourceId);
+        double margin = Math.max(MIN_MARGIN, WORK_MARGIN_FRACTION * (sourceWeight - partitions.size()));
+        List<Move> moves = new ArrayList<>();
+        for (int targetId : targetIds) {
+            double maxReplicaWeight = sourceWeight - loads.getWeight(targetId) - margin;
+            if (maxReplicaWeight < 1) {
+                continue;
+            }
+            for (int partition : partitions) {
+                if (loads.getReplicaWeight(partition, region) <= maxReplicaWeight && isHealthy(partition)) {
+                    moves.add(new Move(partition, sourceId, targetId));
+                }
+            }
+        }
+        return moves;
+    }
+
+    /**
+     * Among the moves to the lightest targets, prefers one that evens out the shards, which are single threads, and then
+     * one that adds the fewest connections. Returns none while those targets are busy, since a move to a heavier one
+     * would have to be repeated.
+     */
+    private Optional<Move> selectMove(List<Move> moves, int region) {
+        double lowestWeight = moves.stream()
+                .mapToDouble(move -> loads.getWeight(move.targetId()))
+                .min()
+                .orElse(0);
+        return moves.stream()
+                .filter(move -> loads.getWeight(move.targetId()) < lowestWeight + 1 && !isBusy(move.targetId()))
+                .min(Comparator.<Move>comparingInt(move -> loads.countShardReplicas(move.targetId(), move.partition())
+                                - loads.countShardReplicas(move.sourceId(), move.partition()))
+                        .thenComparingInt(move -> loads.countNewPeers(move.targetId(), move.partition(), region))
+                        .thenComparingDouble(move -> loads.getWeight(move.targetId())));
+    }
+
+    private List<Integer> listTargets(int region) {
+        return draft.getRegion(region).nodes().stream()
+                .filter(node -> node.state() == NodeState.ACTIVE && view.isLive(node.id()))
+                .map(Node::id)
+                .toList();
+    }
+
+    private boolean isLeaving(Node node) {
+        return node.state() != NodeState.ACTIVE || view.deadNodeIds().contains(node.id());
+    }
+
+    private boolean isBusy(int nodeId) {
+        return loads.getMoveCount(nodeId) >= settings.maxMovesPerNode();
+    }
+
+    /** A partition has one move at a time, unless that move's target is down and not expected to return. */
+    private boolean isBlocked(int partition) {
+        for (int region = 0; region < Topology.REGION_COUNT; region++) {
+            Node target = draft.getNode(draft.getNewest(partition, region).nodeId());
+            if (draft.isMoving(partition, region) && (view.isLive(target.id()) || !isLeaving(target))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isHealthy(int partition) {
+        return !draft.isMoving(partition)
+                && draft.getReplicas(partition).stream().allMatch(replica -> view.isLive(replica.nodeId()));
+    }
+}

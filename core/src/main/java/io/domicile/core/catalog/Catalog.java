@@ -1,0 +1,177 @@
+package io.domicile.core.catalog;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.domicile.protocol.Json;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.Topology.Jurisdiction;
+import io.domicile.protocol.wire.NodeReport;
+import io.domicile.protocol.wire.Operation;
+import io.domicile.protocol.wire.OperationResult;
+import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Scan;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.protocol.wire.Transaction;
+import io.domicile.protocol.wire.TransactionResult;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/**
+ * The records of a catalog: the map as compressed JSON, its version as decimal text, and one report per node. The
+ * version has its own record so that polling it does not transfer the map.
+ */
+public final class Catalog {
+    private static final ObjectMapper MAPPER = Json.createMapper();
+    private static final String MAP_KEY = "v1/map";
+    private static final String VERSION_KEY = "v1/map-version";
+    private static final String REPORT_PREFIX = "v1/report/";
+
+    /**
+     * The version of the stored map, and the condition for replacing it. Both are 0 before the first change.
+     *
+     * @param recordVersion the store's version of the record that holds {@code mapVersion}
+     */
+    record Revision(long mapVersion, long recordVersion) {}
+
+    private record Snapshot(Topology topology, Revision revision) {}
+
+    private final CatalogStore store;
+
+    public Catalog(CatalogStore store) {
+        this.store = store;
+    }
+
+    /** Returns {@code known} with the stored map, if that is newer. */
+    public CompletableFuture<Topology> readTopology(Topology known) {
+        return readSnapshot(known).thenApply(Snapshot::topology);
+    }
+
+    /**
+     * Applies {@code edit} to the stored map by compare-and-set. The future fails with the store's exception if the map
+     * changed meanwhile. Nothing is written if {@code edit} returns the same version.
+     */
+    public CompletableFuture<Topology> updateMap(
+            Topology known, String jurisdiction, Function<Topology, Jurisdiction> edit) {
+        return readSnapshot(known).thenCompose(snapshot -> {
+            Topology current = snapshot.topology();
+            Jurisdiction edited = edit.apply(current);
+            if (!edited.name().equals(jurisdiction)) {
+                throw new IllegalArgumentException(
+                        "the catalog of " + jurisdiction + " cannot change jurisdiction " + edited.name());
+            }
+            Topology updated = current.withJurisdiction(edited);
+            return updated.equals(current)
+                    ? CompletableFuture.completedFuture(current)
+                    : writeMap(edited, snapshot.revision()).thenApply(result -> updated);
+        });
+    }
+
+    public CompletableFuture<List<NodeReport>> readReports() {
+        return readReportPages(ByteString.EMPTY, new ArrayList<>());
+    }
+
+    /** Writes a report and reads the map's revision in one transaction. */
+    CompletableFuture<Revision> writeReport(NodeReport report) {
+        return execute(
+                        createPut(REPORT_PREFIX + report.getNodeId(), report.toByteString()),
+                        createOperation(OperationType.OPERATION_TYPE_GET, VERSION_KEY))
+                .thenApply(result -> parseRevision(result.getResults(1)));
+    }
+
+    CompletableFuture<TransactionResult> deleteReport(int nodeId) {
+        return execute(createOperation(OperationType.OPERATION_TYPE_DELETE, REPORT_PREFIX + nodeId));
+    }
+
+    CompletableFuture<TransactionResult> writeMap(Jurisdiction map, Revision expected) {
+        Operation.Builder version = createPut(VERSION_KEY, ByteString.copyFromUtf8(Long.toString(map.version())));
+        if (expected.recordVersion() == 0) {
+            version.setIfAbsent(true);
+        } else {
+            version.setIfVersion(expected.recordVersion());
+        }
+        return execute(version, createPut(MAP_KEY, encodeMap(map)));
+    }
+
+    private CompletableFuture<Snapshot> readSnapshot(Topology known) {
+        return execute(
+                        createOperation(OperationType.OPERATION_TYPE_GET, VERSION_KEY),
+                        createOperation(OperationType.OPERATION_TYPE_GET, MAP_KEY))
+                .thenApply(result -> {
+                    OperationResult map = result.getResults(1);
+                    return new Snapshot(
+                            map.getVersion() == 0 ? known : known.withJurisdiction(decodeMap(map.getValue())),
+                            parseRevision(result.getResults(0)));
+                });
+    }
+
+    private CompletableFuture<List<NodeReport>> readReportPages(ByteString afterKey, List<NodeReport> reports) {
+        Scan scan = Scan.newBuilder()
+                .setPrefix(ByteString.copyFromUtf8(REPORT_PREFIX))
+                .setLimit(Limits.MAX_SCAN_RECORDS)
+                .setAfterKey(afterKey)
+                .build();
+        return store.scan(scan).thenCompose(page -> {
+            page.getRecordsList().forEach(stored -> reports.add(parseReport(stored)));
+            return page.getHasMore()
+                    ? readReportPages(page.getRecordsList().getLast().getKey(), reports)
+                    : CompletableFuture.completedFuture(reports);
+        });
+    }
+
+    private CompletableFuture<TransactionResult> execute(Operation.Builder... operations) {
+        Transaction.Builder transaction = Transaction.newBuilder();
+        Arrays.stream(operations).forEach(transaction::addOperations);
+        return store.execute(transaction.build());
+    }
+
+    private static Operation.Builder createOperation(OperationType type, String key) {
+        return Operation.newBuilder().setType(type).setKey(ByteString.copyFromUtf8(key));
+    }
+
+    private static Operation.Builder createPut(String key, ByteString value) {
+        return createOperation(OperationType.OPERATION_TYPE_PUT, key).setValue(value);
+    }
+
+    private static Revision parseRevision(OperationResult result) {
+        long mapVersion =
+                result.getVersion() == 0 ? 0 : Long.parseLong(result.getValue().toStringUtf8());
+        return new Revision(mapVersion, result.getVersion());
+    }
+
+    private static NodeReport parseReport(StoredRecord stored) {
+        try {
+            return NodeReport.parseFrom(stored.getValue());
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException("the catalog holds a malformed node report", e);
+        }
+    }
+
+    private static ByteString encodeMap(Jurisdiction map) {
+        ByteString.Output bytes = ByteString.newOutput();
+        try (OutputStream compressed = new GZIPOutputStream(bytes)) {
+            MAPPER.writeValue(compressed, map);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteString();
+    }
+
+    private static Jurisdiction decodeMap(ByteString bytes) {
+        try (InputStream json = new GZIPInputStream(bytes.newInput())) {
+            return MAPPER.readValue(json, Jurisdiction.class);
+        } catch (IOException e) {
+            throw new UncheckedIOException("the catalog holds a malformed map", e);
+        }
+    }
+}

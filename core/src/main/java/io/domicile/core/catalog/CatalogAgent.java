@@ -1,0 +1,153 @@
+package io.domicile.core.catalog;
+
+import io.domicile.protocol.Clock;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.Topology.Jurisdiction;
+import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.NodeReport;
+import io.domicile.protocol.wire.ShardStatus;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Connects a node to its catalog. Each round is one transaction that writes the node's report and reads the map's
+ * version; the map itself is read only when it has changed. The leader of the catalog partition's first group also runs
+ * the balancer. Two balancers at once are harmless, because the map changes by compare-and-set.
+ *
+ * <p>A failed round is dropped. Rounds never overlap, so their callbacks may run on any thread.
+ */
+public final class CatalogAgent {
+    public static final long TICK_MILLIS = 1_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogAgent.class);
+
+    private final int nodeId;
+    private final Catalog catalog;
+    private final CatalogHost host;
+    private final Clock clock;
+    private final BalancerSettings settings;
+    private final AtomicBoolean roundInFlight = new AtomicBoolean();
+    private @Nullable NodeMonitor monitor;
+    private Set<Integer> deadNodeIds = Set.of();
+
+    public CatalogAgent(int nodeId, CatalogStore store, CatalogHost host, Clock clock, BalancerSettings settings) {
+        this.nodeId = nodeId;
+        this.catalog = new Catalog(store);
+        this.host = host;
+        this.clock = clock;
+        this.settings = settings;
+    }
+
+    /** Starts a round unless one is in flight. To be called every {@link #TICK_MILLIS}; never blocks. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
+    public void tick() {
+        if (!roundInFlight.compareAndSet(false, true)) {
+            return;
+        }
+        CompletableFuture.completedFuture(host)
+                .thenCompose(CatalogHost::getShardStatuses)
+                .thenCompose(this::runRound)
+                .whenComplete((result, failure) -> {
+                    if (failure != null) {
+                        LOG.debug("node {} skips a catalog round: {}", nodeId, failure.toString());
+                    }
+                    roundInFlight.set(false);
+                });
+    }
+
+    private CompletableFuture<Void> runRound(List<ShardStatus> statuses) {
+        return catalog.writeReport(createReport(statuses))
+                .thenCompose(revision -> updateLocalMap(revision).thenCompose(updated -> {
+                    if (isBalancer(statuses)) {
+                        return catalog.readReports().thenCompose(reports -> runBalancer(revision, reports));
+                    }
+                    monitor = null;
+                    return CompletableFuture.completedFuture(null);
+                }));
+    }
+
+    private NodeReport createReport(List<ShardStatus> statuses) {
+        NodeReport.Builder report = NodeReport.newBuilder().setNodeId(nodeId).setMonotonicMillis(getNowMillis());
+        statuses.forEach(status -> report.addAllReplicas(status.getReplicasList()));
+        statuses.stream()
+                .flatMap(status -> status.getHoldersList().stream())
+                .filter(holder -> !holder.getRetired())
+                .map(Holder::getNodeId)
+                .distinct()
+                .forEach(report::addHolderNodeIds);
+        return report.build();
+    }
+
+    private CompletableFuture<Void> updateLocalMap(Catalog.Revision revision) {
+        Topology known = host.getTopology();
+        if (getMap(known).version() >= revision.mapVersion()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return catalog.readTopology(known).thenCompose(topology -> host.installMap(getMap(topology)));
+    }
+
+    private boolean isBalancer(List<ShardStatus> statuses) {
+        int catalogPartition = host.getTopology().getCatalogPartition();
+        return statuses.stream()
+                .flatMap(status -> status.getGroupsList().stream())
+                .anyMatch(group ->
+                        group.getPartition() == catalogPartition && group.getHome() == 0 && group.getLeading());
+    }
+
+    private CompletableFuture<Void> runBalancer(Catalog.Revision revision, List<NodeReport> reports) {
+        Topology topology = host.getTopology();
+        Jurisdiction map = getMap(topology);
+        if (monitor == null) {
+            monitor = new NodeMonitor(settings, getNowMillis());
+        }
+        ClusterView view = monitor.observe(map, reports, getNowMillis());
+        logNewDeadNodes(topology, view);
+        Jurisdiction next = Balancer.planMap(topology, map, view, settings);
+        if (next.version() > map.version()) {
+            return catalog.writeMap(next, revision).thenCompose(result -> host.installMap(next));
+        }
+        return findObsoleteReport(map, reports)
+                .map(obsoleteId -> catalog.deleteReport(obsoleteId).thenAccept(result -> {}))
+                .orElseGet(() -> CompletableFuture.completedFuture(null));
+    }
+
+    private void logNewDeadNodes(Topology topology, ClusterView view) {
+        for (int deadId : view.deadNodeIds()) {
+            if (!deadNodeIds.contains(deadId)) {
+                LOG.warn(
+                        "node {} has not reported for {} s; its replicas will be rebuilt on other nodes of its region",
+                        topology.getNode(deadId).name(),
+                        TimeUnit.MILLISECONDS.toSeconds(settings.deadNodeDelayMillis()));
+            }
+        }
+        deadNodeIds = view.deadNodeIds();
+    }
+
+    private static Optional<Integer> findObsoleteReport(Jurisdiction map, List<NodeReport> reports) {
+        Set<Integer> removedIds = map.regions().stream()
+                .flatMap(region -> region.nodes().stream())
+                .filter(node -> node.state() == Topology.NodeState.REMOVED)
+                .map(Topology.Node::id)
+                .collect(Collectors.toSet());
+        return reports.stream()
+                .map(NodeReport::getNodeId)
+                .filter(removedIds::contains)
+                .findFirst();
+    }
+
+    private Jurisdiction getMap(Topology topology) {
+        return topology.locateNode(nodeId).jurisdiction();
+    }
+
+    private long getNowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos());
+    }
+}

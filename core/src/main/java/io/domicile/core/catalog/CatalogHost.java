@@ -1,0 +1,16 @@
+package io.domicile.core.catalog;
+
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ShardStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The node on which a {@link CatalogAgent} runs. Any thread may call, and no method may block. */
+public interface CatalogHost {
+    Topology getTopology();
+
+    CompletableFuture<List<ShardStatus>> getShardStatuses();
+
+    /** Makes a newer map durable and passes it to every shard. On completion, {@link #getTopology} includes it. */
+    CompletableFuture<Void> installMap(Topology.Jurisdiction map);
+}

@@ -1,0 +1,112 @@
+package io.domicile.core.catalog;
+
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.Topology.Jurisdiction;
+import io.domicile.protocol.Topology.Node;
+import io.domicile.protocol.Topology.Region;
+import io.domicile.protocol.Topology.Replica;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** A mutable copy of a jurisdiction's map, with the initial placement written out. */
+final class MapDraft {
+    private final Topology topology;
+    private final Jurisdiction original;
+    private final List<Region> regions;
+    private final List<List<Replica>> replicas = new ArrayList<>();
+    private final Map<Integer, Node> nodesById = new HashMap<>();
+    private boolean changed;
+
+    MapDraft(Topology topology, Jurisdiction original) {
+        this.topology = topology;
+        this.original = original;
+        this.regions = new ArrayList<>(original.regions());
+        regions.forEach(this::indexNodes);
+        for (int partition = 0; partition <= topology.getCatalogPartition(); partition++) {
+            replicas.add(new ArrayList<>(topology.listReplicas(original, partition)));
+        }
+    }
+
+    /** Counts the catalog's partition too. */
+    int getPartitionCount() {
+        return replicas.size();
+    }
+
+    int getShard(int partition) {
+        return topology.getShard(partition);
+    }
+
+    Region getRegion(int region) {
+        return regions.get(region);
+    }
+
+    Node getNode(int nodeId) {
+        return Objects.requireNonNull(nodesById.get(nodeId));
+    }
+
+    List<Replica> getReplicas(int partition) {
+        return replicas.get(partition);
+    }
+
+    /** Returns the replica that votes in a region, or will once its move has finished. */
+    Replica getNewest(int partition, int region) {
+        for (Replica replica : getReplicas(partition).reversed()) {
+            if (replica.region() == region) {
+                return replica;
+            }
+        }
+        throw new IllegalStateException("partition " + partition + " has no replica in region " + region);
+    }
+
+    boolean isListed(int partition, int nodeId) {
+        return getReplicas(partition).stream().anyMatch(replica -> replica.nodeId() == nodeId);
+    }
+
+    boolean isMoving(int partition) {
+        return getReplicas(partition).size() > Topology.REGION_COUNT;
+    }
+
+    boolean isMoving(int partition, int region) {
+        return isMoving(partition)
+                && getReplicas(partition).stream()
+                                .filter(replica -> replica.region() == region)
+                                .count()
+                        > 1;
+    }
+
+    void setRegion(int index, Region region) {
+        changed |= !region.equals(regions.set(index, region));
+        indexNodes(region);
+    }
+
+    void appendReplica(int partition, int nodeId, int region) {
+        List<Replica> listed = getReplicas(partition);
+        listed.add(new Replica(listed.getLast().id() + 1, nodeId, region));
+        changed = true;
+    }
+
+    /** Removes the replicas of a region that {@code voterId} has replaced. The newest one always stays. */
+    void removeReplaced(int partition, int region, int voterId) {
+        int limit = Math.min(voterId, getNewest(partition, region).id());
+        changed |= getReplicas(partition).removeIf(replica -> replica.region() == region && replica.id() < limit);
+    }
+
+    /** Returns the next version of the map, or the original if nothing changed. */
+    Jurisdiction build() {
+        if (!changed) {
+            return original;
+        }
+        return new Jurisdiction(
+                original.name(),
+                List.copyOf(regions),
+                original.version() + 1,
+                replicas.stream().map(List::copyOf).toList());
+    }
+
+    private void indexNodes(Region region) {
+        region.nodes().forEach(node -> nodesById.put(node.id(), node));
+    }
+}

@@ -1,0 +1,200 @@
+package io.domicile.core.catalog;
+
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.Topology.Jurisdiction;
+import io.domicile.protocol.Topology.Location;
+import io.domicile.protocol.Topology.Node;
+import io.domicile.protocol.Topology.NodeState;
+import io.domicile.protocol.Topology.Region;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The operator's changes to a map, as pure functions. Each returns the next version of the map, or the same version if
+ * the change is already in effect. A refusal is an {@link IllegalArgumentException} that names the reason. No edit
+ * moves a replica: the {@link Balancer} does that.
+ */
+public final class MapEdits {
+    /** Each jurisdiction allocates from its own range, so ids are unique without coordination. */
+    private static final int NODE_ID_RANGE = 1_000_000;
+
+    private static final int MAX_PORT = 65_535;
+
+    private MapEdits() {}
+
+    public static Jurisdiction addNode(Topology topology, String regionName, NodeAddress address) {
+        Location location = locateRegion(topology, regionName);
+        List<Node> nodes = new ArrayList<>(location.getRegion().nodes());
+        if (nodes.stream()
+                .anyMatch(node -> node.state() == NodeState.ACTIVE
+                        && NodeAddress.fromNode(node).equals(address))) {
+            return location.jurisdiction();
+        }
+        requireUsableAddress(topology, address);
+        nodes.add(new Node(
+                allocateNodeId(topology, location.jurisdiction()),
+                address.name(),
+                address.host(),
+                address.port(),
+                address.borderPort(),
+                address.httpPort()));
+        return setRegion(topology, location, new Region(regionName, List.copyOf(nodes)));
+    }
+
+    /** Accepted even without a legal target. The drain then waits, and {@link Obstacles} says why. */
+    public static Jurisdiction drainNode(Topology topology, String nodeName) {
+        return setState(topology, requireMember(topology, nodeName), NodeState.DRAINING);
+    }
+
+    /** Undoes a drain. Moves that have started still finish. */
+    public static Jurisdiction resumeNode(Topology topology, String nodeName) {
+        return setState(topology, requireMember(topology, nodeName), NodeState.ACTIVE);
+    }
+
+    /**
+     * Removes a node for good.
+     *
+     * @param dead the operator accepts that the node is gone with data on its disk
+     */
+    public static Jurisdiction removeNode(Topology topology, String nodeName, ClusterView view, boolean dead) {
+        Node node = requireNode(topology, nodeName);
+        Location location = topology.locateNode(node.id());
+        if (node.state() == NodeState.REMOVED) {
+            return location.jurisdiction();
+        }
+        require(
+                location.getRegion().nodes().stream()
+                        .anyMatch(other -> other.id() != node.id() && other.state() != NodeState.REMOVED),
+                "node " + nodeName + " is the last node of region "
+                        + location.getRegion().name() + "; add another node there first, or replace the region");
+        int replicaCount = topology.listPartitions(node.id()).size();
+        if (replicaCount > 0 || view.isHolder(node.id())) {
+            String holding = replicaCount > 0
+                    ? "still holds " + replicaCount + " replicas"
+                    : "has not confirmed the erasure of its former replicas";
+            require(!view.isLive(node.id()), "node " + nodeName + " is running and " + holding + "; drain it first");
+            require(
+                    dead,
+                    "node " + nodeName + " is not reporting and " + holding
+                            + "; restart and drain it, or remove it as dead");
+            requireOtherRegionsLive(topology, location, Set.of(node.id()), view);
+        }
+        return setState(topology, node, NodeState.REMOVED);
+    }
+
+    /** Removes all nodes of a lost region, and gives its index to a new region. */
+    public static Jurisdiction replaceRegion(
+            Topology topology, String oldName, String newName, List<NodeAddress> addresses, ClusterView view) {
+        Location location = locateRegion(topology, oldName);
+        List<Node> oldNodes = location.getRegion().nodes();
+        require(!addresses.isEmpty(), "region " + newName + " has no node");
+        for (Node node : oldNodes) {
+            require(
+                    node.state() == NodeState.REMOVED || !view.isLive(node.id()),
+                    "region " + oldName + " is not lost: node " + node.name() + " is running");
+        }
+        requireOtherRegionsLive(
+                topology, location, oldNodes.stream().map(Node::id).collect(Collectors.toSet()), view);
+        List<Node> removedNodes = oldNodes.stream()
+                .map(node -> copyWithState(node, NodeState.REMOVED))
+                .toList();
+        Topology edited = topology.withJurisdiction(setRegion(topology, location, new Region(newName, removedNodes)));
+        for (NodeAddress address : addresses) {
+            edited = edited.withJurisdiction(addNode(edited, newName, address));
+        }
+        return locateRegion(edited, newName).jurisdiction();
+    }
+
+    public static Node requireNode(Topology topology, String nodeName) {
+        return topology.findNode(nodeName)
+                .orElseThrow(() -> new IllegalArgumentException("the cluster has no node named '" + nodeName + "'"));
+    }
+
+    public static Location locateRegion(Topology topology, String regionName) {
+        return topology.findRegion(regionName)
+                .orElseThrow(
+                        () -> new IllegalArgumentException("the cluster has no region named '" + regionName + "'"));
+    }
+
+    private static Node requireMember(Topology topology, String nodeName) {
+        Node node = requireNode(topology, nodeName);
+        require(node.state() != NodeState.REMOVED, "node " + nodeName + " has been removed");
+        return node;
+    }
+
+    /** A removal cannot be undone, so it must leave every affected partition a running quorum. */
+    private static void requireOtherRegionsLive(
+            Topology topology, Location location, Set<Integer> removedIds, ClusterView view) {
+        MapDraft draft = new MapDraft(topology, location.jurisdiction());
+        for (int partition = 0; partition < draft.getPartitionCount(); partition++) {
+            List<Topology.Replica> replicas = draft.getReplicas(partition);
+            if (replicas.stream().noneMatch(replica -> removedIds.contains(replica.nodeId()))) {
+                continue;
+            }
+            for (int region = 0; region < Topology.REGION_COUNT; region++) {
+                Node voter = topology.getReplica(location.jurisdiction(), partition, region);
+                require(
+                        region == location.regionIndex() || view.isLive(voter.id()),
+                        "partition " + partition + " would lose its quorum for good, because its replica on node "
+                                + voter.name() + " is down too; restart one of the two nodes");
+            }
+        }
+    }
+
+    private static void requireUsableAddress(Topology topology, NodeAddress address) {
+        require(
+                topology.findNode(address.name()).isEmpty(),
+                "a node named '" + address.name() + "' exists or existed; names are never reused");
+        require(!address.host().isBlank(), "the host of node " + address.name() + " is empty");
+        List<Integer> ports = address.listPorts();
+        require(
+                ports.stream().allMatch(port -> port >= 1 && port <= MAX_PORT)
+                        && Set.copyOf(ports).size() == ports.size(),
+                "node " + address.name() + " needs three different ports from 1 to " + MAX_PORT + ", not " + ports);
+        for (Node node : topology.listNodes()) {
+            require(
+                    node.state() == NodeState.REMOVED
+                            || !node.host().equals(address.host())
+                            || Collections.disjoint(NodeAddress.fromNode(node).listPorts(), ports),
+                    "node " + node.name() + " already uses one of the ports " + ports + " on host " + address.host());
+        }
+    }
+
+    private static int allocateNodeId(Topology topology, Jurisdiction map) {
+        int firstId = NODE_ID_RANGE * (topology.jurisdictions().indexOf(map) + 1);
+        return map.regions().stream()
+                .flatMap(region -> region.nodes().stream())
+                .mapToInt(node -> node.id() + 1)
+                .reduce(firstId, Math::max);
+    }
+
+    private static Jurisdiction setState(Topology topology, Node node, NodeState state) {
+        Location location = topology.locateNode(node.id());
+        List<Node> nodes = location.getRegion().nodes().stream()
+                .map(each -> each.id() == node.id() ? copyWithState(each, state) : each)
+                .toList();
+        return setRegion(topology, location, new Region(location.getRegion().name(), nodes));
+    }
+
+    private static Node copyWithState(Node node, NodeState state) {
+        return new Node(node.id(), node.name(), node.host(), node.port(), node.borderPort(), node.httpPort(), state);
+    }
+
+    private static Jurisdiction setRegion(Topology topology, Location location, Region region) {
+        MapDraft draft = new MapDraft(topology, location.jurisdiction());
+        draft.setRegion(location.regionIndex(), region);
+        // Topology's constructor validates the names.
+        return topology.withJurisdiction(draft.build())
+                .findJurisdiction(location.jurisdiction().name())
+                .orElseThrow();
+    }
+
+    private static void require(boolean condition, String message) {
+        if (!condition) {
+            throw new IllegalArgumentException(message);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package io.domicile.core.catalog;
+
+import io.domicile.core.catalog.ClusterView.Slot;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.Topology.Jurisdiction;
+import io.domicile.protocol.Topology.Node;
+import io.domicile.protocol.wire.NodeReport;
+import io.domicile.protocol.wire.ReplicaReport;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Derives liveness and load from successive reads of the node reports. It compares no two clocks, and counts only the
+ * time during which it could read the reports, so an outage of the catalog makes no node dead. Not thread-safe.
+ */
+public final class NodeMonitor {
+    /** A node is live if its report changed within this time. */
+    public static final long LIVENESS_TIMEOUT_MILLIS = 5_000;
+
+    private static final long MAX_COUNTED_INTERVAL_MILLIS = 2 * CatalogAgent.TICK_MILLIS;
+    private static final long MIN_RATE_WINDOW_MILLIS = 10_000;
+    private static final double RATE_TIME_CONSTANT_MILLIS = 120_000;
+
+    /** Exponentially decayed sums, whose quotient is unbiased from the first sample on. */
+    private record Rate(double workCount, double elapsedMillis) {
+        Rate append(Rate sample) {
+            double decay = Math.exp(-sample.elapsedMillis / RATE_TIME_CONSTANT_MILLIS);
+            return new Rate(workCount * decay + sample.workCount, elapsedMillis * decay + sample.elapsedMillis);
+        }
+
+        double getPerSecond() {
+            return 1000 * workCount / elapsedMillis;
+        }
+    }
+
+    private final long deadNodeDelayMillis;
+    private final Map<Integer, Long> liveUntilMillis = new HashMap<>();
+    private final Map<Integer, Long> silentSinceMillis = new HashMap<>();
+    private final Map<Slot, Rate> rates = new HashMap<>();
+    private Map<Integer, NodeReport> previousReports = Map.of();
+    private long previousReadMillis;
+    private long observedMillis;
+
+    public NodeMonitor(BalancerSettings settings, long nowMillis) {
+        this.deadNodeDelayMillis = settings.deadNodeDelayMillis();
+        this.previousReadMillis = nowMillis;
+    }
+
+    /** Adds one read of the reports, made at monotonic time {@code nowMillis}. */
+    public ClusterView observe(Jurisdiction map, List<NodeReport> reports, long nowMillis) {
+        observedMillis += Math.min(nowMillis - previousReadMillis, MAX_COUNTED_INTERVAL_MILLIS);
+        previousReadMillis = nowMillis;
+        Map<Integer, NodeReport> currentReports = new HashMap<>();
+        reports.forEach(report -> currentReports.put(report.getNodeId(), report));
+        Set<Integer> liveIds = new HashSet<>();
+        Set<Integer> deadIds = new HashSet<>();
+        for (int region = 0; region < Topology.REGION_COUNT; region++) {
+            List<Integer> nodeIds = map.regions().get(region).nodes().stream()
+                    .filter(node -> node.state() != Topology.NodeState.REMOVED)
+                    .map(Node::id)
+                    .toList();
+            for (int nodeId : nodeIds) {
+                NodeReport previous = previousReports.get(nodeId);
+                NodeReport current = currentReports.get(nodeId);
+                if (previous != null && current != null && !previous.equals(current)) {
+                    liveUntilMillis.put(nodeId, observedMillis + LIVENESS_TIMEOUT_MILLIS);
+                    silentSinceMillis.put(nodeId, observedMillis);
+                    addRateSamples(region, previous, current);
+                }
+                if (liveUntilMillis.getOrDefault(nodeId, 0L) > observedMillis) {
+                    liveIds.add(nodeId);
+                }
+            }
+            // When a whole region returns, its first node must not find all the others dead.
+            boolean regionIsDown = nodeIds.stream().noneMatch(liveIds::contains);
+            for (int nodeId : nodeIds) {
+                if (regionIsDown || !silentSinceMillis.containsKey(nodeId)) {
+                    silentSinceMillis.put(nodeId, observedMillis);
+                } else if (observedMillis - silentSinceMillis.get(nodeId) >= deadNodeDelayMillis) {
+                    deadIds.add(nodeId);
+                }
+            }
+        }
+        previousReports = currentReports;
+        Map<Slot, Double> workRates = rates.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().getPerSecond()));
+        return new ClusterView(liveIds, deadIds, reports, workRates, observedMillis >= MIN_RATE_WINDOW_MILLIS);
+    }
+
+    /** Samples only voting replicas, since the work of a learner is that of catching up. */
+    private void addRateSamples(int region, NodeReport previous, NodeReport current) {
+        long elapsedMillis = current.getMonotonicMillis() - previous.getMonotonicMillis();
+        if (elapsedMillis <= 0 || elapsedMillis > LIVENESS_TIMEOUT_MILLIS) {
+            return;
+        }
+        Map<Integer, ReplicaReport> previousReplicas = new HashMap<>();
+        previous.getReplicasList().forEach(replica -> previousReplicas.put(replica.getPartition(), replica));
+        for (ReplicaReport replica : current.getReplicasList()) {
+            ReplicaReport before = previousReplicas.get(replica.getPartition());
+            if (before != null
+                    && before.getVoting()
+                    && replica.getVoting()
+                    && replica.getWorkCount() >= before.getWorkCount()) {
+                Rate sample =
+                        new Rate((double) (replica.getWorkCount() - before.getWorkCount()), (double) elapsedMillis);
+                rates.merge(new Slot(replica.getPartition(), region), sample, Rate::append);
+            }
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package io.domicile.core.catalog;
+
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.Topology.Location;
+import io.domicile.protocol.Topology.Node;
+import io.domicile.protocol.Topology.NodeState;
+import io.domicile.protocol.Topology.Replica;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Says what the evacuation of a node is waiting for. */
+public final class Obstacles {
+    private Obstacles() {}
+
+    /** Returns the reasons for which the node still holds data, or an empty list if it holds none. */
+    public static List<String> listObstacles(Topology topology, Node node, ClusterView view) {
+        Location location = topology.locateNode(node.id());
+        MapDraft draft = new MapDraft(topology, location.jurisdiction());
+        List<Integer> partitions = topology.listPartitions(node.id());
+        if (partitions.isEmpty()) {
+            return !view.isHolder(node.id())
+                    ? List.of()
+                    : List.of(
+                            view.isLive(node.id())
+                                    ? "the node to confirm that it has erased its former replicas"
+                                    : "the node to return and erase its former replicas, or its disk to be retired");
+        }
+        Set<String> obstacles = new LinkedHashSet<>();
+        for (int partition : partitions) {
+            Node target = draft.getNode(
+                    draft.getNewest(partition, location.regionIndex()).nodeId());
+            if (target.id() != node.id()) {
+                obstacles.add(
+                        view.isLive(target.id())
+                                ? "replicas to be copied to node " + target.name()
+                                : "target node " + target.name() + ", which is not reporting");
+            } else if (!hasLegalTarget(draft, location, partition, view)) {
+                obstacles.add("another running, active node in region "
+                        + location.getRegion().name() + ", because a replica never leaves its region");
+            }
+            for (Replica replica : draft.getReplicas(partition)) {
+                if (!view.isLive(replica.nodeId())
+                        && replica.region() != location.regionIndex()
+                        && !view.isLive(node.id())) {
+                    obstacles.add(
+                            "a quorum: node " + draft.getNode(replica.nodeId()).name() + " is down too");
+                }
+            }
+        }
+        return obstacles.isEmpty() ? List.of("the balancer to start the next moves") : List.copyOf(obstacles);
+    }
+
+    private static boolean hasLegalTarget(MapDraft draft, Location location, int partition, ClusterView view) {
+        return location.getRegion().nodes().stream()
+                .anyMatch(other -> other.state() == NodeState.ACTIVE
+                        && view.isLive(other.id())
+                        && other.id()
+                                != draft.getNewest(partition, location.regionIndex())
+                                        .nodeId());
+    }
+}
