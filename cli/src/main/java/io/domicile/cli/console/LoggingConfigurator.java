@@ -9,6 +9,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import io.domicile.client.DomicileClient;
 
 /** Sends the libraries' warnings to standard error. Logback's default would write debug lines into the results. */
 public final class LoggingConfigurator extends ContextAwareBase implements Configurator {
@@ -28,6 +29,8 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
         Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
         root.setLevel(Level.WARN);
         root.addAppender(appender);
+        // The client warns of each failed connection. A command reports the outcome instead.
+        loggerContext.getLogger(DomicileClient.class.getPackageName()).setLevel(Level.ERROR);
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
     }
 }

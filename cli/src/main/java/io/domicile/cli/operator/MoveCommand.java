@@ -54,7 +54,7 @@ public final class MoveCommand {
                     Objects.toString(move.startedAt(), "-"),
                     String.join(", ", move.waitingFor()));
         }
-        return moves.isEmpty() ? "No unfinished move." : table;
+        return moves.isEmpty() ? "No node reports an unfinished move." : table;
     }
 
     @Command(name = "list", description = "Show the unfinished moves (up to 1,000 per shard) and what they wait for.")

@@ -32,7 +32,10 @@ final class BatchWriter {
         try {
             writeToExisting(client, batch);
         } catch (DomicileException e) {
-            if (e.getCode() != ErrorCode.CUSTOMER_NOT_FOUND) {
+            // Any jurisdiction but the issuer says customer_not_found only of a customer that it erased.
+            if (e.getCode() != ErrorCode.CUSTOMER_NOT_FOUND
+                    || !client.getJurisdiction()
+                            .equals(Router.getIssuer(batch.target().customerId()))) {
                 throw e;
             }
             createCustomer(client.asBlocking(), batch.target().customerId(), home);

@@ -5,25 +5,29 @@ import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Problems;
 import io.domicile.client.DomicileException;
-import io.domicile.client.Placement;
 import io.domicile.client.ScanPage;
 import io.domicile.client.ScanQuery;
 import io.domicile.protocol.Limits;
 import io.domicile.server.json.StrictJson;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 
 /** Writes customers' records as {@link RecordLine}s, in the order of the customer ids and then of the keys. */
 final class Exporter {
-    /** The first pages of this many customers are fetched concurrently, which also bounds the memory. */
+    // The first pages of the customers of several windows are fetched concurrently, and held in memory.
     private static final int WINDOW_CUSTOMERS = 128;
+    private static final int MAX_PENDING_WINDOWS = 4;
 
     private static final ScanQuery FIRST_QUERY = ScanQuery.ofPrefix("").withLimit(Limits.MAX_SCAN_RECORDS);
 
@@ -34,9 +38,19 @@ final class Exporter {
     private long windowRecordCount;
     private long windowByteCount;
 
-    private record FirstPage(String customerId, Placement placement, ScanPage page) {}
+    /** A page as output lines, with what the request for the next page needs. */
+    private record EncodedPage(
+            String customerId,
+            String home,
+            String jurisdiction,
+            ByteString lines,
+            int recordCount,
+            Optional<ScanQuery> nextQuery) {}
 
-    private record PendingCustomer(long lineNumber, CompletableFuture<FirstPage> firstPage) {}
+    private record PendingCustomer(long lineNumber, CompletableFuture<EncodedPage> firstPage) {}
+
+    /** The customers between two checkpoints, and the input position after them. */
+    private record Window(List<PendingCustomer> customers, long lineCount, long inputChecksum) {}
 
     /** A flush of {@code output} must make it as durable as the checkpoint. */
     Exporter(Router router, Executor executor, OutputStream output, TransferProgress progress) {
@@ -48,49 +62,70 @@ final class Exporter {
 
     /** Exports the customer of each remaining line of {@code customerIds}. */
     void exportCustomers(LineReader customerIds) throws IOException {
-        for (List<PendingCustomer> window = startWindow(customerIds);
-                !window.isEmpty();
+        Queue<Window> pendingWindows = new ArrayDeque<>();
+        for (Window window = startWindow(customerIds);
+                !window.customers().isEmpty();
                 window = startWindow(customerIds)) {
-            List<Rejection> rejections = new ArrayList<>();
-            windowRecordCount = 0;
-            windowByteCount = 0;
-            for (PendingCustomer customer : window) {
-                FirstPage firstPage;
-                try {
-                    firstPage = customer.firstPage().join();
-                } catch (CompletionException e) {
-                    if (e.getCause() instanceof DomicileException cause && cause.isRetryable()) {
-                        throw progress.createInterruption(cause);
-                    }
-                    rejections.add(new Rejection(customer.lineNumber(), Problems.create(e)));
-                    continue;
-                }
-                writeCustomer(firstPage);
+            pendingWindows.add(window);
+            if (pendingWindows.size() == MAX_PENDING_WINDOWS) {
+                finishWindow(pendingWindows.remove());
             }
-            output.flush();
-            progress.finishLines(
-                    customerIds.getLineCount(),
-                    customerIds.getChecksum(),
-                    windowRecordCount,
-                    rejections,
-                    windowByteCount);
+        }
+        while (!pendingWindows.isEmpty()) {
+            finishWindow(pendingWindows.remove());
         }
     }
 
-    private List<PendingCustomer> startWindow(LineReader customerIds) throws IOException {
-        List<PendingCustomer> window = new ArrayList<>();
-        while (window.size() < WINDOW_CUSTOMERS) {
+    private Window startWindow(LineReader customerIds) throws IOException {
+        List<PendingCustomer> customers = new ArrayList<>();
+        while (customers.size() < WINDOW_CUSTOMERS) {
             LineReader.Line line = customerIds.readLine();
             if (line == null) {
                 break;
             }
-            window.add(new PendingCustomer(
+            customers.add(new PendingCustomer(
                     line.number(), CompletableFuture.supplyAsync(() -> fetchFirstPage(line), executor)));
         }
-        return window;
+        return new Window(customers, customerIds.getLineCount(), customerIds.getChecksum());
     }
 
-    private FirstPage fetchFirstPage(LineReader.Line line) {
+    private void finishWindow(Window window) throws IOException {
+        List<Rejection> rejections = new ArrayList<>();
+        windowRecordCount = 0;
+        windowByteCount = 0;
+        for (PendingCustomer customer : window.customers()) {
+            EncodedPage firstPage;
+            try {
+                firstPage = customer.firstPage().join();
+            } catch (CompletionException e) {
+                if (e.getCause() instanceof DomicileException cause && cause.isRetryable()) {
+                    throw progress.createInterruption(cause);
+                }
+                rejections.add(new Rejection(customer.lineNumber(), Problems.create(e)));
+                continue;
+            }
+            writeCustomer(firstPage);
+        }
+        output.flush();
+        progress.finishLines(
+                window.lineCount(), window.inputChecksum(), windowRecordCount, rejections, windowByteCount);
+    }
+
+    private void writeCustomer(EncodedPage firstPage) throws IOException {
+        EncodedPage page = firstPage;
+        while (true) {
+            page.lines().writeTo(output);
+            windowByteCount += page.lines().size();
+            windowRecordCount += page.recordCount();
+            progress.reportProgress(windowRecordCount);
+            if (page.nextQuery().isEmpty()) {
+                return;
+            }
+            page = fetchNextPage(page, page.nextQuery().get());
+        }
+    }
+
+    private EncodedPage fetchFirstPage(LineReader.Line line) {
         byte[] bytes = line.bytes();
         if (bytes == null) {
             throw new CommandException(CommandException.TOO_LARGE, "the line is too long for a customer id");
@@ -98,37 +133,42 @@ final class Exporter {
         String customerId = new String(bytes, StandardCharsets.UTF_8);
         return router.route(customerId, client -> {
             ScanPage page = client.scan(customerId, FIRST_QUERY);
-            return new FirstPage(customerId, client.locate(customerId), page);
+            return encodePage(customerId, client.locate(customerId).home(), page);
         });
     }
 
-    private void writeCustomer(FirstPage first) throws IOException {
-        String customerId = first.customerId();
-        String home = first.placement().home();
-        ScanPage page = first.page();
-        if (page.records().isEmpty()) {
-            writeLine(new RecordLine(customerId, home, null, null, null, null));
+    private EncodedPage fetchNextPage(EncodedPage previous, ScanQuery query) {
+        String customerId = previous.customerId();
+        try {
+            ScanPage page = router.routeFrom(
+                    previous.jurisdiction(),
+                    customerId,
+                    client -> client.asBlocking().scan(customerId, query));
+            return encodePage(customerId, previous.home(), page);
+        } catch (DomicileException e) {
+            // A part of the customer is written, so the line cannot simply be skipped.
+            throw progress.createInterruption(e);
         }
-        while (true) {
-            for (ScanPage.Entry entry : page.records()) {
-                writeLine(createLine(customerId, home, entry));
-            }
-            windowRecordCount += page.records().size();
-            progress.reportProgress(windowRecordCount);
-            ScanQuery query = page.nextQuery().orElse(null);
-            if (query == null) {
-                return;
-            }
-            try {
-                page = router.routeFrom(
-                        page.jurisdiction(),
-                        customerId,
-                        client -> client.asBlocking().scan(customerId, query));
-            } catch (DomicileException e) {
-                // A part of the customer is written, so the line cannot simply be skipped.
-                throw progress.createInterruption(e);
-            }
+    }
+
+    private static EncodedPage encodePage(String customerId, String home, ScanPage page) {
+        List<RecordLine> lines = page.records().isEmpty()
+                ? List.of(new RecordLine(customerId, home, null, null, null, null))
+                : page.records().stream()
+                        .map(entry -> createLine(customerId, home, entry))
+                        .toList();
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        for (RecordLine line : lines) {
+            bytes.writeBytes(StrictJson.encode(line));
+            bytes.write('\n');
         }
+        return new EncodedPage(
+                customerId,
+                home,
+                page.jurisdiction(),
+                ByteString.copyFrom(bytes.toByteArray()),
+                page.records().size(),
+                page.nextQuery());
     }
 
     private static RecordLine createLine(String customerId, String home, ScanPage.Entry entry) {
@@ -141,12 +181,5 @@ final class Exporter {
                 isText ? value.toStringUtf8() : null,
                 isText ? null : Base64.getEncoder().encodeToString(value.toByteArray()),
                 entry.version());
-    }
-
-    private void writeLine(RecordLine line) throws IOException {
-        byte[] bytes = StrictJson.encode(line);
-        output.write(bytes);
-        output.write('\n');
-        windowByteCount += bytes.length + 1;
     }
 }

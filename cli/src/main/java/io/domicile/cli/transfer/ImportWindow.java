@@ -16,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,37 +39,44 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
     /** One transaction. {@code operations} is empty if the lines only create the customer. */
     record Batch(Target target, List<Operation> operations, List<Long> lineNumbers) {}
 
-    /** A valid line. Its operation is null if it only creates the customer. */
-    private record Entry(
-            Target target, long lineNumber, @Nullable Operation operation, int byteCount) {}
+    private sealed interface ParsedLine {}
 
-    private static final class CustomerLines {
-        final List<Entry> creations = new ArrayList<>();
-        final Map<String, Entry> entriesByKey = new LinkedHashMap<>();
-    }
+    /** A valid line. Its key and operation are null if it only creates the customer. */
+    private record Entry(
+            Target target,
+            long lineNumber,
+            @Nullable String key,
+            @Nullable Operation operation,
+            int byteCount) implements ParsedLine {}
+
+    private record BadLine(Rejection rejection) implements ParsedLine {}
+
+    /** Identifies what a later line overrides: a record, or the creation of a customer with one home. */
+    private record Subject(
+            String customerId,
+            @Nullable String key,
+            @Nullable String creationHome) {}
 
     /** Reads the next window. At the end of the input, it has no batch and no rejection. */
     static ImportWindow read(LineReader input) throws IOException {
-        Map<String, CustomerLines> customers = new LinkedHashMap<>();
+        Map<Subject, Entry> entries = new LinkedHashMap<>();
         List<Rejection> rejections = new ArrayList<>();
-        long byteCount = 0;
-        for (int count = 0; count < MAX_WINDOW_LINES && byteCount < MAX_WINDOW_BYTES; count++) {
-            LineReader.Line line = input.readLine();
-            if (line == null) {
-                break;
-            }
-            try {
-                byteCount += addLine(line, customers);
-            } catch (CommandException | DomicileException | IllegalArgumentException e) {
-                rejections.add(new Rejection(line.number(), Problems.create(e)));
+        // On one thread, parsing is slower than the cluster writes.
+        for (ParsedLine line :
+                readLines(input).parallelStream().map(ImportWindow::parseLine).toList()) {
+            switch (line) {
+                case BadLine bad -> rejections.add(bad.rejection());
+                case Entry entry -> {
+                    Target target = entry.target();
+                    String creationHome = entry.key() == null ? target.home() : null;
+                    entries.put(new Subject(target.customerId(), entry.key(), creationHome), entry);
+                }
             }
         }
         List<Batch> batches = new ArrayList<>();
-        for (CustomerLines lines : customers.values()) {
-            Stream.concat(lines.creations.stream(), lines.entriesByKey.values().stream())
-                    .collect(Collectors.groupingBy(Entry::target, LinkedHashMap::new, Collectors.toList()))
-                    .forEach((target, entries) -> addBatches(target, entries, batches));
-        }
+        entries.values().stream()
+                .collect(Collectors.groupingBy(Entry::target, LinkedHashMap::new, Collectors.toList()))
+                .forEach((target, group) -> addBatches(target, group, batches));
         return new ImportWindow(batches, rejections, input.getLineCount(), input.getChecksum());
     }
 
@@ -78,7 +84,29 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         return batches.isEmpty() && rejections.isEmpty();
     }
 
-    private static int addLine(LineReader.Line line, Map<String, CustomerLines> customers) {
+    private static List<LineReader.Line> readLines(LineReader input) throws IOException {
+        List<LineReader.Line> lines = new ArrayList<>();
+        long byteCount = 0;
+        while (lines.size() < MAX_WINDOW_LINES && byteCount < MAX_WINDOW_BYTES) {
+            LineReader.Line line = input.readLine();
+            if (line == null) {
+                break;
+            }
+            lines.add(line);
+            byteCount += line.bytes() == null ? 0 : line.bytes().length;
+        }
+        return lines;
+    }
+
+    private static ParsedLine parseLine(LineReader.Line line) {
+        try {
+            return parseEntry(line);
+        } catch (CommandException | DomicileException | IllegalArgumentException e) {
+            return new BadLine(new Rejection(line.number(), Problems.create(e)));
+        }
+    }
+
+    private static Entry parseEntry(LineReader.Line line) {
         byte[] bytes = line.bytes();
         if (bytes == null) {
             throw new CommandException(CommandException.TOO_LARGE, "the line exceeds " + MAX_LINE_BYTES + " bytes");
@@ -88,22 +116,14 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         String key = fields.key();
         if (key == null) {
             requireArgument(fields.value() == null && fields.valueBase64() == null, "field 'key' is missing or null");
-            customers
-                    .computeIfAbsent(fields.customer(), _ -> new CustomerLines())
-                    .creations
-                    .add(new Entry(target, line.number(), null, 0));
-            return bytes.length;
+            return new Entry(target, line.number(), null, null, 0);
         }
         // One bad operation would fail the other lines of its transaction, so the limits are checked here.
         requireArgument(!key.isEmpty(), "field 'key' is empty");
         requireSize("key", Contents.ofUtf8(key), Limits.MAX_KEY_BYTES);
         Contents value = decodeValue(fields);
         requireSize("value", value, Limits.MAX_VALUE_BYTES);
-        customers
-                .computeIfAbsent(fields.customer(), _ -> new CustomerLines())
-                .entriesByKey
-                .put(key, new Entry(target, line.number(), Operation.put(key, value), value.size()));
-        return bytes.length;
+        return new Entry(target, line.number(), key, Operation.put(key, value), value.size());
     }
 
     private static Contents decodeValue(RecordLine fields) {
