@@ -44,7 +44,9 @@ final class BenchmarkHost {
     void runCompletions() {
         for (Runnable completion = completions.poll(); completion != null; completion = completions.poll()) {
             long startNanos = System.nanoTime();
+            long startCpuNanos = THREADS.getCurrentThreadCpuTime();
             completion.run();
+            addSample("shard CPU", THREADS.getCurrentThreadCpuTime() - startCpuNanos);
             recordDuration("shard pause", startNanos);
         }
     }
@@ -67,7 +69,10 @@ final class BenchmarkHost {
     }
 
     void recordDuration(String name, long startNanos) {
-        long durationNanos = System.nanoTime() - startNanos;
+        addSample(name, System.nanoTime() - startNanos);
+    }
+
+    private void addSample(String name, long durationNanos) {
         samplesByName.computeIfAbsent(name, _ -> new LongArrayList()).add(durationNanos);
     }
 
