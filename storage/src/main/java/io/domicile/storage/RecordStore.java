@@ -63,6 +63,13 @@ public interface RecordStore extends AutoCloseable {
     /** Starts an import. A customer has at most one, which the caller ends before the generation passes it. */
     Import beginImport(Digest digest, int generation);
 
+    /**
+     * Removes the customers from {@code first} to {@code last} inclusive, headers too. None has an open import. The next
+     * completed purge erases all their record data, of every generation and from earlier removals too. The digests may
+     * be used again at once, from any sequence and generation.
+     */
+    void removeCustomers(Digest first, Digest last);
+
     /** Lists at most {@code limit} customers from {@code first} to {@code last} inclusive, in digest order. */
     List<IndexEntry> listCustomers(Digest first, Digest last, int limit);
 

@@ -38,6 +38,13 @@ final class ModelComparison {
     /** Each customer's states from the last completed checkpoint on. */
     private final Map<Digest, List<State>> histories = new TreeMap<>();
 
+    /** Marker prefixes of removed customers, of which the first {@link #durableRemovalCount} survive a crash. */
+    private final List<String> removedMarkers = new ArrayList<>();
+
+    /** Distinguishes the markers of a digest before and after a removal. The header's version carries it. */
+    private final Map<Digest, Long> nextIncarnations = new TreeMap<>();
+
+    private int durableRemovalCount;
     private RecordStore store;
     private RecordStore model = new ModelRecordStore(Runnable::run);
     private boolean checkpointInProgress;
@@ -61,7 +68,9 @@ final class ModelComparison {
             for (step = 1; step <= STEP_COUNT; step++) {
                 Digest digest = pickDigest();
                 int choice = random.nextInt(100);
-                if (choice < 58) {
+                if (choice < 2) {
+                    removeCustomers();
+                } else if (choice < 58) {
                     applyMutations(digest);
                 } else if (choice < 83) {
                     advanceImport(digest);
@@ -93,10 +102,25 @@ final class ModelComparison {
             imports.remove(digest).actual.discard();
         }
         boolean clear = generation > oldGeneration || random.nextInt(15) == 0;
-        CustomerHeader header = createHeader(generation);
+        CustomerHeader header = createHeader(digest, generation);
         List<StoredRecord> mutations = createMutations(digest, generation);
         store.apply(digest, header, clear, mutations);
         model.apply(digest, header, clear, mutations);
+    }
+
+    private void removeCustomers() {
+        int firstIndex = random.nextInt(DIGESTS.size());
+        List<Digest> digests = DIGESTS.subList(firstIndex, 1 + random.nextInt(firstIndex, DIGESTS.size()));
+        for (Digest digest : digests) {
+            if (imports.containsKey(digest)) {
+                imports.remove(digest).actual.discard();
+            }
+            removedMarkers.add(getMarkerPrefix(digest));
+            nextIncarnations.put(digest, step);
+            histories.get(digest).add(new State(null, List.of()));
+        }
+        store.removeCustomers(digests.getFirst(), digests.getLast());
+        model.removeCustomers(digests.getFirst(), digests.getLast());
     }
 
     private void advanceImport(Digest digest) {
@@ -110,7 +134,7 @@ final class ModelComparison {
         openImport.expected.add(mutations);
         int choice = random.nextInt(6);
         if (choice < 2) {
-            CustomerHeader header = createHeader(openImport.generation);
+            CustomerHeader header = createHeader(digest, openImport.generation);
             imports.remove(digest).actual.install(header);
             openImport.expected.install(header);
         } else if (choice == 2) {
@@ -122,7 +146,8 @@ final class ModelComparison {
         fixture.runUntil(() -> !checkpointInProgress);
         checkpointInProgress = true;
         Map<Digest, Integer> supersededStateCounts = new TreeMap<>();
-        List<String> erasedMarkers = new ArrayList<>();
+        List<String> erasedMarkers = new ArrayList<>(purge ? removedMarkers : List.of());
+        int removalCount = removedMarkers.size();
         for (Digest digest : DIGESTS) {
             supersededStateCounts.put(digest, histories.get(digest).size() - 1);
             IntStream.range(0, purge ? getGeneration(digest) : 0)
@@ -130,6 +155,7 @@ final class ModelComparison {
         }
         Runnable onCompleted = () -> {
             checkpointInProgress = false;
+            durableRemovalCount = removalCount;
             supersededStateCounts.forEach(
                     (digest, count) -> histories.get(digest).subList(0, count).clear());
             assertThat(erasedMarkers)
@@ -147,6 +173,7 @@ final class ModelComparison {
         store = fixture.reopenAfterCrash(store);
         model = new ModelRecordStore(Runnable::run);
         imports.clear();
+        removedMarkers.subList(durableRemovalCount, removedMarkers.size()).clear();
         checkpointInProgress = false;
         assertThat(store.isDamaged()).as("damaged at step %d", step).isFalse();
         for (Digest digest : DIGESTS) {
@@ -224,9 +251,10 @@ final class ModelComparison {
         return record.getExpiresAtMillis() != 0 && record.getExpiresAtMillis() <= header.getWatermarkMillis();
     }
 
-    private CustomerHeader createHeader(int generation) {
+    private CustomerHeader createHeader(Digest digest, int generation) {
         return CustomerHeader.newBuilder()
                 .setSequence(step)
+                .setVersion(getIncarnation(digest))
                 .setWatermarkMillis(step)
                 .setGeneration(generation)
                 .setHasUnfinishedMoves(random.nextInt(4) == 0)
@@ -267,7 +295,16 @@ final class ModelComparison {
         return DIGESTS.get(random.nextInt(DIGESTS.size()));
     }
 
-    private static String getMarker(Digest digest, int generation) {
-        return "<mark-" + DIGESTS.indexOf(digest) + "-" + generation + ">";
+    private long getIncarnation(Digest digest) {
+        CustomerHeader header = model.getHeader(digest);
+        return header == null ? nextIncarnations.getOrDefault(digest, 0L) : header.getVersion();
+    }
+
+    private String getMarkerPrefix(Digest digest) {
+        return "<mark-" + DIGESTS.indexOf(digest) + "-" + getIncarnation(digest) + "-";
+    }
+
+    private String getMarker(Digest digest, int generation) {
+        return getMarkerPrefix(digest) + generation + ">";
     }
 }

@@ -116,6 +116,11 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public void removeCustomers(Digest first, Digest last) {
+        customers.keySet().removeIf(digest -> digest.compareTo(first) >= 0 && digest.compareTo(last) <= 0);
+    }
+
+    @Override
     public List<IndexEntry> listCustomers(Digest first, Digest last, int limit) {
         return customers.tailMap(first, true).entrySet().stream()
                 .takeWhile(entry -> entry.getKey().compareTo(last) <= 0)

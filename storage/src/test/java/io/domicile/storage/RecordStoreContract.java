@@ -134,6 +134,28 @@ public abstract class RecordStoreContract {
         assertThat(containsBytes("secret".getBytes(UTF_8))).isFalse();
     }
 
+    @Test
+    void purgeErasesRemovedCustomersAfterReuseAndCrash() {
+        store = createStore(0);
+        for (Digest digest : List.of(NEIGHBOR, Digest.MAX)) {
+            store.apply(digest, createHeader(9, 3), false, List.of(createRecord("secret-key", "secret-value")));
+        }
+        store.apply(CUSTOMER, createHeader(1, 0), false, List.of(createRecord("key", "kept-value")));
+        awaitCallback(store::checkpoint);
+
+        store.removeCustomers(NEIGHBOR, Digest.MAX);
+        store.apply(NEIGHBOR, createHeader(1, 0), false, List.of(createRecord("key", "returned-value")));
+        awaitCallback(store::checkpoint);
+        store = reopenAfterCrash(store);
+        awaitCallback(store::purge);
+
+        assertThat(containsBytes("secret".getBytes(UTF_8))).isFalse();
+        assertThat(store.listCustomers(Digest.MIN, Digest.MAX, 9))
+                .containsExactly(new RecordStore.IndexEntry(CUSTOMER, 1), new RecordStore.IndexEntry(NEIGHBOR, 1));
+        assertThat(ModelComparison.readRecords(store, NEIGHBOR)).containsExactly(createRecord("key", "returned-value"));
+        assertThat(ModelComparison.readRecords(store, CUSTOMER)).containsExactly(createRecord("key", "kept-value"));
+    }
+
     protected void awaitCallback(Consumer<Runnable> operation) {
         AtomicBoolean completed = new AtomicBoolean();
         operation.accept(() -> completed.set(true));

@@ -35,14 +35,18 @@ final class Checkpointer {
     /**
      * Flushes, then erases each given customer's records below the given generation, which a range tombstone covers.
      *
+     * @param compactsAll also erase all other records that range tombstones cover
      * @return false if {@link #cancel} ended it
      */
-    boolean runCheckpoint(NavigableMap<Digest, Integer> purgeGenerations) {
+    boolean runCheckpoint(NavigableMap<Digest, Integer> purgeGenerations, boolean compactsAll) {
         try {
             // A flush that runs out of space makes RocksDB refuse all writes, which would stop the node.
             waitUntil(() -> disk.getUsableBytes() >= requiredFreeBytes);
             database.flushMemtables();
-            if (!purgeGenerations.isEmpty()) {
+            if (compactsAll) {
+                compactRange(Digest.MIN, Map.entry(Digest.MAX, -1));
+                removeObsoleteFiles();
+            } else if (!purgeGenerations.isEmpty()) {
                 compactCustomers(purgeGenerations);
                 removeObsoleteFiles();
             }

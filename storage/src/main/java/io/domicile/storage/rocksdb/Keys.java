@@ -28,6 +28,9 @@ final class Keys {
     /** The generation below which a customer's records await a purge. */
     static final byte PENDING_PURGES = 'p';
 
+    /** Present while removed customers await a purge. */
+    static final byte[] PENDING_REMOVAL = {'x'};
+
     /** The number of the latest flush. */
     static final byte[] FLUSH_NUMBER = {'t'};
 

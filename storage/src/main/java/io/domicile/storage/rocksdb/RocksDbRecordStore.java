@@ -49,6 +49,7 @@ public final class RocksDbRecordStore implements RecordStore {
     private final long minFreeBytes;
 
     private long dirtyBytes;
+    private long removalCount;
     private boolean damaged;
     private boolean damageCleared;
     private boolean hasCapacity;
@@ -173,6 +174,23 @@ public final class RocksDbRecordStore implements RecordStore {
     }
 
     @Override
+    public void removeCustomers(Digest first, Digest last) {
+        if (first.compareTo(last) > 0) {
+            return;
+        }
+        dirtyBytes += database.writeBatch(batch -> {
+            for (byte table : new byte[] {Keys.HEADERS, Keys.UNFINISHED_MOVES, Keys.PENDING_PURGES}) {
+                batch.deleteRange(
+                        Keys.encodeCustomerKey(table, first), Keys.getSuccessor(Keys.encodeCustomerKey(table, last)));
+            }
+            batch.deleteRange(Keys.encodeRecordPrefix(first, 0, 0), Keys.encodeRecordPrefix(last, -1, 0));
+            batch.put(Keys.PENDING_REMOVAL, EMPTY_VALUE);
+        });
+        removalCount++;
+        recentHeaders.keySet().removeIf(digest -> digest.compareTo(first) >= 0 && digest.compareTo(last) <= 0);
+    }
+
+    @Override
     public List<IndexEntry> listCustomers(Digest first, Digest last, int limit) {
         List<IndexEntry> entries = new ArrayList<>();
         if (limit > 0 && first.compareTo(last) <= 0) {
@@ -195,7 +213,7 @@ public final class RocksDbRecordStore implements RecordStore {
 
     @Override
     public void checkpoint(Runnable onDurable) {
-        startCheckpoint(new TreeMap<>(), onDurable);
+        startCheckpoint(new TreeMap<>(), false, onDurable);
     }
 
     @Override
@@ -205,7 +223,12 @@ public final class RocksDbRecordStore implements RecordStore {
             generations.put(Keys.decodeDigest(key), ByteBuffer.wrap(value).getInt());
             return true;
         });
-        startCheckpoint(generations, () -> {
+        boolean compactsAll = database.getValue(Keys.PENDING_REMOVAL) != null;
+        long coveredRemovalCount = removalCount;
+        startCheckpoint(generations, compactsAll, () -> {
+            if (compactsAll && removalCount == coveredRemovalCount) {
+                database.writeBatch(batch -> batch.delete(Keys.PENDING_REMOVAL));
+            }
             generations.forEach(this::finishPurge);
             onErased.run();
         });
@@ -247,12 +270,13 @@ public final class RocksDbRecordStore implements RecordStore {
         }
     }
 
-    private void startCheckpoint(NavigableMap<Digest, Integer> purgeGenerations, Runnable onCompleted) {
+    private void startCheckpoint(
+            NavigableMap<Digest, Integer> purgeGenerations, boolean compactsAll, Runnable onCompleted) {
         long coveredBytes = dirtyBytes;
         boolean repairsDamage = damaged && damageCleared;
         checkpointQueue.execute(
                 () -> {
-                    if (checkpointer.runCheckpoint(purgeGenerations) && repairsDamage) {
+                    if (checkpointer.runCheckpoint(purgeGenerations, compactsAll) && repairsDamage) {
                         database.removeDamageMarker();
                     }
                 },

@@ -10,7 +10,7 @@ final class Changes {
     /** This layer hides all older ones. */
     final boolean cleared;
 
-    /** Null in an import that is not installed, and for a customer that recovery dropped. */
+    /** Null in an import that is not installed, and for a removal. */
     @Nullable
     CustomerHeader header;
 

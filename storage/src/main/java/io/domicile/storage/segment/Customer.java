@@ -35,6 +35,9 @@ final class Customer {
     /** The size of the records of the oldest run that are known to be shadowed. Only steps use it. */
     long shadowedBytes;
 
+    /** Generations restart after a removal, so they do not tell which dead extents must be erased. */
+    boolean everRemoved;
+
     boolean erasureQueued;
     boolean mergeQueued;
 

@@ -10,14 +10,17 @@ import org.jspecify.annotations.Nullable;
  * A footer entry that names one complete state of a customer: its header and all its extents. The newest committed
  * descriptor of a customer supersedes all others.
  *
- * <p>Body: shadowed bytes (8), extent count (4), header length (4; -1 for none), extent addresses, header.
+ * <p>Body: shadowed bytes (8), extent count (4), header length (4; -1 for none), flags (4), extent addresses, header.
  *
- * @param header null for a customer that recovery dropped
+ * @param header null for a customer that was removed, or dropped by recovery
+ * @param everRemoved see {@link Customer#everRemoved}
  */
 // The array is immutable by convention, and descriptors are never compared.
 @SuppressWarnings("ArrayRecordComponent")
-record Descriptor(Digest digest, @Nullable CustomerHeader header, long[] extents, long shadowedBytes) {
-    private static final int FIXED_BODY_BYTES = 16;
+record Descriptor(
+        Digest digest, @Nullable CustomerHeader header, long[] extents, long shadowedBytes, boolean everRemoved) {
+    private static final int FIXED_BODY_BYTES = 20;
+    private static final int EVER_REMOVED = 1;
     private static final int NO_HEADER = -1;
 
     static Descriptor decode(FooterEntry entry) {
@@ -25,6 +28,7 @@ record Descriptor(Digest digest, @Nullable CustomerHeader header, long[] extents
         long shadowedBytes = body.getLong();
         int extentCount = body.getInt();
         int headerBytes = body.getInt();
+        boolean everRemoved = (body.getInt() & EVER_REMOVED) != 0;
         long[] extents = extentCount == 0 ? Runs.EMPTY : new long[extentCount];
         for (int index = 0; index < extentCount; index++) {
             extents[index] = body.getLong();
@@ -33,7 +37,7 @@ record Descriptor(Digest digest, @Nullable CustomerHeader header, long[] extents
             CustomerHeader header = headerBytes == NO_HEADER
                     ? null
                     : CustomerHeader.parser().parseFrom(body.array(), body.position(), headerBytes);
-            return new Descriptor(entry.getDigest(), header, extents, shadowedBytes);
+            return new Descriptor(entry.getDigest(), header, extents, shadowedBytes, everRemoved);
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("A descriptor with a valid checksum has an undecodable header", e);
         }
@@ -48,6 +52,7 @@ record Descriptor(Digest digest, @Nullable CustomerHeader header, long[] extents
                 header == null ? 0 : header.getGeneration(),
                 FIXED_BODY_BYTES + Long.BYTES * extents.length + headerBytes.length);
         entry.putLong(shadowedBytes).putInt(extents.length).putInt(header == null ? NO_HEADER : headerBytes.length);
+        entry.putInt(everRemoved ? EVER_REMOVED : 0);
         for (long extent : extents) {
             entry.putLong(extent);
         }

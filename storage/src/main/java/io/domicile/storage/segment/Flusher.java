@@ -94,7 +94,8 @@ final class Flusher {
             shadowedBytes = firstIndex == 0 ? 0 : shadowedBytes;
         }
         storage.log().retireExtents(customer, replaced);
-        return storage.writeDescriptor(customer, new Descriptor(digest, header, extents, shadowedBytes), replaced);
+        return storage.writeDescriptor(
+                customer, new Descriptor(digest, header, extents, shadowedBytes, customer.everRemoved), replaced);
     }
 
     /**

@@ -145,7 +145,9 @@ final class Merger implements Job {
         storage.log().changePins(merge.output, -1);
         storage.log().retireExtents(customer, input);
         Runnable publication = storage.writeDescriptor(
-                customer, new Descriptor(customer.getDigest(), header, extents, shadowedBytes), input);
+                customer,
+                new Descriptor(customer.getDigest(), header, extents, shadowedBytes, customer.everRemoved),
+                input);
         current = null;
         return () -> {
             publication.run();

@@ -129,10 +129,13 @@ final class Recovery {
     }
 
     private boolean mayAwaitErasure(Customer customer, FooterEntry deadExtent) {
-        // Without a header so far, the extent is of a dropped customer, or of an import or merge that never finished.
-        return !customer.present
-                || (Integer.compareUnsigned(deadExtent.getGeneration(), customer.generation) < 0
-                        && log.getSegment(customer.descriptor).id >= purgedSegmentId);
+        if (customer.descriptor == Address.NONE) {
+            // The extent is newer than any descriptor, so it is of an import or merge that never finished.
+            return true;
+        }
+        boolean obsolete =
+                customer.everRemoved || Integer.compareUnsigned(deadExtent.getGeneration(), customer.generation) < 0;
+        return obsolete && log.getSegment(customer.descriptor).id >= purgedSegmentId;
     }
 
     private void loadDescriptor(Customer customer, Segment segment, FooterEntry entry) {
@@ -140,6 +143,7 @@ final class Recovery {
                 Address.pack(false, segment.slot, segment.footerStart + entry.getOffset(), entry.getLengthBytes());
         segment.countDescriptor(customer.descriptor, 1);
         Descriptor descriptor = Descriptor.decode(entry);
+        customer.everRemoved = descriptor.everRemoved();
         CustomerHeader header = descriptor.header();
         if (header == null) {
             return;
@@ -205,6 +209,7 @@ final class Recovery {
     /** The next checkpoint writes a descriptor without a header, so that the older descriptors stay superseded. */
     private void dropCustomer(Customer customer) {
         customer.present = false;
+        customer.everRemoved = true;
         customer.extents = Runs.EMPTY;
         unfinishedMoves.remove(customer.getDigest());
         buffer.setPending(new Changes(customer, 0, true));

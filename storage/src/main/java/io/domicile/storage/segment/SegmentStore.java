@@ -140,6 +140,23 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public void removeCustomers(Digest first, Digest last) {
+        index.visitFrom(first, customer -> {
+            if (customer.getDigest().compareTo(last) > 0) {
+                return false;
+            }
+            if (customer.present) {
+                customer.present = false;
+                unfinishedMoves.remove(customer.getDigest());
+                replacePending(new Changes(customer, 0, true));
+            }
+            customer.everRemoved = true;
+            buffer.queueErasure(customer);
+            return true;
+        });
+    }
+
+    @Override
     public List<IndexEntry> listCustomers(Digest first, Digest last, int limit) {
         List<IndexEntry> entries = new ArrayList<>();
         index.visitFrom(first, customer -> {
@@ -207,8 +224,11 @@ public final class SegmentStore implements RecordStore {
 
     private void setHeader(Changes changes, CustomerHeader header) {
         Customer customer = changes.customer;
-        // A customer without a header can have older extents only from imports, which queue their own erasure.
-        if (customer.present && Integer.compareUnsigned(header.getGeneration(), customer.generation) > 0) {
+        // A new customer can have dead extents only from imports, which queue their own erasure.
+        boolean erases = customer.present
+                ? Integer.compareUnsigned(header.getGeneration(), customer.generation) > 0
+                : customer.everRemoved;
+        if (erases) {
             buffer.queueErasure(customer);
         }
         changes.header = header;

@@ -56,6 +56,11 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
+    public void removeCustomers(Digest first, Digest last) {
+        delegate.removeCustomers(first, last);
+    }
+
+    @Override
     public List<IndexEntry> listCustomers(Digest first, Digest last, int limit) {
         return delegate.listCustomers(first, last, limit);
     }
