@@ -1,0 +1,207 @@
+package io.domicile.testing.harness;
+
+import io.domicile.transport.Credentials;
+import io.domicile.transport.EventLoops;
+import io.domicile.transport.Identity;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.NetUtil;
+import java.io.File;
+import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+
+/**
+ * A loopback proxy in front of node ports. It holds the test cluster's keys, so it terminates TLS as the node and
+ * connects onward as the initiator. It reports the markers in the plaintext and applies {@link NetworkFault}s.
+ */
+final class FaultProxy implements AutoCloseable {
+    /** Called on the proxy's thread, just before the bytes of a marker are forwarded. */
+    interface MarkerListener {
+        void receiveMarker(Identity sender, Identity receiver, Marker marker, long sentNanos);
+    }
+
+    private final Map<Identity, SslContext> serverContexts = new HashMap<>();
+    private final Map<Identity, SslContext> clientContexts = new HashMap<>();
+    private final MarkerListener listener;
+    private final EventLoopGroup loop = EventLoops.createGroup("fault-proxy", 1);
+
+    // Both are confined to the loop.
+    private final List<NetworkFault> faults = new ArrayList<>();
+    private final Set<ProxyStream> streams = new HashSet<>();
+
+    /** Creates a proxy for connections between the holders of {@code allCredentials}. */
+    FaultProxy(List<Credentials> allCredentials, MarkerListener listener) throws SSLException {
+        this.listener = listener;
+        List<X509Certificate> authorities = allCredentials.stream()
+                .flatMap(credentials -> Credentials.readCertificates(credentials.caFile()).stream())
+                .distinct()
+                .toList();
+        for (Credentials credentials : allCredentials) {
+            File certificateFile = credentials.certificateFile().toFile();
+            File keyFile = credentials.keyFile().toFile();
+            serverContexts.put(
+                    credentials.identity(),
+                    SslContextBuilder.forServer(certificateFile, keyFile)
+                            .clientAuth(ClientAuth.REQUIRE)
+                            .sslProvider(SslProvider.OPENSSL)
+                            .trustManager(authorities)
+                            .build());
+            clientContexts.put(
+                    credentials.identity(),
+                    SslContextBuilder.forClient()
+                            .keyManager(certificateFile, keyFile)
+                            .endpointIdentificationAlgorithm(null)
+                            .sslProvider(SslProvider.OPENSSL)
+                            .trustManager(authorities)
+                            .build());
+        }
+    }
+
+    /** Forwards {@code listenPort} (0 for any) to {@code nodePort}, and returns the bound port. */
+    int addRoute(Identity node, int listenPort, int nodePort) {
+        SslContext context = Objects.requireNonNull(serverContexts.get(node));
+        Channel serverChannel = new ServerBootstrap()
+                .group(loop)
+                .channel(EpollServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.pipeline()
+                                .addLast(context.newHandler(channel.alloc()), new HandshakeHandler(node, nodePort));
+                    }
+                })
+                .bind(NetUtil.LOCALHOST4, listenPort)
+                .syncUninterruptibly()
+                .channel();
+        return ((InetSocketAddress) serverChannel.localAddress()).getPort();
+    }
+
+    void addFault(NetworkFault fault) {
+        changeFaults(() -> faults.add(fault));
+    }
+
+    void removeFault(NetworkFault fault) {
+        changeFaults(() -> faults.remove(fault));
+    }
+
+    @Override
+    public void close() {
+        loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    private void changeFaults(Runnable change) {
+        loop.submit(() -> {
+                    change.run();
+                    List.copyOf(streams).forEach(ProxyStream::forwardBytes);
+                })
+                .syncUninterruptibly();
+    }
+
+    private ProxyStream createStream(Identity sender, Identity receiver, Channel output) {
+        ProxyStream stream = new ProxyStream(sender, receiver, output, faults, listener);
+        streams.add(stream);
+        output.closeFuture().addListener(_ -> streams.remove(stream));
+        return stream;
+    }
+
+    /** Connects to the node once the initiator's certificate is known. */
+    private final class HandshakeHandler extends ChannelInboundHandlerAdapter {
+        private final Identity node;
+        private final int nodePort;
+
+        HandshakeHandler(Identity node, int nodePort) {
+            this.node = node;
+            this.nodePort = nodePort;
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLException {
+            if (!(event instanceof SslHandshakeCompletionEvent completion) || !completion.isSuccess()) {
+                return;
+            }
+            Identity initiator = Identity.parseCertificate((X509Certificate) context.pipeline()
+                    .get(SslHandler.class)
+                    .engine()
+                    .getSession()
+                    .getPeerCertificates()[0]);
+            SslHandler tls =
+                    Objects.requireNonNull(clientContexts.get(initiator)).newHandler(context.alloc());
+            // A paused node completes the handshake late, and a timeout would reset the initiator's connection.
+            tls.setHandshakeTimeoutMillis(0);
+            Channel nodeChannel = new Bootstrap()
+                    .group(loop)
+                    .channel(EpollSocketChannel.class)
+                    .handler(tls)
+                    .connect(NetUtil.LOCALHOST4, nodePort)
+                    .channel();
+            ProxyStream toNode = createStream(initiator, node, nodeChannel);
+            ProxyStream toInitiator = createStream(node, initiator, context.channel());
+            nodeChannel.pipeline().addLast(new StreamHandler(toInitiator, toNode));
+            nodeChannel.closeFuture().addListener(_ -> toInitiator.closeInput());
+            context.channel().closeFuture().addListener(_ -> toNode.closeInput());
+            context.pipeline().replace(this, null, new StreamHandler(toNode, toInitiator));
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            context.close();
+        }
+    }
+
+    /** Connects one channel to the stream that it feeds and to the stream that writes to it. */
+    private static final class StreamHandler extends SimpleChannelInboundHandler<ByteBuf> {
+        private final ProxyStream inbound;
+        private final ProxyStream outbound;
+
+        StreamHandler(ProxyStream inbound, ProxyStream outbound) {
+            this.inbound = inbound;
+            this.outbound = outbound;
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+            inbound.receiveBytes(bytes);
+        }
+
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            outbound.forwardBytes();
+        }
+
+        @Override
+        public void channelWritabilityChanged(ChannelHandlerContext context) {
+            context.executor().execute(outbound::forwardBytes);
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            context.close();
+        }
+    }
+}

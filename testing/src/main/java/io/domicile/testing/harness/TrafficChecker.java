@@ -1,0 +1,67 @@
+package io.domicile.testing.harness;
+
+import io.domicile.protocol.Role;
+import io.domicile.testing.harness.RunLog.Check;
+import io.domicile.transport.Identity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+
+/** Records which customers' markers each node receives and when, and checks each against the allowed set. */
+final class TrafficChecker implements FaultProxy.MarkerListener {
+    private record Reception(String node, int customerIndex) {}
+
+    private final AllowedSets allowedSets;
+    private final RunLog log;
+    private final Map<Reception, LongSummaryStatistics> timesByReception = new LinkedHashMap<>();
+
+    TrafficChecker(AllowedSets allowedSets, RunLog log) {
+        this.allowedSets = allowedSets;
+        this.log = log;
+    }
+
+    @Override
+    public synchronized void receiveMarker(Identity sender, Identity receiver, Marker marker, long sentNanos) {
+        if (receiver.role() != Role.NODE) {
+            return;
+        }
+        long nowNanos = System.nanoTime();
+        int customerIndex = marker.customerIndex();
+        timesByReception
+                .computeIfAbsent(new Reception(receiver.name(), customerIndex), _ -> new LongSummaryStatistics())
+                .accept(nowNanos);
+        boolean crossesBorder = !sender.jurisdiction().equals(receiver.jurisdiction());
+        log.incrementCounter(crossesBorder ? "markers_received_across_borders" : "markers_received_domestically");
+        // The one documented exemption: a client's request that was allowed when sent, and then delayed.
+        long startNanos = sender.role() == Role.NODE ? nowNanos : sentNanos;
+        if (!allowedSets.isAllowed(customerIndex, receiver.jurisdiction(), startNanos, nowNanos)) {
+            log.reportViolation(
+                    Check.TRAFFIC_RESIDENCY,
+                    "%s received %s, which %s sent at %s; allowed: %s"
+                            .formatted(
+                                    receiver.name(),
+                                    marker,
+                                    sender.name(),
+                                    log.formatTime(sentNanos),
+                                    allowedSets.describeGrants(customerIndex, log)));
+        }
+    }
+
+    /** Writes one CSV row per node and customer. */
+    synchronized void writeReceptions(Path file) throws IOException {
+        List<String> rows = new ArrayList<>(List.of("node,customer_index,marker_count,first_time,last_time"));
+        timesByReception.forEach((reception, times) -> rows.add("%s,%d,%d,%s,%s"
+                .formatted(
+                        reception.node(),
+                        reception.customerIndex(),
+                        times.getCount(),
+                        log.formatTime(times.getMin()),
+                        log.formatTime(times.getMax()))));
+        Files.write(file, rows);
+    }
+}

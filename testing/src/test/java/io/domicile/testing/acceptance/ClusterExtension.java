@@ -1,0 +1,131 @@
+package io.domicile.testing.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.domicile.cli.console.CommandFiles;
+import io.domicile.cli.console.Polling;
+import io.domicile.cli.local.LocalOptions;
+import io.domicile.client.DomicileClient;
+import io.domicile.testing.harness.Marker;
+import io.domicile.testing.harness.MarkerScanner;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/** A cluster from {@code local start} that the tests of one class share. It is whole again before each test. */
+final class ClusterExtension implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback, AfterAllCallback {
+    static final ObjectMapper MAPPER = new ObjectMapper();
+
+    private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+    private Path directory;
+    private int basePort;
+    private JsonNode status;
+    private boolean hasFailedTest;
+
+    static void waitUntil(String description, BooleanSupplier condition) {
+        assertThat(Polling.waitUntil(WAIT_TIMEOUT, POLL_INTERVAL, condition))
+                .as("%s within %s", description, WAIT_TIMEOUT)
+                .isTrue();
+    }
+
+    @Override
+    public void beforeAll(ExtensionContext context) throws IOException {
+        directory = Files.createTempDirectory("domicile-acceptance-");
+        basePort = LocalOptions.createOnFreePorts(1, true).basePort();
+    }
+
+    @Override
+    public void beforeEach(ExtensionContext context) throws IOException {
+        startAllNodes();
+        status = readStatus();
+    }
+
+    @Override
+    public void afterEach(ExtensionContext context) {
+        hasFailedTest |= context.getExecutionException().isPresent();
+    }
+
+    @Override
+    public void afterAll(ExtensionContext context) {
+        runLocal("stop");
+        if (hasFailedTest) {
+            System.err.println("The cluster's logs and data are in " + directory);
+        } else {
+            CommandFiles.deleteRecursively(directory);
+        }
+    }
+
+    /** Starts or resumes every node, and returns once all replicas are caught up. */
+    void startAllNodes() {
+        runLocal("start", "--base-port", Integer.toString(basePort));
+    }
+
+    CommandResult runLocal(String... arguments) {
+        List<String> command = new ArrayList<>(List.of("local"));
+        command.addAll(List.of(arguments));
+        command.addAll(List.of("--dir", directory.toString(), "--output", "json"));
+        return CommandResult.runDomicile(command.toArray(String[]::new)).requireSuccess();
+    }
+
+    JsonNode readStatus() throws IOException {
+        return MAPPER.readTree(runLocal("status").stdout());
+    }
+
+    /** Returns a field of the region's only node, as {@code local status} printed it before the test. */
+    String getNodeField(String region, String field) {
+        for (JsonNode node : status.required("nodes")) {
+            if (node.required("region").asText().equals(region)) {
+                return node.required(field).asText();
+            }
+        }
+        throw new IllegalArgumentException("no node is in region " + region);
+    }
+
+    /** Returns the {@code ca}, {@code cert} or {@code key} of a role. */
+    Path getCredentialFile(String region, String role, String field) {
+        return Path.of(status.required("credentials")
+                .required(region)
+                .required(role)
+                .required(field)
+                .asText());
+    }
+
+    /** Opens an application's client that learns the topology from its own region. */
+    DomicileClient openClient(String region) {
+        return DomicileClient.builder()
+                .setEndpoints(List.of(getNodeField(region, "endpoint")))
+                .setCredentials(
+                        getCredentialFile(region, "app", "ca"),
+                        getCredentialFile(region, "app", "cert"),
+                        getCredentialFile(region, "app", "key"))
+                .build();
+    }
+
+    /** Returns the markers in all files of a jurisdiction's nodes, logs included. */
+    Set<Marker> findMarkers(String jurisdiction) throws IOException {
+        Set<Marker> markers = new HashSet<>();
+        for (JsonNode node : status.required("nodes")) {
+            if (node.required("jurisdiction").asText().equals(jurisdiction)) {
+                MarkerScanner.scanDirectory(Path.of(node.required("directory").asText()))
+                        .values()
+                        .forEach(markers::addAll);
+            }
+        }
+        return markers;
+    }
+}

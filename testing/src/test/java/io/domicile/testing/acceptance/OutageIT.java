@@ -1,0 +1,252 @@
+package io.domicile.testing.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.client.BlockingClient;
+import io.domicile.client.DomicileClient;
+import io.domicile.client.DomicileException;
+import io.domicile.client.Operation;
+import io.domicile.client.RequestOptions;
+import io.domicile.testing.harness.DataFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Regions that are paused, down, or started on the wrong data. */
+class OutageIT {
+    private static final int CUSTOMER_COUNT = 8;
+    private static final int WRITES_PER_PHASE = 20;
+
+    @RegisterExtension
+    private static final ClusterExtension CLUSTER = new ClusterExtension();
+
+    /** Increments one customer's counter in a closed loop, and checks each result against all earlier ones. */
+    private static final class CounterWriter {
+        final String customerId;
+        final AtomicLong acknowledgedCount = new AtomicLong();
+        final AtomicLong maxStallNanos = new AtomicLong();
+
+        CounterWriter(String customerId) {
+            this.customerId = customerId;
+        }
+
+        void writeUntilStopped(BlockingClient client, AtomicBoolean isStopped) {
+            long previousNanos = System.nanoTime();
+            while (!isStopped.get()) {
+                long expectedCount = acknowledgedCount.get() + 1;
+                try {
+                    RequestOptions options = RequestOptions.withIdempotencyKey("increment-" + expectedCount);
+                    var result = client.transact(customerId, List.of(Operation.add("counter", 1)), options);
+                    assertThat(result.results().getFirst().value().parseLong()).isEqualTo(expectedCount);
+                    acknowledgedCount.set(expectedCount);
+                    long nowNanos = System.nanoTime();
+                    maxStallNanos.accumulateAndGet(nowNanos - previousNanos, Math::max);
+                    previousNanos = nowNanos;
+                } catch (DomicileException e) {
+                    assertThat(e.isRetryable()).as(e.getMessage()).isTrue();
+                }
+            }
+        }
+    }
+
+    @Test
+    void takesOverFromPausedRegionWithoutLossOrStaleReads() throws Exception {
+        Curl pausedNode = new Curl(CLUSTER, "eu-1", "app");
+        List<CounterWriter> writers = new ArrayList<>();
+        for (int index = 0; index < CUSTOMER_COUNT; index++) {
+            writers.add(new CounterWriter("eu:paused-" + index));
+            pausedNode.createCustomer(writers.getLast().customerId);
+        }
+        AtomicBoolean isStopped = new AtomicBoolean();
+        try (DomicileClient writeClient = CLUSTER.openClient("eu-2");
+                DomicileClient readClient = CLUSTER.openClient("eu-1");
+                ExecutorService executor = Executors.newCachedThreadPool()) {
+            List<Future<?>> tasks = new ArrayList<>();
+            try {
+                for (CounterWriter writer : writers) {
+                    tasks.add(executor.submit(() -> writer.writeUntilStopped(writeClient.asBlocking(), isStopped)));
+                }
+                waitForWrites(writers, tasks);
+                // This client now knows eu-1 as the leader, so its next reads wait in the paused node's socket.
+                readCounters(readClient, writers).join();
+                writers.forEach(writer -> writer.maxStallNanos.set(0));
+
+                CLUSTER.runLocal("pause", "eu-1");
+                waitForWrites(writers, tasks);
+                long stallNanos = writers.stream()
+                        .mapToLong(writer -> writer.maxStallNanos.get())
+                        .max()
+                        .orElseThrow();
+                System.out.println(
+                        "Longest write stall: " + Duration.ofNanos(stallNanos).toMillis() + " ms");
+
+                CompletableFuture<Void> queuedReads = readCounters(readClient, writers);
+                CLUSTER.runLocal("resume", "eu-1");
+                queuedReads.join();
+                for (CounterWriter writer : writers) {
+                    long minCount = writer.acknowledgedCount.get();
+                    assertThat(Long.parseLong(pausedNode.getRecord(writer.customerId, "counter")))
+                            .isGreaterThanOrEqualTo(minCount);
+                }
+                CLUSTER.startAllNodes();
+                waitForWrites(writers, tasks);
+            } finally {
+                isStopped.set(true);
+            }
+            for (Future<?> task : tasks) {
+                task.get();
+            }
+        }
+    }
+
+    @Test
+    void refusesWritesWithTwoRegionsDownWhileOtherJurisdictionsContinue() {
+        Curl survivor = new Curl(CLUSTER, "eu-3", "app");
+        survivor.createCustomer("eu:stranded");
+        survivor.putRecord("eu:stranded", "key", "original");
+        CLUSTER.runLocal("kill", "eu-1");
+        CLUSTER.runLocal("kill", "eu-2");
+
+        Curl.Response firstRefusal = survivor.sendOnce("PUT", "eu:stranded/records/other", "--data-binary", "value");
+        assertThat(firstRefusal.status()).isIn(503, 504);
+
+        for (Map.Entry<String, String> move :
+                Map.of("us-1", "br-2", "br-1", "us-2").entrySet()) {
+            Curl source = new Curl(CLUSTER, move.getKey(), "admin");
+            Curl destination = new Curl(CLUSTER, move.getValue(), "app");
+            String customerId = move.getKey().substring(0, 2) + ":unaffected";
+            source.createCustomer(customerId);
+            source.putRecord(customerId, "key", "before");
+            source.moveCustomer(customerId, move.getValue());
+            assertThat(destination.getRecord(customerId, "key")).isEqualTo("before");
+            destination.putRecord(customerId, "key", "after");
+            destination.sendRequest("GET", "eu:stranded/records/key").requireStatus(421);
+        }
+
+        // By now the survivor knows that it is alone, so the refusal is definite.
+        long startNanos = System.nanoTime();
+        Curl.Response refusal = survivor.sendOnce("PUT", "eu:stranded/records/key", "--data-binary", "refused");
+        System.out.println("Refusal latency: "
+                + Duration.ofNanos(System.nanoTime() - startNanos).toMillis() + " ms");
+        assertThat(refusal.requireStatus(503).getField("code")).isEqualTo("unavailable");
+
+        CLUSTER.runLocal("restart", "eu-1");
+        assertThat(survivor.getRecord("eu:stranded", "key")).isEqualTo("original");
+        survivor.putRecord("eu:stranded", "key", "recovered");
+    }
+
+    /** Only us-1 and us-2 get the write. If the restored us-2 formed a quorum with us-3, it would be lost. */
+    @Test
+    void losesNothingWhenOldCopyMeetsStaleRegion(@TempDir Path backup) throws IOException {
+        Curl writer = new Curl(CLUSTER, "us-1", "app");
+        Path dataDirectory = Path.of(CLUSTER.getNodeField("us-2", "data_directory"));
+        writer.createCustomer("us:restored");
+        writer.putRecord("us:restored", "key", "old");
+        CLUSTER.startAllNodes();
+        // Neither the copy nor us-3 sees a later boot or log position of us-2, so no peer can expose the rollback.
+        CLUSTER.runLocal("kill", "us-3");
+        CLUSTER.runLocal("pause", "us-2");
+        DataFiles.replaceDirectory(dataDirectory, backup);
+        CLUSTER.runLocal("resume", "us-2");
+        writer.putRecord("us:restored", "key", "acknowledged");
+
+        CLUSTER.runLocal("pause", "us-1");
+        CLUSTER.runLocal("kill", "us-2");
+        DataFiles.replaceDirectory(backup, dataDirectory);
+        CLUSTER.runLocal("restart", "us-2");
+        CLUSTER.runLocal("restart", "us-3");
+        for (String region : List.of("us-2", "us-3")) {
+            Curl curl = new Curl(CLUSTER, region, "app");
+            assertThat(curl.sendOnce("GET", "us:restored/records/key").status()).isEqualTo(503);
+            assertThat(curl.sendOnce("PUT", "us:restored/records/other", "--data-binary", "value")
+                            .status())
+                    .isIn(503, 504);
+        }
+
+        CLUSTER.startAllNodes();
+        assertThat(writer.getRecord("us:restored", "key")).isEqualTo("acknowledged");
+        CLUSTER.runLocal("kill", "us-1");
+        assertThat(new Curl(CLUSTER, "us-2", "app").getRecord("us:restored", "key"))
+                .isEqualTo("acknowledged");
+    }
+
+    @Test
+    void refusesDataDirectoryOfAnotherNodeAndChangesNothing() throws IOException {
+        Curl curl = new Curl(CLUSTER, "br-1", "app");
+        curl.createCustomer("br:misplaced");
+        curl.putRecord("br:misplaced", "key", "original");
+        CLUSTER.runLocal("kill", "br-1");
+        CLUSTER.runLocal("kill", "br-2");
+        Path foreignDirectory = Path.of(CLUSTER.getNodeField("br-1", "data_directory"));
+        Map<Path, List<Object>> expectedFiles = describeFiles(foreignDirectory);
+
+        Path nodeDirectory = Path.of(CLUSTER.getNodeField("br-2", "directory"));
+        var config = ClusterExtension.MAPPER
+                .readTree(nodeDirectory.resolve("node.json").toFile())
+                .withObject("")
+                .put("data_directory", foreignDirectory.toString());
+        Path configFile = Files.writeString(nodeDirectory.resolve("wrong.json"), config.toString());
+        CommandResult result = CommandResult.runDomicile("server", "--config", configFile.toString());
+
+        assertThat(result.exitCode()).isNotZero();
+        assertThat(result.stderr()).contains("br-1-0", "br-2-0").doesNotContain("\tat ");
+        assertThat(describeFiles(foreignDirectory)).isEqualTo(expectedFiles);
+        CLUSTER.startAllNodes();
+        assertThat(curl.getRecord("br:misplaced", "key")).isEqualTo("original");
+    }
+
+    /** Waits until every writer has made further progress, or one has failed. */
+    private static void waitForWrites(List<CounterWriter> writers, List<Future<?>> tasks) throws Exception {
+        for (CounterWriter writer : writers) {
+            long expectedCount = writer.acknowledgedCount.get() + WRITES_PER_PHASE;
+            ClusterExtension.waitUntil(
+                    writer.customerId + " accepts writes",
+                    () -> writer.acknowledgedCount.get() >= expectedCount
+                            || tasks.stream().anyMatch(Future::isDone));
+        }
+        for (Future<?> task : tasks) {
+            if (task.isDone()) {
+                task.get();
+            }
+        }
+    }
+
+    /** Each read must see every write that was acknowledged before it, or fail as retryable. */
+    private static CompletableFuture<Void> readCounters(DomicileClient client, List<CounterWriter> writers) {
+        return CompletableFuture.allOf(writers.stream()
+                .map(writer -> {
+                    long minCount = writer.acknowledgedCount.get();
+                    return client.get(writer.customerId, "counter")
+                            .handle((result, error) -> error == null
+                                    ? assertThat(result.value().parseLong()).isGreaterThanOrEqualTo(minCount)
+                                    : assertThat(((DomicileException) error).isRetryable())
+                                            .isTrue());
+                })
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private static Map<Path, List<Object>> describeFiles(Path directory) throws IOException {
+        Map<Path, List<Object>> descriptions = new HashMap<>();
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path : paths.toList()) {
+                descriptions.put(path, List.of(Files.size(path), Files.getLastModifiedTime(path)));
+            }
+        }
+        return descriptions;
+    }
+}

@@ -1,0 +1,43 @@
+package io.domicile.testing.harness;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MarkerScannerTest {
+    private static final Marker FIRST = new Marker(7, Marker.Field.CUSTOMER_ID);
+    private static final Marker SECOND = new Marker(999_999, Marker.Field.IDEMPOTENCY_KEY);
+
+    @Test
+    void findsEachMarkerOnceWithAnyChunkSize() {
+        byte[] stream = ("qzmk12" + FIRST.getText() + SECOND.getText() + "qzmk0000019").getBytes(US_ASCII);
+        for (int chunkSize = 1; chunkSize <= stream.length; chunkSize++) {
+            MarkerScanner scanner = new MarkerScanner();
+            List<Marker> markers = new ArrayList<>();
+            for (int offset = 0; offset < stream.length; offset += chunkSize) {
+                byte[] chunk = Arrays.copyOfRange(stream, offset, Math.min(stream.length, offset + chunkSize));
+                scanner.scanChunk(chunk, chunk.length, markers::add);
+            }
+            assertThat(markers).containsExactly(FIRST, SECOND);
+        }
+    }
+
+    @Test
+    void findsMarkerAcrossBufferBoundaryOfNestedFile(@TempDir Path directory) throws IOException {
+        Path file = Files.createDirectory(directory.resolve("nested")).resolve("segment");
+        Files.writeString(file, "\0".repeat(MarkerScanner.BUFFER_BYTES - 3) + FIRST.getText());
+        Files.writeString(directory.resolve("other"), "no marker");
+
+        assertThat(MarkerScanner.scanDirectory(directory)).isEqualTo(Map.of(file, Set.of(FIRST)));
+    }
+}
