@@ -73,13 +73,6 @@ public interface RecordStore extends AutoCloseable {
     /** Lists at most {@code limit} customers from {@code first} to {@code last} inclusive, in digest order. */
     List<IndexEntry> listCustomers(Digest first, Digest last, int limit);
 
-    /**
-     * Removes the customers from {@code first} to {@code last} inclusive, headers too, as if they had never existed. None
-     * has an open import. The next purge erases all their data, of every generation, including what a crash left behind
-     * of an earlier removal of the range.
-     */
-    default void removeCustomers(Digest first, Digest last) { throw new IllegalStateException(); }
-
     /** Lists the customers whose header has {@code has_unfinished_moves}, in digest order. */
     List<Digest> listCustomersWithUnfinishedMoves();
 
