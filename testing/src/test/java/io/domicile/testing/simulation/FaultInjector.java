@@ -53,7 +53,12 @@ final class FaultInjector implements PlacementTracker.MoveListener {
     /** Gives each jurisdiction one fault, until {@link #healAll}, that leaves two regions and all clients in contact. */
     void degradeJurisdictions() {
         for (int jurisdiction = 0; jurisdiction < Scenario.JURISDICTIONS.size(); jurisdiction++) {
-            SimulatedNode node = drawElement(random, cluster.listNodes(jurisdiction));
+            // Corruption that has not been read yet can still take its node out, which must not be a second node.
+            List<SimulatedNode> nodes = cluster.listNodes(jurisdiction);
+            SimulatedNode node = nodes.stream()
+                    .filter(each -> each.getDevice().corrupted)
+                    .findFirst()
+                    .orElse(drawElement(random, nodes));
             Machine first = node.machine;
             Machine second = drawElement(random, cluster.listMachines(jurisdiction));
             switch (random.nextInt(6)) {

@@ -5,6 +5,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
+import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -13,6 +14,7 @@ import java.util.function.Predicate;
 record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> observer) implements RecordStore {
     @Override
     public void apply(Digest digest, CustomerHeader header, boolean clear, List<StoredRecord> mutations) {
+        checkOrder(digest, header, clear);
         observer.accept(digest, header);
         delegate.apply(digest, header, clear, mutations);
     }
@@ -28,6 +30,7 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
 
             @Override
             public void install(CustomerHeader header) {
+                checkOrder(digest, header, true);
                 observer.accept(digest, header);
                 delegateImport.install(header);
             }
@@ -103,5 +106,16 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     @Override
     public void close() {
         delegate.close();
+    }
+
+    /** Only a change that replaces all records may skip sequence numbers, and none may go back. */
+    private void checkOrder(Digest digest, CustomerHeader header, boolean replacesRecords) {
+        CustomerHeader previous = delegate.getHeader(digest);
+        long nextSequence = previous == null ? 1 : previous.getSequence() + 1;
+        Environment.require(
+                replacesRecords ? header.getSequence() >= nextSequence : header.getSequence() == nextSequence,
+                Invariant.ONE_HOME,
+                () -> "a replica applies sequence " + header.getSequence() + " of " + digest + ", expected "
+                        + nextSequence);
     }
 }

@@ -82,10 +82,6 @@ final class PlacementTracker {
             return;
         }
         latestHeaders[jurisdiction] = header;
-        require(
-                header.getSequence() == (previous == null ? 0 : previous.getSequence()) + 1,
-                Invariant.ONE_HOME,
-                () -> machine + " skips a sequence number before " + describeHeader(header));
         if (previous == null || !previous.getPlacement().equals(header.getPlacement())) {
             environment.trace(TraceLevel.EVENTS, () -> machine + " commits " + describeHeader(header));
             for (Move record : header.getPlacement().getMovesList()) {

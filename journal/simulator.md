@@ -1,0 +1,46 @@
+# The simulator and the history checker
+
+## Knowing the truth without hooks in the product
+
+The checks need the allowed set of each customer at each moment. The options were a listener interface in the core,
+decoding Raft entries in frames, and watching the `RecordStore`. A listener puts test code in the product, and entries in
+frames may never commit. A replica stores a header only once it is committed, so a decorator of the store sees every
+placement change at the first moment at which anything can depend on it. The erasure checks therefore run when `done`
+commits, which is earlier than any report of it.
+
+Durability works the same way: each `put` carries a numbered marker, and a decorator of the log notes the regions in
+which a record with that number has become durable.
+
+## Markers
+
+The first marker was a prefix and one letter for the customer. 47 of the first 100 seeds failed falsely: the log's
+sector headers split markers, and a checksum byte then read as another customer's letter. The letter is now repeated four
+times. A split marker is missed, so values repeat theirs every 40 bytes.
+
+Every disk write is scanned once, which also records which customers a disk has ever held. The byte search at the end of
+a move skips the other disks. It is 4% of the profile; no other method has more than 3%.
+
+## The history checker
+
+Knossos-style search is exponential in concurrency, and no such library was available. Versions order all acknowledged
+writes, and a read can be placed at the first state that matches it, so only writes with an unknown outcome need a
+search. Three rules prune those: a version that a read saw binds the write that can have made it; an unknown write needs
+an unused version; and one that creates a record which nothing deletes cannot precede a read that misses the record.
+
+## Limits of the fault model
+
+- A suspended machine and a wall clock step never occur in one seed. A lease notices a suspension only by the wall clock.
+- A restore brings back data that was erased after the snapshot. Such a disk is exempt for those customers until the final
+  check, by which it must be clean again.
+- A corrupted disk counts as unrecovered for the rest of the run, because a flipped bit may not have been read yet.
+- A client's request is checked when it is sent, not when it arrives. That is the paused-client exemption.
+
+## A wrong check
+
+The first gap check required that the highest applied sequence number of a jurisdiction rises by one. Seed 4654 showed a
+legal skip: after a restart an erase, which replaces all records, applied while its predecessor was still held. The check
+is now per replica, which is stricter for every other change: a change that keeps records must be exactly the next one.
+
+The lasting fault of the degraded phase first hit a random node. In seeds 14125 and 21008 the final scan then read an
+old flipped bit on another node, and the jurisdiction rightly refused service with two replicas out. The lasting fault
+now goes to the corrupted node if there is one.
