@@ -3,19 +3,22 @@ package io.domicile.cli.local;
 import io.domicile.cli.console.CommandException;
 import io.domicile.protocol.Topology;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Finds and checks the loopback ports of a local cluster. */
 final class Ports {
-    private static final int MIN_RANDOM_PORT = 10_000;
+    private static final int MIN_RANDOM_PORT = 2_000;
 
-    /** Linux assigns the ports from 32768 up to outgoing connections, which would take them from a stopped node. */
-    private static final int MAX_RANDOM_PORT = 32_767;
+    /** Linux assigns this range to outgoing connections, which would take the ports of a stopped node. */
+    private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
 
     private static final int MAX_ATTEMPTS = 100;
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
@@ -24,16 +27,18 @@ final class Ports {
 
     /** Returns the first of {@code portCount} consecutive ports that are free now. */
     static int findFreeRange(int portCount) {
+        int firstEphemeralPort = readFirstEphemeralPort();
+        // A range that leaves no room below it covers nearly every port, so any choice is as good.
+        int maxPort = firstEphemeralPort > 2 * MIN_RANDOM_PORT + portCount ? firstEphemeralPort : Short.MAX_VALUE;
         for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-            int basePort = ThreadLocalRandom.current().nextInt(MIN_RANDOM_PORT, MAX_RANDOM_PORT - portCount);
+            int basePort = ThreadLocalRandom.current().nextInt(MIN_RANDOM_PORT, maxPort - portCount);
             if (IntStream.range(basePort, basePort + portCount).allMatch(Ports::isFree)) {
                 return basePort;
             }
         }
         throw new CommandException(
                 CommandException.UNAVAILABLE,
-                "found no %d consecutive free ports from %d to %d"
-                        .formatted(portCount, MIN_RANDOM_PORT, MAX_RANDOM_PORT));
+                "found no %d consecutive free ports from %d to %d".formatted(portCount, MIN_RANDOM_PORT, maxPort));
     }
 
     /** Fails with {@code advice} if another process listens on a port of {@code nodes}. */
@@ -72,6 +77,15 @@ final class Ports {
             return true;
         } catch (IOException portInUse) {
             return false;
+        }
+    }
+
+    private static int readFirstEphemeralPort() {
+        try {
+            return Integer.parseInt(
+                    Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().split("\\s+", -1)[0]);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 }
