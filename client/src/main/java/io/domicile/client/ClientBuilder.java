@@ -31,6 +31,7 @@ public final class ClientBuilder {
     private int maxOutstandingRequests = ClientSettings.DEFAULT.maxOutstandingRequests();
     private @Nullable EventLoopGroup eventLoopGroup;
     private @Nullable Topology topology;
+    private @Nullable TlsContexts sharedTls;
     private byte[] clusterSecret = {};
 
     ClientBuilder() {}
@@ -44,6 +45,12 @@ public final class ClientBuilder {
     /** Sets the PEM files. The certificate gives the client's jurisdiction, region and role. */
     public ClientBuilder setCredentials(Path caFile, Path certificateFile, Path keyFile) {
         this.credentialFiles = List.of(caFile, certificateFile, keyFile);
+        return this;
+    }
+
+    /** Replaces {@link #setCredentials} with contexts whose certificates the caller can renew while the client runs. */
+    public ClientBuilder setTlsContexts(TlsContexts tls) {
+        this.sharedTls = tls;
         return this;
     }
 
@@ -88,8 +95,10 @@ public final class ClientBuilder {
         validateSettings();
         TlsContexts tls;
         try {
-            tls = TlsContexts.createLocal(
-                    Credentials.load(credentialFiles.get(0), credentialFiles.get(1), credentialFiles.get(2)));
+            tls = sharedTls != null
+                    ? sharedTls
+                    : TlsContexts.createLocal(
+                            Credentials.load(credentialFiles.get(0), credentialFiles.get(1), credentialFiles.get(2)));
         } catch (IllegalArgumentException e) {
             throw new DomicileException(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
         }
@@ -138,7 +147,7 @@ public final class ClientBuilder {
     }
 
     private void validateSettings() {
-        require(!credentialFiles.isEmpty(), "the client needs credentials");
+        require(sharedTls != null || !credentialFiles.isEmpty(), "the client needs credentials");
         require(topology != null || !endpoints.isEmpty(), "the client needs at least one endpoint");
         require(topology == null || clusterSecret.length > 0, "clusterSecret is empty");
         require(

@@ -64,7 +64,8 @@ final class LoopbackCluster implements AutoCloseable {
             EventLoopGroup loops = EventLoops.createGroup(node.name(), 1);
             nodeLoops.add(loops);
             TlsContexts tls = TlsContexts.createLocal(issueCredentials(region.name(), "node", node.name()));
-            Acceptor acceptor = new Acceptor(tls, topology, new byte[] {1}, shard -> loops.next(), Responder::new);
+            Acceptor acceptor =
+                    new Acceptor(tls, () -> topology, new byte[] {1}, shard -> loops.next(), Responder::new);
             reservations.remove(0).close();
             acceptor.bind(loops, new InetSocketAddress(HOST, node.port())).sync();
         }

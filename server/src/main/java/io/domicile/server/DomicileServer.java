@@ -1,11 +1,19 @@
 package io.domicile.server;
 
 import io.domicile.client.DomicileClient;
+import io.domicile.core.catalog.BalancerSettings;
+import io.domicile.core.catalog.CatalogAgent;
+import io.domicile.protocol.Clock;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.server.http.HttpApi;
 import io.domicile.server.metrics.Logging;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.server.metrics.NodeMonitor;
+import io.domicile.server.net.LinkContext;
+import io.domicile.server.net.MapGossip;
+import io.domicile.server.net.NodeTls;
+import io.domicile.server.net.RemovedNodeFilter;
 import io.domicile.server.net.ShardConnections;
 import io.domicile.storage.DataDirectory;
 import io.domicile.transport.Acceptor;
@@ -14,15 +22,17 @@ import io.domicile.transport.ConnectionListener;
 import io.domicile.transport.EventLoops;
 import io.domicile.transport.TlsContexts;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
@@ -45,7 +55,13 @@ public final class DomicileServer implements AutoCloseable {
 
     private final NodeSetup setup;
     private final DataDirectory directory;
+    private final TopologyHolder holder;
+    private final NodeTls tls;
+    private final MapGossip gossip;
+    private final RemovedNodeFilter removedNodes;
     private final NodeMetrics metrics;
+    private final ScheduledExecutorService timers = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("timers").daemon().factory());
     private final EventLoopGroup shardLoops;
     private final EventLoopGroup handshakeLoops = EventLoops.createGroup("handshake", 1);
     private final EventLoopGroup httpLoops;
@@ -54,14 +70,16 @@ public final class DomicileServer implements AutoCloseable {
     private @Nullable NodeMonitor monitor;
     private @Nullable DomicileClient gatewayClient;
 
-    private DomicileServer(NodeSetup setup, DataDirectory directory) {
+    private DomicileServer(NodeSetup setup, DataDirectory directory, TopologyHolder holder) {
         this.setup = setup;
         this.directory = directory;
-        this.metrics = new NodeMetrics(
-                setup.location.regionIndex(),
-                setup.credential.certificate().getNotAfter().toInstant());
+        this.holder = holder;
+        this.tls = setup.certificates.getTls();
+        this.metrics = new NodeMetrics(setup.location.regionIndex());
         this.shardLoops = EventLoops.createGroup("shard", setup.topology.shardCount());
         this.httpLoops = EventLoops.createGroup("http", Math.ceilDiv(setup.topology.shardCount(), 2));
+        this.gossip = new MapGossip(handshakeLoops.next(), holder, setup::applyDialOverrides, tls);
+        this.removedNodes = new RemovedNodeFilter(holder);
     }
 
     /**
@@ -78,10 +96,18 @@ public final class DomicileServer implements AutoCloseable {
                 setup.location.jurisdiction().name(),
                 setup.node.name(),
                 setup.topology.shardCount());
-        DomicileServer server = new DomicileServer(setup, DataDirectory.open(config.dataDirectory(), stamp, restored));
+        DataDirectory directory = DataDirectory.open(config.dataDirectory(), stamp, restored);
+        TopologyHolder holder;
+        try {
+            holder = new TopologyHolder(config.dataDirectory(), setup.topology, setup.node.id());
+        } catch (IOException | RuntimeException e) {
+            directory.close();
+            throw e;
+        }
+        DomicileServer server = new DomicileServer(setup, directory, holder);
         try {
             server.startShards();
-            server.openPorts();
+            server.startServices();
         } catch (IOException | RuntimeException e) {
             server.releaseResources();
             throw e;
@@ -97,9 +123,14 @@ public final class DomicileServer implements AutoCloseable {
         return server;
     }
 
-    /** Waits until the node has stopped. */
+    /**
+     * Waits until the node has stopped.
+     *
+     * @throws IllegalArgumentException if it stopped because it was removed from the cluster
+     */
     public void awaitTermination() throws InterruptedException {
         terminated.await();
+        TopologyHolder.requireNotRemoved(holder.getTopology(), setup.node.id());
     }
 
     /** Hands the leaderships over, waiting at most 2 s, and stops the node. */
@@ -134,10 +165,9 @@ public final class DomicileServer implements AutoCloseable {
         }
         List<CompletableFuture<ShardRunner>> opening = new ArrayList<>();
         for (int index = 0; index < setup.topology.shardCount(); index++) {
-            int shardIndex = index;
-            EventLoop loop = shardLoops.next();
+            LinkContext links = new LinkContext(shardLoops.next(), index, tls, gossip::requestExchange);
             opening.add(CompletableFuture.supplyAsync(
-                    () -> new ShardRunner(setup, directory, shardIndex, loop, metrics), loop));
+                    () -> new ShardRunner(setup, directory, holder.getTopology(), links, metrics), links.loop()));
         }
         CompletionException failure = null;
         for (CompletableFuture<ShardRunner> shard : opening) {
@@ -151,41 +181,93 @@ public final class DomicileServer implements AutoCloseable {
             throw new IOException("cannot open the shards of " + setup.config.dataDirectory() + ": "
                     + Logging.describeWithoutContents(failure));
         }
+        // Before the acceptor admits a new node, the shards must know it.
+        holder.addPreparer(topology -> {
+            Topology dialTopology = setup.applyDialOverrides(topology);
+            shards.forEach(shard -> shard.updateTopology(topology, dialTopology));
+        });
+        holder.addListener(this::handleTopologyChange);
         shards.stream().map(ShardRunner::start).toList().forEach(CompletableFuture::join);
         directory.markTrusted();
     }
 
-    private void openPorts() throws IOException {
-        bindShardPort("port", setup.node.port(), setup.tls.local(), ShardConnections::acceptLocalConnection);
-        TlsContexts borderTls = setup.tls.border();
-        if (borderTls != null) {
-            bindShardPort("border_port", setup.node.borderPort(), borderTls, ShardConnections::acceptBorderConnection);
-        }
+    private void startServices() throws IOException {
         monitor = new NodeMonitor(
                 shards.stream()
                         .<Supplier<CompletableFuture<ShardStatus>>>map(shard -> shard::requestStatus)
                         .toList(),
                 httpLoops);
-        gatewayClient = DomicileClient.builder()
-                .setCredentials(setup.config.caFile(), setup.config.certFile(), setup.config.keyFile())
-                .setTopology(setup.dialTopology, setup.clusterSecret)
+        DomicileClient client = DomicileClient.builder()
+                .setTlsContexts(tls.local())
+                .setTopology(setup.applyDialOverrides(holder.getTopology()), setup.clusterSecret)
                 .setEventLoopGroup(httpLoops)
                 .setRequestTimeout(HttpApi.REQUEST_TIMEOUT)
                 .build();
-        HttpApi api = new HttpApi(setup.tls.local(), gatewayClient, setup.clusterSecret, monitor, metrics);
+        gatewayClient = client;
+        holder.addListener(topology -> client.updateTopology(setup.applyDialOverrides(topology)));
+        metrics.setMapVersions(holder.getTopology());
+        checkCertificates();
+
+        bindShardPort("port", setup.node.port(), tls.local(), ShardConnections::acceptLocalConnection);
+        TlsContexts borderTls = tls.border();
+        if (borderTls != null) {
+            bindShardPort("border_port", setup.node.borderPort(), borderTls, ShardConnections::acceptBorderConnection);
+        }
+        HttpApi api = new HttpApi(tls.local(), removedNodes, client, setup.clusterSecret, monitor, metrics);
         bindPort("http_port", setup.node.httpPort(), address -> api.bind(httpLoops, address));
+        gossip.start();
+        startTimers(client, monitor);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Neither task throws, and both end with the executor.
+    private void startTimers(DomicileClient client, NodeMonitor nodeMonitor) {
+        Integer delaySeconds = setup.config.deadNodeDelaySeconds();
+        CatalogAgent agent = new CatalogAgent(
+                setup.node.id(),
+                new ClientCatalogStore(client),
+                new NodeCatalogHost(holder, nodeMonitor),
+                Clock.SYSTEM,
+                delaySeconds == null
+                        ? BalancerSettings.DEFAULT
+                        : BalancerSettings.DEFAULT.withDeadNodeDelayMillis(TimeUnit.SECONDS.toMillis(delaySeconds)));
+        timers.scheduleWithFixedDelay(agent::tick, 0, CatalogAgent.TICK_MILLIS, TimeUnit.MILLISECONDS);
+        timers.scheduleWithFixedDelay(this::checkCertificates, 1, 1, TimeUnit.SECONDS);
+    }
+
+    private void checkCertificates() {
+        setup.certificates.reloadChangedFiles();
+        setup.certificates.warnBeforeExpiry(Instant.now());
+        metrics.setCertificateState(setup.certificates.getExpiries(), setup.certificates.hasRejectedFiles());
+    }
+
+    private void handleTopologyChange(Topology topology) {
+        metrics.setMapVersions(topology);
+        removedNodes.closeRemoved(topology);
+        gossip.announceChange();
+        if (topology.getNode(setup.node.id()).state() == Topology.NodeState.REMOVED) {
+            LOG.error("Stopping: {}", TopologyHolder.describeRemoval(setup.node));
+            Thread.ofPlatform().name("removal").start(this::close);
+        }
     }
 
     private void bindShardPort(
-            String name, int port, TlsContexts tls, BiFunction<ShardConnections, Connection, ConnectionListener> accept)
+            String name,
+            int port,
+            TlsContexts contexts,
+            BiFunction<ShardConnections, Connection, ConnectionListener> accept)
             throws IOException {
         Acceptor acceptor = new Acceptor(
-                tls,
-                setup.topology,
+                contexts,
+                holder,
                 setup.clusterSecret,
                 shardIndex -> shards.get(shardIndex).getLoop(),
-                connection -> accept.apply(
-                        shards.get(connection.getHello().getShardIndex()).getConnections(), connection));
+                connection -> {
+                    if (!removedNodes.admitChannel(connection.getChannel(), connection.getPeer())) {
+                        throw new IllegalStateException("the node was removed during the handshake");
+                    }
+                    return accept.apply(
+                            shards.get(connection.getHello().getShardIndex()).getConnections(), connection);
+                });
         bindPort(name, port, address -> acceptor.bind(handshakeLoops, address));
     }
 
@@ -216,7 +298,9 @@ public final class DomicileServer implements AutoCloseable {
     }
 
     private void releaseResources() {
+        timers.shutdownNow();
         stopLoops(handshakeLoops, 0);
+        holder.close();
         if (gatewayClient != null) {
             gatewayClient.close();
         }

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param memoryMib the memory that the record stores of all shards may use for caches and buffers
  * @param listen where to bind, if that differs from the node's address in the topology
  * @param dialOverrides where to connect to other nodes, by node name, if that differs from the topology
+ * @param deadNodeDelaySeconds how long a node must be silent before its replicas are rebuilt elsewhere; null for 300
+ * @param auditLogFile null for {@code audit.log} in the data directory
  */
 public record NodeConfig(
         int formatVersion,
@@ -36,10 +38,13 @@ public record NodeConfig(
         Map<String, Path> foreignCaFiles,
         int memoryMib,
         @Nullable AddressOverride listen,
-        @Nullable Map<String, AddressOverride> dialOverrides) {
+        @Nullable Map<String, AddressOverride> dialOverrides,
+        @Nullable Integer deadNodeDelaySeconds,
+        @Nullable Path auditLogFile) {
     public static final int FORMAT_VERSION = 1;
     public static final List<String> LOG_LEVELS = List.of("error", "warn", "info", "debug", "trace");
     public static final int MIN_MEMORY_MIB = 16;
+    public static final int MIN_DEAD_NODE_DELAY_SECONDS = 5;
 
     /** Replaces parts of a node's address. A null part keeps the topology's value. */
     public record AddressOverride(
@@ -70,6 +75,10 @@ public record NodeConfig(
         if (memoryMib < MIN_MEMORY_MIB) {
             throw new IllegalArgumentException("memory_mib must be at least " + MIN_MEMORY_MIB + ", not " + memoryMib);
         }
+        if (deadNodeDelaySeconds != null && deadNodeDelaySeconds < MIN_DEAD_NODE_DELAY_SECONDS) {
+            throw new IllegalArgumentException("dead_node_delay_seconds must be at least " + MIN_DEAD_NODE_DELAY_SECONDS
+                    + ", not " + deadNodeDelaySeconds);
+        }
     }
 
     /**
@@ -79,7 +88,7 @@ public record NodeConfig(
      */
     public static NodeConfig read(Path file) throws IOException {
         try {
-            return StrictJson.parse(Files.readAllBytes(file), NodeConfig.class).resolvePaths(file.toAbsolutePath());
+            return StrictJson.parseFile(file, NodeConfig.class).resolvePaths(file.toAbsolutePath());
         } catch (InvalidJsonException e) {
             throw new IllegalArgumentException("node configuration " + file + ": " + e.getMessage(), e);
         }
@@ -107,6 +116,8 @@ public record NodeConfig(
                 resolvedCaFiles,
                 memoryMib,
                 listen,
-                dialOverrides);
+                dialOverrides,
+                deadNodeDelaySeconds,
+                auditLogFile == null ? null : file.resolveSibling(auditLogFile));
     }
 }

@@ -9,9 +9,11 @@ import io.domicile.core.host.ShardIdentity;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.server.metrics.NodeMetrics;
+import io.domicile.server.net.LinkContext;
 import io.domicile.server.net.ShardConnections;
 import io.domicile.server.net.ShardInput;
 import io.domicile.storage.DataDirectory;
@@ -33,6 +35,8 @@ final class ShardRunner implements ShardInput {
     private static final Logger LOG = LoggerFactory.getLogger(ShardRunner.class);
 
     private final EventLoop loop;
+    private final int shardIndex;
+    private final NodeMetrics metrics;
     private final ShardConnections connections;
     private final ShardStorage storage;
     private final Shard shard;
@@ -41,15 +45,17 @@ final class ShardRunner implements ShardInput {
     private boolean closed;
 
     /** Opens the shard's files and replays its log. It must be called on {@code loop}. */
-    ShardRunner(NodeSetup setup, DataDirectory directory, int shardIndex, EventLoop loop, NodeMetrics metrics) {
-        this.loop = loop;
-        connections = new ShardConnections(loop, setup.dialTopology, shardIndex, setup.tls, metrics, this);
+    ShardRunner(NodeSetup setup, DataDirectory directory, Topology topology, LinkContext links, NodeMetrics metrics) {
+        this.metrics = metrics;
+        shardIndex = links.shardIndex();
+        loop = links.loop();
+        connections = new ShardConnections(links, setup.applyDialOverrides(topology), metrics, this);
         long memoryBytes = ((long) setup.config.memoryMib() << 20) / setup.topology.shardCount();
         storage = ShardStorage.open(directory, shardIndex, memoryBytes, this::postEvent);
         try {
             shard = new Shard(
                     new ShardIdentity(
-                            setup.topology,
+                            topology,
                             setup.node.id(),
                             shardIndex,
                             directory.getDiskId(),
@@ -62,7 +68,7 @@ final class ShardRunner implements ShardInput {
                             connections,
                             storage.log(),
                             storage.store(),
-                            setup.credential));
+                            setup.certificates));
         } catch (RuntimeException e) {
             closed = true;
             storage.close();
@@ -92,9 +98,20 @@ final class ShardRunner implements ShardInput {
     }
 
     CompletableFuture<ShardStatus> requestStatus() {
-        return callOnLoop(() -> shard.getStatus().toBuilder()
-                .putAllCounters(connections.getCounters())
-                .build());
+        return callOnLoop(() -> {
+            metrics.setConnectionCounts(shardIndex, connections.countConnections());
+            return shard.getStatus().toBuilder()
+                    .putAllCounters(connections.getCounters())
+                    .build();
+        });
+    }
+
+    /** Passes a durable topology to the shard, before any event that is posted later. */
+    void updateTopology(Topology topology, Topology dialTopology) {
+        postEvent(() -> {
+            connections.updateTopology(dialTopology);
+            shard.updateTopology(topology);
+        });
     }
 
     /** Starts to hand over every leadership. */

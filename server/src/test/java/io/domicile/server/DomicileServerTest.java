@@ -174,7 +174,9 @@ class DomicileServerTest {
                 Map.of(other, cluster.getFile(other + "-ca.pem")),
                 32,
                 addresses.get(node),
-                addresses);
+                addresses,
+                null,
+                null);
     }
 
     private int reservePort() throws IOException {

@@ -53,8 +53,9 @@ class NodeConfigTest {
         NodeSetup setup = new NodeSetup(readConfig(JSON));
 
         assertThat(setup.node.port()).isEqualTo(7000);
-        assertThat(setup.dialTopology.getNode(0).port()).isZero();
-        assertThat(setup.dialTopology.getNode(3).borderPort()).isEqualTo(7001);
+        assertThat(setup.applyDialOverrides(setup.topology).getNode(0).port()).isZero();
+        assertThat(setup.applyDialOverrides(setup.topology).getNode(3).borderPort())
+                .isEqualTo(7001);
         assertThat(setup.topology.getNode(3).borderPort()).isZero();
     }
 

@@ -69,7 +69,7 @@ public final class TestCluster {
 
     /** Returns the topology in which {@code nodeName} has {@code port} as both its port and its border port. */
     public Topology createTopologyWithPort(String nodeName, int port) {
-        return NodeSetup.applyOverrides(
+        return Addresses.applyOverrides(
                 topology, Map.of(nodeName, new NodeConfig.AddressOverride(null, port, port, null)));
     }
 }

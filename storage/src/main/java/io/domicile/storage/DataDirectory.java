@@ -240,7 +240,7 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     /** Replaces a file atomically and durably. */
-    static void replaceFile(Path file, String contents) throws IOException {
+    public static void replaceFile(Path file, String contents) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + TEMPORARY_SUFFIX);
         Files.writeString(temporaryFile, contents, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);

@@ -1,6 +1,6 @@
 package io.domicile.transport;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Role;
@@ -22,7 +22,6 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -35,12 +34,13 @@ import org.slf4j.LoggerFactory;
 public final class Acceptor {
     private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
     private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
+    private static final ObjectMapper MAPPER = Json.createMapper();
     private static final Welcome WELCOME =
             Welcome.newBuilder().setFormatVersion(Connection.FORMAT_VERSION).build();
 
     private final TlsContexts tls;
-    private final Topology topology;
-    private final Welcome bootstrapWelcome;
+    private final TopologySource topologySource;
+    private final ByteString clusterSecret;
     private final IntFunction<EventLoop> shardLoops;
     private final Function<Connection, ConnectionListener> listenerFactory;
 
@@ -52,22 +52,15 @@ public final class Acceptor {
      */
     public Acceptor(
             TlsContexts tls,
-            Topology topology,
+            TopologySource topologySource,
             byte[] clusterSecret,
             IntFunction<EventLoop> shardLoops,
             Function<Connection, ConnectionListener> listenerFactory) {
         this.tls = tls;
-        this.topology = topology;
+        this.topologySource = topologySource;
+        this.clusterSecret = ByteString.copyFrom(clusterSecret);
         this.shardLoops = shardLoops;
         this.listenerFactory = listenerFactory;
-        try {
-            bootstrapWelcome = WELCOME.toBuilder()
-                    .setTopologyJson(Json.createMapper().writeValueAsString(topology))
-                    .setClusterSecret(ByteString.copyFrom(clusterSecret))
-                    .build();
-        } catch (JsonProcessingException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     /** Listens on {@code address}. Handshakes run on {@code group}, so that they do not delay the shards. */
@@ -85,7 +78,7 @@ public final class Acceptor {
                 .bind(address);
     }
 
-    private void checkHello(Identity peer, Hello hello) throws HandshakeException {
+    private void checkProtocol(Topology topology, Identity peer, Hello hello) throws HandshakeException {
         require(
                 hello.getFormatVersion() == Connection.FORMAT_VERSION,
                 "format version " + hello.getFormatVersion() + " is not supported; this node speaks version "
@@ -97,6 +90,19 @@ public final class Acceptor {
         require(
                 isForeign == (hello.getKind() == ConnectionKind.CONNECTION_KIND_BORDER),
                 "a certificate of jurisdiction " + peer.jurisdiction() + " cannot open a " + hello.getKind());
+        require(
+                isBootstrap(hello)
+                        || (hello.getPartitionCount() == topology.partitionCount()
+                                && hello.getShardCount() == topology.shardCount()),
+                "the initiator has " + hello.getPartitionCount() + " partitions and " + hello.getShardCount()
+                        + " shards; this node has " + topology.partitionCount() + " and " + topology.shardCount());
+        require(
+                hello.getShardIndex() >= 0 && hello.getShardIndex() < topology.shardCount(),
+                "shard_index must be less than " + topology.shardCount() + ", not " + hello.getShardIndex());
+    }
+
+    private static void checkMembership(Topology topology, Identity peer, Hello hello) throws HandshakeException {
+        require(!peer.isRemovedNode(topology), "node " + peer.name() + " was removed from the cluster");
         Topology.Location location = topology.findRegion(peer.region())
                 .filter(each -> each.jurisdiction().name().equals(peer.jurisdiction()))
                 .orElseThrow(() -> new HandshakeException(
@@ -107,15 +113,34 @@ public final class Acceptor {
         require(
                 isNode || (hello.getKind() == ConnectionKind.CONNECTION_KIND_CLIENT && peer.role() != Role.NODE),
                 peer.name() + " is not a node of region " + peer.region());
-        require(
-                isBootstrap(hello)
-                        || (hello.getPartitionCount() == topology.partitionCount()
-                                && hello.getShardCount() == topology.shardCount()),
-                "the initiator has " + hello.getPartitionCount() + " partitions and " + hello.getShardCount()
-                        + " shards; this node has " + topology.partitionCount() + " and " + topology.shardCount());
-        require(
-                hello.getShardIndex() >= 0 && hello.getShardIndex() < topology.shardCount(),
-                "shard_index must be less than " + topology.shardCount() + ", not " + hello.getShardIndex());
+    }
+
+    /**
+     * Answers a map exchange. The peer may be a new node that only its own map lists. A removed node supplies nothing,
+     * but learns of its removal.
+     */
+    private Welcome exchangeMaps(Topology topology, Identity peer, Hello hello) throws HandshakeException {
+        require(peer.role() == Role.NODE, "only a node can exchange maps, and " + peer.name() + " is none");
+        if (!peer.isRemovedNode(topology) && hello.getMaps().getMapsJsonCount() > 0) {
+            topologySource.offerMaps(MapOffers.parseMaps(hello.getMaps(), peer, tls.getIdentity()));
+        }
+        return WELCOME.toBuilder()
+                .setMaps(MapOffers.createOffer(
+                        topology, tls.getIdentity(), peer, hello.getMaps().getVersionsMap()))
+                .build();
+    }
+
+    private Welcome createWelcome(Topology topology, Hello hello) {
+        return isBootstrap(hello)
+                ? WELCOME.toBuilder()
+                        .setTopologyJson(MAPPER.valueToTree(topology).toString())
+                        .setClusterSecret(clusterSecret)
+                        .build()
+                : WELCOME;
+    }
+
+    private static void sendLastFrame(Channel channel, Welcome welcome) {
+        channel.writeAndFlush(Frames.encodeFrame(channel.alloc(), welcome)).addListener(ChannelFutureListener.CLOSE);
     }
 
     private static boolean isBootstrap(Hello hello) {
@@ -149,25 +174,31 @@ public final class Acceptor {
             hasHello = true;
             Channel channel = context.channel();
             Hello hello = Frames.parseMessage(Hello.parser(), frame);
+            Topology topology = topologySource.getTopology();
             Identity peer;
             try {
                 peer = tls.authenticatePeer(channel.pipeline().get(SslHandler.class));
-                checkHello(peer, hello);
+                checkProtocol(topology, peer, hello);
+                if (hello.hasMaps()) {
+                    sendLastFrame(channel, exchangeMaps(topology, peer, hello));
+                    return;
+                }
+                checkMembership(topology, peer, hello);
             } catch (HandshakeException e) {
                 LOG.warn("Refused a connection from {}: {}", channel.remoteAddress(), e.getMessage());
                 Welcome refusal = WELCOME.toBuilder()
                         .setRefusal(String.valueOf(e.getMessage()))
                         .build();
-                channel.writeAndFlush(Frames.encodeFrame(channel.alloc(), refusal))
-                        .addListener(ChannelFutureListener.CLOSE);
+                sendLastFrame(channel, refusal);
                 return;
             }
+            Welcome welcome = createWelcome(topology, hello);
             Connection connection = new Connection(channel, peer, hello);
             channel.deregister()
                     .addListener(deregistered -> shardLoops
                             .apply(hello.getShardIndex())
                             .register(channel)
-                            .addListener(registered -> activateConnection(connection)));
+                            .addListener(registered -> activateConnection(connection, welcome)));
         }
 
         @Override
@@ -176,16 +207,18 @@ public final class Acceptor {
             context.close();
         }
 
-        private void activateConnection(Connection connection) {
+        private void activateConnection(Connection connection, Welcome welcome) {
             Channel channel = connection.getChannel();
             if (!channel.isActive()) {
                 return;
             }
             // Queued before the listener exists, so that it precedes any frame that the listener sends.
-            connection.send(isBootstrap(connection.getHello()) ? bootstrapWelcome : WELCOME);
+            connection.send(welcome);
             ChannelHandlerContext context = channel.pipeline().context(this);
-            int roundTripMillis = topology.getEmulatedRoundTripMillis(
-                    tls.getIdentity().region(), connection.getPeer().region());
+            int roundTripMillis = topologySource
+                    .getTopology()
+                    .getEmulatedRoundTripMillis(
+                            tls.getIdentity().region(), connection.getPeer().region());
             try {
                 connection.activate(this, roundTripMillis, listenerFactory);
                 context.flush();

@@ -5,6 +5,7 @@ import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.protocol.wire.Hello;
+import io.domicile.protocol.wire.MapOffer;
 import io.domicile.protocol.wire.Welcome;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -26,6 +27,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -47,6 +50,8 @@ public final class Connector {
             Executors.newCachedThreadPool(new DefaultThreadFactory("domicile-resolver", true));
 
     private final TlsContexts tls;
+
+    private record MapReply(Map<String, Long> versions, List<Topology.Jurisdiction> maps) {}
 
     /** What a client needs to route requests. */
     public static final class ClusterDescription {
@@ -83,19 +88,13 @@ public final class Connector {
             int shardIndex,
             int lane,
             Function<Connection, ConnectionListener> listenerFactory) {
-        Hello hello = createHello()
-                .setKind(kind)
+        Hello hello = createHello(topology, kind)
                 .setShardIndex(shardIndex)
                 .setLane(lane)
-                .setPartitionCount(topology.partitionCount())
-                .setShardCount(topology.shardCount())
                 .build();
-        Topology.Location location = topology.locateNode(node.id());
-        String region = location.getRegion().name();
-        Identity expected =
-                new Identity(topology.clusterId(), location.jurisdiction().name(), region, Role.NODE, node.name());
+        Identity expected = createIdentity(topology, node);
         int roundTripMillis =
-                topology.getEmulatedRoundTripMillis(tls.getIdentity().region(), region);
+                topology.getEmulatedRoundTripMillis(tls.getIdentity().region(), expected.region());
         Handshake<Connection> handshake = new Handshake<>(loop, hello, expected) {
             @Override
             Connection finishHandshake(Connection connection, Welcome welcome) {
@@ -103,8 +102,30 @@ public final class Connector {
                 return connection;
             }
         };
-        return handshake.start(
-                node.host(), kind == ConnectionKind.CONNECTION_KIND_BORDER ? node.borderPort() : node.port());
+        return handshake.start(node.host(), getPort(node, kind));
+    }
+
+    /**
+     * Compares map versions with {@code node}, and returns the maps that it has newer. If {@code topology} has newer
+     * ones, a second handshake delivers them, so no map is sent to a node that has it.
+     */
+    public CompletableFuture<List<Topology.Jurisdiction>> exchangeMaps(
+            EventLoop loop, Topology topology, Topology.Node node) {
+        Identity remote = createIdentity(topology, node);
+        MapOffer versions = MapOffers.createOffer(topology, tls.getIdentity(), remote, Map.of());
+        return sendOffer(loop, topology, node, versions).thenCompose(reply -> {
+            MapOffer offer = MapOffers.createOffer(topology, tls.getIdentity(), remote, reply.versions());
+            return offer.getMapsJsonCount() == 0
+                    ? CompletableFuture.completedFuture(reply.maps())
+                    : sendOffer(
+                                    loop,
+                                    topology,
+                                    node,
+                                    offer.toBuilder()
+                                            .putAllVersions(reply.versions())
+                                            .build())
+                            .thenApply(ignored -> reply.maps());
+        });
     }
 
     /** Asks any node of the own jurisdiction for the topology and the cluster secret. */
@@ -119,6 +140,55 @@ public final class Connector {
                     }
                 };
         return handshake.start(host, port);
+    }
+
+    private CompletableFuture<MapReply> sendOffer(
+            EventLoop loop, Topology topology, Topology.Node node, MapOffer offer) {
+        Identity expected = createIdentity(topology, node);
+        ConnectionKind kind = expected.jurisdiction().equals(tls.getIdentity().jurisdiction())
+                ? ConnectionKind.CONNECTION_KIND_PEER
+                : ConnectionKind.CONNECTION_KIND_BORDER;
+        Handshake<MapReply> handshake =
+                new Handshake<>(loop, createHello(topology, kind).setMaps(offer).build(), expected) {
+                    @Override
+                    MapReply finishHandshake(Connection connection, Welcome welcome) throws HandshakeException {
+                        loop.execute(connection.getChannel()::close);
+                        return new MapReply(
+                                welcome.getMaps().getVersionsMap(),
+                                MapOffers.parseMaps(welcome.getMaps(), expected, tls.getIdentity()));
+                    }
+                };
+        CompletableFuture<MapReply> result = new CompletableFuture<>();
+        Future<MapReply> reply = handshake.start(node.host(), getPort(node, kind));
+        reply.addListener(done -> {
+            if (reply.isSuccess()) {
+                result.complete(reply.getNow());
+            } else {
+                result.completeExceptionally(reply.cause());
+            }
+        });
+        return result;
+    }
+
+    private static Identity createIdentity(Topology topology, Topology.Node node) {
+        Topology.Location location = topology.locateNode(node.id());
+        return new Identity(
+                topology.clusterId(),
+                location.jurisdiction().name(),
+                location.getRegion().name(),
+                Role.NODE,
+                node.name());
+    }
+
+    private static int getPort(Topology.Node node, ConnectionKind kind) {
+        return kind == ConnectionKind.CONNECTION_KIND_BORDER ? node.borderPort() : node.port();
+    }
+
+    private static Hello.Builder createHello(Topology topology, ConnectionKind kind) {
+        return createHello()
+                .setKind(kind)
+                .setPartitionCount(topology.partitionCount())
+                .setShardCount(topology.shardCount());
     }
 
     private static Hello.Builder createHello() {

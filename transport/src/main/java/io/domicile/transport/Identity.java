@@ -1,6 +1,7 @@
 package io.domicile.transport;
 
 import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import javax.naming.InvalidNameException;
@@ -33,6 +34,14 @@ public record Identity(String clusterId, String jurisdiction, String region, Rol
                 getAttribute(subject, "L"),
                 role,
                 getAttribute(subject, "CN"));
+    }
+
+    /** Returns whether this is the certificate of a node that {@code topology} lists as removed. */
+    public boolean isRemovedNode(Topology topology) {
+        return role == Role.NODE
+                && topology.findNode(name)
+                        .filter(node -> node.state() == Topology.NodeState.REMOVED)
+                        .isPresent();
     }
 
     private static String getAttribute(List<Rdn> subject, String type) {

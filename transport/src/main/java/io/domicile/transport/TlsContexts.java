@@ -19,22 +19,28 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 /** Mutual TLS 1.3 with one own identity and a set of trusted jurisdictions. Thread-safe. */
 public final class TlsContexts {
     private final Identity identity;
-    private final Map<String, List<X509Certificate>> authorities = new HashMap<>();
-    private final SslContext serverContext;
-    private final SslContext clientContext;
+    private volatile Material material;
+
+    private record Material(
+            Map<String, List<X509Certificate>> authorities, SslContext serverContext, SslContext clientContext) {}
 
     private TlsContexts(Credentials credentials, Map<String, Path> caFiles) {
         identity = credentials.identity();
+        Map<String, List<X509Certificate>> authorities = new HashMap<>();
         caFiles.forEach((jurisdiction, file) -> authorities.put(jurisdiction, Credentials.readCertificates(file)));
         File certificateFile = credentials.certificateFile().toFile();
         File keyFile = credentials.keyFile().toFile();
         try {
-            serverContext = buildContext(
+            SslContext serverContext = buildContext(
+                    authorities,
                     SslContextBuilder.forServer(certificateFile, keyFile).clientAuth(ClientAuth.REQUIRE));
             // The connector checks the node name in the subject instead of a host name.
-            clientContext = buildContext(SslContextBuilder.forClient()
-                    .keyManager(certificateFile, keyFile)
-                    .endpointIdentificationAlgorithm(null));
+            SslContext clientContext = buildContext(
+                    authorities,
+                    SslContextBuilder.forClient()
+                            .keyManager(certificateFile, keyFile)
+                            .endpointIdentificationAlgorithm(null));
+            material = new Material(authorities, serverContext, clientContext);
         } catch (SSLException | IllegalArgumentException e) {
             throw new IllegalArgumentException(
                     "cannot use certificate " + certificateFile + " with PKCS#8 key " + keyFile + ": " + e.getMessage(),
@@ -57,16 +63,24 @@ public final class TlsContexts {
         return new TlsContexts(credentials, foreignFiles);
     }
 
+    /** Uses the certificate and authorities of {@code renewed} for new connections. Open ones are unaffected. */
+    public void replaceCertificates(TlsContexts renewed) {
+        if (!renewed.identity.equals(identity)) {
+            throw new IllegalArgumentException("the new certificate is for " + renewed.identity + ", not " + identity);
+        }
+        material = renewed.material;
+    }
+
     public Identity getIdentity() {
         return identity;
     }
 
     public SslContext getServerContext() {
-        return serverContext;
+        return material.serverContext();
     }
 
     SslContext getClientContext() {
-        return clientContext;
+        return material.clientContext();
     }
 
     /**
@@ -86,7 +100,7 @@ public final class TlsContexts {
             throw new HandshakeException("the certificate of " + peer.name() + " is for cluster " + peer.clusterId()
                     + ", not " + identity.clusterId());
         }
-        if (authorities.getOrDefault(peer.jurisdiction(), List.of()).stream()
+        if (material.authorities().getOrDefault(peer.jurisdiction(), List.of()).stream()
                 .noneMatch(authority -> isSignedBy(certificate, authority))) {
             throw new HandshakeException("the certificate of " + peer.name()
                     + " is not signed by a trusted authority of jurisdiction " + peer.jurisdiction());
@@ -94,7 +108,8 @@ public final class TlsContexts {
         return peer;
     }
 
-    private SslContext buildContext(SslContextBuilder builder) throws SSLException {
+    private static SslContext buildContext(Map<String, List<X509Certificate>> authorities, SslContextBuilder builder)
+            throws SSLException {
         return builder.sslProvider(SslProvider.OPENSSL)
                 .protocols(SslProtocols.TLS_v1_3)
                 .trustManager(
@@ -102,7 +117,7 @@ public final class TlsContexts {
                 .build();
     }
 
-    private static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {
+    public static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {
         try {
             certificate.verify(authority.getPublicKey());
             return true;

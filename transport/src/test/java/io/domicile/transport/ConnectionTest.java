@@ -236,7 +236,8 @@ class ConnectionTest {
     }
 
     private int bindPort(TlsContexts tls) throws InterruptedException {
-        Channel channel = new Acceptor(tls, createTopology(2, 0, 0), SECRET, shardLoops::get, this::createEchoListener)
+        Channel channel = new Acceptor(
+                        tls, () -> createTopology(2, 0, 0), SECRET, shardLoops::get, this::createEchoListener)
                 .bind(acceptorGroup, new InetSocketAddress(HOST, 0))
                 .sync()
                 .channel();

@@ -140,6 +140,8 @@ public final class ClusterProvisioner {
                 foreignCaFiles,
                 memoryMib,
                 null,
+                null,
+                null,
                 null);
         config.write(directory.getConfigFile(node));
         config = NodeConfig.read(directory.getConfigFile(node));

@@ -1,10 +1,11 @@
 package io.domicile.server.http;
 
 import io.domicile.client.DomicileClient;
-import io.domicile.protocol.Role;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.server.metrics.NodeMonitor;
+import io.domicile.server.net.RemovedNodeFilter;
 import io.domicile.transport.HandshakeException;
+import io.domicile.transport.Identity;
 import io.domicile.transport.TlsContexts;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -35,6 +36,7 @@ public final class HttpApi {
     private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
 
     private final TlsContexts tls;
+    private final RemovedNodeFilter removedNodes;
     private final Gateway gateway;
     private final NodeMetrics metrics;
     private final Semaphore connectionBudget = new Semaphore(MAX_CONNECTIONS);
@@ -42,8 +44,14 @@ public final class HttpApi {
 
     /** Creates the API of a node, whose {@code client} has the node's certificate. */
     public HttpApi(
-            TlsContexts tls, DomicileClient client, byte[] clusterSecret, NodeMonitor monitor, NodeMetrics metrics) {
+            TlsContexts tls,
+            RemovedNodeFilter removedNodes,
+            DomicileClient client,
+            byte[] clusterSecret,
+            NodeMonitor monitor,
+            NodeMetrics metrics) {
         this.tls = tls;
+        this.removedNodes = removedNodes;
         this.gateway = new Gateway(client, clusterSecret, monitor, metrics);
         this.metrics = metrics;
     }
@@ -79,9 +87,11 @@ public final class HttpApi {
         @Override
         public void userEventTriggered(ChannelHandlerContext context, Object event) throws HandshakeException {
             if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
-                Role role = tls.authenticatePeer(context.pipeline().get(SslHandler.class))
-                        .role();
-                new HttpConnection(role, gateway, bodyByteBudget, metrics).addToPipeline(context.pipeline());
+                Identity caller = tls.authenticatePeer(context.pipeline().get(SslHandler.class));
+                if (!removedNodes.admitChannel(context.channel(), caller)) {
+                    throw new HandshakeException("node " + caller.name() + " was removed from the cluster");
+                }
+                new HttpConnection(caller.role(), gateway, bodyByteBudget, metrics).addToPipeline(context.pipeline());
                 context.pipeline().remove(this);
             }
         }

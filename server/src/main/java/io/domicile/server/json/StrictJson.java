@@ -27,6 +27,7 @@ import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.databind.type.LogicalType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,8 @@ public final class StrictJson {
     /** Bounds the objects that one document can allocate. */
     private static final long MAX_TOKEN_COUNT = 200_000;
 
-    private static final ObjectMapper MAPPER = createMapper();
+    private static final ObjectMapper MAPPER = createMapper(MAX_TOKEN_COUNT);
+    private static final ObjectMapper FILE_MAPPER = createMapper(Long.MAX_VALUE);
 
     private StrictJson() {}
 
@@ -48,9 +50,18 @@ public final class StrictJson {
      * @throws InvalidJsonException if {@code json} does not have the shape of {@code type}
      */
     public static <T> T parse(byte[] json, Class<T> type) {
+        return parse(MAPPER, json, type);
+    }
+
+    /** Like {@link #parse}, for the operator's files, which may have any size. */
+    public static <T> T parseFile(Path file, Class<T> type) throws IOException {
+        return parse(FILE_MAPPER, Files.readAllBytes(file), type);
+    }
+
+    private static <T> T parse(ObjectMapper mapper, byte[] json, Class<T> type) {
         T value;
         try {
-            value = MAPPER.readValue(json, type);
+            value = mapper.readValue(json, type);
         } catch (IOException e) {
             // The cause is dropped, because Jackson's messages quote the input.
             throw new InvalidJsonException(
@@ -81,13 +92,13 @@ public final class StrictJson {
         }
     }
 
-    private static ObjectMapper createMapper() {
+    private static ObjectMapper createMapper(long maxTokenCount) {
         // Recycled buffers and interned field names would keep contents in memory after their erasure.
         JsonFactory factory = JsonFactory.builder()
                 .recyclerPool(JsonRecyclerPools.nonRecyclingPool())
                 .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
                 .streamReadConstraints(StreamReadConstraints.builder()
-                        .maxTokenCount(MAX_TOKEN_COUNT)
+                        .maxTokenCount(maxTokenCount)
                         .build())
                 .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                 .build();

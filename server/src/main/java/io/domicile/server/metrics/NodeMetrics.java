@@ -1,5 +1,6 @@
 package io.domicile.server.metrics;
 
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.ShardStatus;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -35,17 +37,42 @@ public final class NodeMetrics {
                     "domicile_request_duration_seconds", "Time that a sample of requests spent in a shard")
             .labelNames("shard", "kind")
             .register(registry);
+    private final Gauge certificateExpiry = createGauge(
+                    "domicile_certificate_expiry_timestamp_seconds", "End of a certificate's validity")
+            .labelNames("certificate")
+            .register(registry);
+    private final Gauge certificateRejection = createGauge(
+                    "domicile_certificate_files_rejected", "1 if the certificate files are invalid and not in use")
+            .register(registry);
+    private final Gauge mapVersion = createGauge("domicile_map_version", "Version of the node's map of a jurisdiction")
+            .labelNames("map")
+            .register(registry);
+    private final Gauge connections = createGauge("domicile_connections", "Open connections of a shard")
+            .labelNames("shard", "kind")
+            .register(registry);
 
     /**
      * Creates the metrics.
      *
      * @param regionIndex the index of the node's region in its jurisdiction
      */
-    public NodeMetrics(int regionIndex, Instant certificateExpiry) {
+    public NodeMetrics(int regionIndex) {
         this.regionIndex = regionIndex;
-        createGauge("domicile_certificate_expiry_timestamp_seconds", "End of the node certificate's validity")
-                .register(registry)
-                .set((double) certificateExpiry.getEpochSecond());
+    }
+
+    public void setCertificateState(Map<String, Instant> expiries, boolean hasRejectedFiles) {
+        expiries.forEach((name, expiry) -> certificateExpiry.labelValues(name).set((double) expiry.getEpochSecond()));
+        certificateRejection.set(hasRejectedFiles ? 1 : 0);
+    }
+
+    public void setMapVersions(Topology topology) {
+        topology.jurisdictions()
+                .forEach(map -> mapVersion.labelValues(map.name()).set((double) map.version()));
+    }
+
+    public void setConnectionCounts(int shardIndex, Map<String, Integer> countsByKind) {
+        countsByKind.forEach((kind, count) ->
+                connections.labelValues(Integer.toString(shardIndex), kind).set(count));
     }
 
     public void recordHttpRequest(String endpoint, int status, long durationNanos) {

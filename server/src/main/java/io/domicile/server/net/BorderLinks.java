@@ -6,14 +6,13 @@ import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
 import io.domicile.transport.TlsContexts;
-import io.netty.channel.EventLoop;
 
 /** A shard's links to nodes of other jurisdictions, one per node. They trust only the other authorities. */
 final class BorderLinks extends LinkSet {
     private static final long MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
 
-    BorderLinks(EventLoop loop, Topology topology, int shardIndex, TlsContexts borderTls) {
-        super(ConnectionKind.CONNECTION_KIND_BORDER, loop, topology, shardIndex, borderTls);
+    BorderLinks(LinkContext context, Topology topology, TlsContexts borderTls) {
+        super(ConnectionKind.CONNECTION_KIND_BORDER, context, topology, borderTls);
     }
 
     void sendBorderFrame(int nodeId, ByteString frame) {

@@ -32,6 +32,9 @@ final class ClientSession implements ConnectionListener {
     /** Five seconds, by when the client has given up on every request in the connection. */
     static final int MAX_UNWRITABLE_TICKS = 500;
 
+    /** Five minutes. A client reconnects when it needs the shard again. */
+    static final int MAX_IDLE_TICKS = 30_000;
+
     private static final int SMALL_RESPONSE_BYTES = 1 << 10;
     private static final int MAX_READS_PER_POLL = 4;
     private static final Logger LOG = LoggerFactory.getLogger(ClientSession.class);
@@ -46,6 +49,7 @@ final class ClientSession implements ConnectionListener {
     private int frameBytes;
     private long bytesSinceWritable;
     private int unwritableTicks;
+    private int idleTicks;
     private boolean isQueuedToRun;
     private boolean isQueuedToFlush;
     private boolean hasPing;
@@ -62,6 +66,7 @@ final class ClientSession implements ConnectionListener {
 
     @Override
     public void receiveFrame(ByteBuf bytes) throws IOException {
+        idleTicks = 0;
         RequestFrame requests;
         try {
             requests = RequestFrames.parseFrame(bytes);
@@ -125,7 +130,11 @@ final class ClientSession implements ConnectionListener {
         connection.getChannel().config().setAutoRead(waitingRequests.isEmpty());
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // handleClose follows.
     void tick() {
+        if (++idleTicks == MAX_IDLE_TICKS) {
+            connection.getChannel().close();
+        }
         if (!closed && !connection.isWritable() && ++unwritableTicks == MAX_UNWRITABLE_TICKS) {
             LOG.warn(
                     "Closing a connection of {}, which does not read its responses",

@@ -77,6 +77,10 @@ final class ClientSessions {
         sessions.forEach(ClientSession::tick);
     }
 
+    int countConnections() {
+        return sessions.size();
+    }
+
     void addCounters(Map<String, Long> counters) {
         counters.put("client_requests", requestCount);
         counters.put("client_time_slices_exhausted", exhaustedSliceCount);

@@ -19,6 +19,7 @@ final class InboundLink implements ConnectionListener {
     private static final int ACKNOWLEDGEMENT_INTERVAL_TICKS = 10;
 
     private static final int MAX_UNACKNOWLEDGED_BYTES = 1 << 20;
+    private static final int KEEPALIVE_IDLE_SECONDS = 60;
     private static final Logger LOG = LoggerFactory.getLogger(InboundLink.class);
 
     private final Connection connection;
@@ -39,6 +40,8 @@ final class InboundLink implements ConnectionListener {
                 .getChannel()
                 .config()
                 .setOption(EpollChannelOption.TCP_USER_TIMEOUT, OutboundLink.DELIVERY_TIMEOUT_MILLIS);
+        // The sender closes an idle link. If its machine is gone, the kernel's probes do.
+        connection.getChannel().config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
     }
 
     @Override

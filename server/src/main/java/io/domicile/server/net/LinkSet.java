@@ -7,42 +7,67 @@ import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
 import io.domicile.transport.Connector;
+import io.domicile.transport.HandshakeException;
 import io.domicile.transport.TlsContexts;
-import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 
 /** The links of one kind between a shard and the shards of the same index on other nodes. */
 abstract sealed class LinkSet permits PeerLinks, BorderLinks {
+    /** One minute. All lanes to a node stay open while one is in use, so that an election never waits for a dial. */
+    static final int MAX_IDLE_TICKS = 6_000;
+
     private final ConnectionKind kind;
     private final String kindName;
-    private final EventLoop loop;
-    private final Topology topology;
-    private final int shardIndex;
+    private final LinkContext context;
     private final TlsContexts tls;
     private final LinkCounters counters = new LinkCounters();
-    private final Map<Route, OutboundLink> linksByRoute = new HashMap<>();
+    private final Map<Integer, Destination> destinationsByNodeId = new HashMap<>();
     private final List<OutboundLink> outboundLinks = new ArrayList<>();
     private final List<InboundLink> inboundLinks = new ArrayList<>();
+    private Topology topology;
 
-    private record Route(int nodeId, int lane) {}
+    /** The links to one node. */
+    private static final class Destination {
+        final Map<Integer, OutboundLink> linksByLane = new HashMap<>();
+        int idleTicks;
+    }
 
-    LinkSet(ConnectionKind kind, EventLoop loop, Topology topology, int shardIndex, TlsContexts tls) {
+    LinkSet(ConnectionKind kind, LinkContext context, Topology topology, TlsContexts tls) {
         this.kind = kind;
         this.kindName = kind == ConnectionKind.CONNECTION_KIND_BORDER ? "border" : "peer";
-        this.loop = loop;
+        this.context = context;
         this.topology = topology;
-        this.shardIndex = shardIndex;
         this.tls = tls;
     }
 
+    /** Drops {@code frame} if the node is unknown or removed. */
     void sendFrame(int nodeId, int lane, long maxPendingBytes, ByteString frame) {
-        linksByRoute
-                .computeIfAbsent(new Route(nodeId, lane), route -> createLink(route, maxPendingBytes))
+        Destination destination = destinationsByNodeId.get(nodeId);
+        if (destination == null) {
+            if (!isMember(nodeId)) {
+                counters.droppedFrames++;
+                return;
+            }
+            requireMatchingKind(nodeId);
+            destination = new Destination();
+            destinationsByNodeId.put(nodeId, destination);
+        }
+        destination.idleTicks = 0;
+        destination
+                .linksByLane
+                .computeIfAbsent(lane, _ -> createLink(nodeId, lane, maxPendingBytes))
                 .sendFrame(frame);
+    }
+
+    void updateTopology(Topology update) {
+        topology = update;
+        closeDestinations((nodeId, _) -> !isMember(nodeId));
     }
 
     /** Accepts a connection. The sender's id comes from its certificate, which the acceptor has checked. */
@@ -59,6 +84,7 @@ abstract sealed class LinkSet permits PeerLinks, BorderLinks {
     }
 
     void tick() {
+        closeDestinations((_, destination) -> ++destination.idleTicks >= MAX_IDLE_TICKS);
         outboundLinks.forEach(OutboundLink::tick);
         inboundLinks.removeIf(InboundLink::isClosed);
         inboundLinks.forEach(InboundLink::tick);
@@ -68,28 +94,68 @@ abstract sealed class LinkSet permits PeerLinks, BorderLinks {
         outboundLinks.forEach(OutboundLink::flush);
     }
 
+    int countConnections() {
+        return inboundLinks.size()
+                + (int) outboundLinks.stream().filter(OutboundLink::isConnected).count();
+    }
+
     void addCounters(Map<String, Long> target) {
         counters.addToMap(kindName, target);
     }
 
-    private OutboundLink createLink(Route route, long maxPendingBytes) {
-        Topology.Node node = topology.getNode(route.nodeId());
-        boolean isForeign = !topology.locateNode(node.id())
+    private boolean isMember(int nodeId) {
+        return topology.findLocation(nodeId).isPresent()
+                && topology.getNode(nodeId).state() != Topology.NodeState.REMOVED;
+    }
+
+    private void requireMatchingKind(int nodeId) {
+        boolean isForeign = !topology.locateNode(nodeId)
                 .jurisdiction()
                 .name()
                 .equals(tls.getIdentity().jurisdiction());
         if (isForeign != (kind == ConnectionKind.CONNECTION_KIND_BORDER)) {
-            throw new IllegalArgumentException("a " + kindName + " frame must not be sent to node " + node.name());
+            throw new IllegalArgumentException("a " + kindName + " frame must not be sent to node "
+                    + topology.getNode(nodeId).name());
         }
-        Connector connector = new Connector(tls);
+    }
+
+    private void closeDestinations(BiPredicate<Integer, Destination> condition) {
+        destinationsByNodeId.entrySet().removeIf(entry -> {
+            boolean matches = condition.test(entry.getKey(), entry.getValue());
+            if (matches) {
+                entry.getValue().linksByLane.values().forEach(OutboundLink::close);
+                outboundLinks.removeAll(entry.getValue().linksByLane.values());
+            }
+            return matches;
+        });
+    }
+
+    private OutboundLink createLink(int nodeId, int lane, long maxPendingBytes) {
         OutboundLink link = new OutboundLink(
-                kindName + " link to " + node.name() + " (lane " + route.lane() + ")",
+                kindName + " link to " + topology.getNode(nodeId).name() + " (lane " + lane + ")",
                 maxPendingBytes,
-                listenerFactory ->
-                        connector.connectNode(loop, topology, node, kind, shardIndex, route.lane(), listenerFactory),
+                listenerFactory -> dialNode(nodeId, lane, listenerFactory),
                 Clock.SYSTEM,
                 counters);
         outboundLinks.add(link);
         return link;
+    }
+
+    private Future<Connection> dialNode(
+            int nodeId, int lane, Function<Connection, ConnectionListener> listenerFactory) {
+        return new Connector(tls)
+                .connectNode(
+                        context.loop(),
+                        topology,
+                        topology.getNode(nodeId),
+                        kind,
+                        context.shardIndex(),
+                        lane,
+                        listenerFactory)
+                .addListener(done -> {
+                    if (done.cause() instanceof HandshakeException) {
+                        context.refusalListener().accept(nodeId);
+                    }
+                });
     }
 }

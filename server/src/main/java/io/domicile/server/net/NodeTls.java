@@ -10,4 +10,12 @@ import org.jspecify.annotations.Nullable;
  * @param local for clients, HTTP callers and peers
  * @param border for nodes of other jurisdictions; null if the cluster has only one
  */
-public record NodeTls(TlsContexts local, @Nullable TlsContexts border) {}
+public record NodeTls(TlsContexts local, @Nullable TlsContexts border) {
+    /** Uses the certificates of {@code renewed} for new connections. */
+    public void replaceCertificates(NodeTls renewed) {
+        local.replaceCertificates(renewed.local);
+        if (border != null && renewed.border != null) {
+            border.replaceCertificates(renewed.border);
+        }
+    }
+}

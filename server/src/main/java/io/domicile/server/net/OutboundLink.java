@@ -59,6 +59,7 @@ final class OutboundLink {
     private int backoffMillis = MIN_BACKOFF_MILLIS;
     private boolean needsFlush;
     private boolean reportedDown;
+    private boolean closed;
 
     OutboundLink(String name, long maxPendingBytes, Dialer dialer, Clock clock, LinkCounters counters) {
         this.name = name;
@@ -104,6 +105,20 @@ final class OutboundLink {
         }
     }
 
+    boolean isConnected() {
+        return connection != null;
+    }
+
+    /** Discards the unsent frames. The link must not be used afterwards. */
+    void close() {
+        closed = true;
+        Connection closing = connection;
+        connection = null;
+        if (closing != null) {
+            closing.close();
+        }
+    }
+
     private void writeFrame(Connection target, ByteString frame, long deadlineNanos) {
         unacknowledgedFrames.add(new SentFrame(frame.size(), deadlineNanos));
         counters.sentFrames++;
@@ -132,7 +147,7 @@ final class OutboundLink {
         attempt.addListener(done -> {
             if (attempt.isSuccess()) {
                 adoptConnection(attempt.getNow());
-            } else if (connection == null) {
+            } else if (connection == null && !closed) {
                 reportDown(String.valueOf(attempt.cause().getMessage()));
                 boolean isLatestAttempt = nextDialNanos == parallelDialNanos;
                 if (isLatestAttempt && getNanosAfter(backoffMillis) - nextDialNanos < 0) {
@@ -143,7 +158,7 @@ final class OutboundLink {
     }
 
     private void adoptConnection(Connection opened) {
-        if (connection != null || !opened.getChannel().isActive()) {
+        if (closed || connection != null || !opened.getChannel().isActive()) {
             opened.close();
             return;
         }

@@ -6,12 +6,15 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
-import io.netty.channel.EventLoop;
 
 /** A shard's links to nodes of its own jurisdiction, one per node and lane. They trust only the own authority. */
 final class PeerLinks extends LinkSet {
-    PeerLinks(EventLoop loop, Topology topology, int shardIndex, NodeTls tls) {
-        super(ConnectionKind.CONNECTION_KIND_PEER, loop, topology, shardIndex, tls.local());
+    PeerLinks(LinkContext context, Topology topology) {
+        super(
+                ConnectionKind.CONNECTION_KIND_PEER,
+                context,
+                topology,
+                context.tls().local());
     }
 
     void sendPeerFrame(int nodeId, Lane lane, ByteString frame) {

@@ -8,7 +8,6 @@ import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
 import io.domicile.transport.TlsContexts;
-import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +20,20 @@ public final class ShardConnections implements Network {
     private final @Nullable BorderLinks border;
 
     /** Creates the connections of a shard, which dial the addresses in {@code topology}. */
-    public ShardConnections(
-            EventLoop loop, Topology topology, int shardIndex, NodeTls tls, NodeMetrics metrics, ShardInput shard) {
-        TlsContexts borderTls = tls.border();
+    public ShardConnections(LinkContext context, Topology topology, NodeMetrics metrics, ShardInput shard) {
+        TlsContexts borderTls = context.tls().border();
         this.shard = shard;
-        this.clients = new ClientSessions(loop, shard, metrics, shardIndex);
-        this.peers = new PeerLinks(loop, topology, shardIndex, tls);
-        this.border = borderTls == null ? null : new BorderLinks(loop, topology, shardIndex, borderTls);
+        this.clients = new ClientSessions(context.loop(), shard, metrics, context.shardIndex());
+        this.peers = new PeerLinks(context, topology);
+        this.border = borderTls == null ? null : new BorderLinks(context, topology, borderTls);
+    }
+
+    /** Dials the nodes of {@code topology} from now on, and closes the links to removed ones. */
+    public void updateTopology(Topology topology) {
+        peers.updateTopology(topology);
+        if (border != null) {
+            border.updateTopology(topology);
+        }
     }
 
     @Override
@@ -83,6 +89,14 @@ public final class ShardConnections implements Network {
             border.addCounters(counters);
         }
         return counters;
+    }
+
+    /** Returns the number of open connections by kind. */
+    public Map<String, Integer> countConnections() {
+        return Map.of(
+                "client", clients.countConnections(),
+                "peer", peers.countConnections(),
+                "border", border == null ? 0 : border.countConnections());
     }
 
     private BorderLinks getBorder() {

@@ -21,7 +21,6 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Set;
 import org.bouncycastle.asn1.x500.style.BCStyle;
 
@@ -82,15 +81,16 @@ public final class Receipts {
         verifyHolders(receipt, authority);
     }
 
-    /** A partition has a replica in each region, so a receipt that accounts for fewer regions lacks a holder. */
+    /**
+     * A partition has a replica in each region, so a receipt that accounts for fewer regions lacks a holder. While
+     * replicas move it has more holders, and a disk that got the partition back is listed once per replica.
+     */
     private static void verifyHolders(Receipt receipt, X509Certificate authority) {
         Set<String> signingRegions = new HashSet<>();
         Set<String> signingNodes = new HashSet<>();
         Set<String> retiredNodes = new HashSet<>();
-        Set<List<Object>> disks = new HashSet<>();
         for (ReceiptHolder holder : receipt.getHoldersList()) {
             String name = "holder " + holder.getNode();
-            require(disks.add(List.of(holder.getNode(), holder.getDiskId())), name + " is listed twice");
             require(holder.getRetired() != holder.hasStatement(), name + " must either have a statement or be retired");
             if (holder.getRetired()) {
                 retiredNodes.add(holder.getNode());

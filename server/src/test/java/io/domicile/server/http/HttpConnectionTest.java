@@ -13,7 +13,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,8 +42,7 @@ class HttpConnectionTest {
             calls.add(new Call(head.getEndpoint(), new String(body, ISO_8859_1), new CompletableFuture<>()));
             return calls.getLast().result();
         };
-        new HttpConnection(Role.APP, executor, budget, new NodeMetrics(0, Instant.EPOCH))
-                .addToPipeline(channel.pipeline());
+        new HttpConnection(Role.APP, executor, budget, new NodeMetrics(0)).addToPipeline(channel.pipeline());
     }
 
     @AfterEach

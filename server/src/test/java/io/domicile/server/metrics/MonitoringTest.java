@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.ShardStatus;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +45,7 @@ class MonitoringTest {
 
     @Test
     void rendersShardStatusesAndLatencies() {
-        NodeMetrics metrics = new NodeMetrics(0, Instant.EPOCH);
+        NodeMetrics metrics = new NodeMetrics(0);
         metrics.recordHttpRequest("scan", 200, 1_000_000);
 
         assertThat(new String(metrics.renderText(List.of(Optional.of(LEADERLESS), Optional.empty())), UTF_8))

@@ -15,7 +15,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.time.Instant;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -28,6 +27,7 @@ final class TestNode implements ShardInput, AutoCloseable {
     final EventLoopGroup group = EventLoops.createGroup("test", 1);
     final EventLoop loop = group.next();
     final BlockingQueue<String> receivedFrames = new LinkedBlockingQueue<>();
+    final BlockingQueue<Integer> refusingNodeIds = new LinkedBlockingQueue<>();
     final ShardConnections connections;
     private final Topology topology;
     private final NodeTls tls;
@@ -35,14 +35,17 @@ final class TestNode implements ShardInput, AutoCloseable {
     TestNode(Topology topology, NodeTls tls) {
         this.topology = topology;
         this.tls = tls;
-        connections = new ShardConnections(loop, topology, 0, tls, new NodeMetrics(0, Instant.EPOCH), this);
+        connections = new ShardConnections(
+                new LinkContext(loop, 0, tls, refusingNodeIds::add), topology, new NodeMetrics(0), this);
     }
 
     /** Listens on a free port, and returns it. */
     int bindPort(boolean border) {
         Acceptor acceptor = border
-                ? new Acceptor(tls.border(), topology, new byte[0], index -> loop, connections::acceptBorderConnection)
-                : new Acceptor(tls.local(), topology, new byte[0], index -> loop, connections::acceptLocalConnection);
+                ? new Acceptor(
+                        tls.border(), () -> topology, new byte[0], index -> loop, connections::acceptBorderConnection)
+                : new Acceptor(
+                        tls.local(), () -> topology, new byte[0], index -> loop, connections::acceptLocalConnection);
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         return ((InetSocketAddress) acceptor.bind(group, address)
                         .syncUninterruptibly()

@@ -83,7 +83,7 @@ class ReceiptsTest {
         assertRejected(signReceipt(createReceipt().removeHolders(2)), "a holder is missing");
 
         Receipt.Builder repeated = createReceipt();
-        assertRejected(signReceipt(repeated.setHolders(2, repeated.getHolders(1))), "listed twice");
+        assertRejected(signReceipt(repeated.setHolders(2, repeated.getHolders(1))), "a holder is missing");
 
         Receipt.Builder unconfirmed = createReceipt();
         unconfirmed.getHoldersBuilder(2).clearStatement();

@@ -89,6 +89,8 @@ record ProxiedCluster(LocalCluster processes, FaultProxy proxy) implements AutoC
                 config.foreignCaFiles(),
                 config.memoryMib(),
                 listen,
-                config.dialOverrides());
+                config.dialOverrides(),
+                config.deadNodeDelaySeconds(),
+                config.auditLogFile());
     }
 }

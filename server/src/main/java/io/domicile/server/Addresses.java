@@ -1,0 +1,54 @@
+package io.domicile.server;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.domicile.protocol.Topology;
+import io.domicile.server.NodeConfig.AddressOverride;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces the addresses of nodes, and nothing else. */
+final class Addresses {
+    private static final AddressOverride BLANK = new AddressOverride("", 1, 1, 1);
+
+    private Addresses() {}
+
+    static Topology applyOverrides(Topology topology, Map<String, AddressOverride> overrides) {
+        return new Topology(
+                topology.clusterId(),
+                topology.partitionCount(),
+                topology.shardCount(),
+                topology.jurisdictions().stream()
+                        .map(map -> replaceNodes(map, node -> applyOverride(node, overrides.get(node.name()))))
+                        .toList(),
+                topology.emulatedDelays());
+    }
+
+    static Topology.Node applyOverride(Topology.Node node, @Nullable AddressOverride override) {
+        return override == null
+                ? node
+                : new Topology.Node(
+                        node.id(),
+                        node.name(),
+                        requireNonNullElse(override.host(), node.host()),
+                        requireNonNullElse(override.port(), node.port()),
+                        requireNonNullElse(override.borderPort(), node.borderPort()),
+                        requireNonNullElse(override.httpPort(), node.httpPort()),
+                        node.state());
+    }
+
+    static boolean isEqualExceptForAddresses(Topology.Jurisdiction first, Topology.Jurisdiction second) {
+        UnaryOperator<Topology.Node> clearAddress = node -> applyOverride(node, BLANK);
+        return replaceNodes(first, clearAddress).equals(replaceNodes(second, clearAddress));
+    }
+
+    private static Topology.Jurisdiction replaceNodes(Topology.Jurisdiction map, UnaryOperator<Topology.Node> replace) {
+        List<Topology.Region> regions = map.regions().stream()
+                .map(region -> new Topology.Region(
+                        region.name(), region.nodes().stream().map(replace).toList()))
+                .toList();
+        return new Topology.Jurisdiction(map.name(), regions, map.version(), map.replicas());
+    }
+}

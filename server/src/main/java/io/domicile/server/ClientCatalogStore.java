@@ -1,0 +1,22 @@
+package io.domicile.server;
+
+import io.domicile.client.DomicileClient;
+import io.domicile.core.catalog.CatalogStore;
+import io.domicile.protocol.wire.Scan;
+import io.domicile.protocol.wire.ScanResult;
+import io.domicile.protocol.wire.Transaction;
+import io.domicile.protocol.wire.TransactionResult;
+import java.util.concurrent.CompletableFuture;
+
+/** The catalog of the jurisdiction of {@code client}, whose role must be admin or node. */
+public record ClientCatalogStore(DomicileClient client) implements CatalogStore {
+    @Override
+    public CompletableFuture<TransactionResult> execute(Transaction transaction) {
+        return client.transactOnCatalog(transaction);
+    }
+
+    @Override
+    public CompletableFuture<ScanResult> scan(Scan scan) {
+        return client.scanCatalog(scan);
+    }
+}

@@ -1,0 +1,171 @@
+package io.domicile.server;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.host.Signer;
+import io.domicile.protocol.wire.Signed;
+import io.domicile.server.net.NodeTls;
+import io.domicile.server.pki.CertificateAuthority;
+import io.domicile.server.pki.Credential;
+import io.domicile.transport.Credentials;
+import io.domicile.transport.Identity;
+import io.domicile.transport.TlsContexts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's key, certificate and trusted authorities, which follow their files. Thread-safe. */
+final class NodeCertificates implements Signer {
+    static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
+    private static final Duration EXPIRY_WARNING_INTERVAL = Duration.ofHours(6);
+    private static final Logger LOG = LoggerFactory.getLogger(NodeCertificates.class);
+
+    /** The checked contents of the files. {@code expiries} has the keys {@code node} and {@code ca-<jurisdiction>}. */
+    private record Snapshot(Credential credential, NodeTls tls, Map<String, Instant> expiries) {}
+
+    private final NodeConfig config;
+    private final Identity identity;
+    private final Map<String, Path> caFiles;
+    private final NodeTls tls;
+    private volatile Snapshot current;
+    private List<Optional<ByteString>> lastFileContents;
+    private Instant nextWarning = Instant.MIN;
+    private volatile boolean hasRejectedFiles;
+
+    /** Reads the files. A mismatch is an {@link IllegalArgumentException} whose message is for the operator. */
+    NodeCertificates(NodeConfig config, Identity identity) throws IOException {
+        this.config = config;
+        this.identity = identity;
+        caFiles = new HashMap<>(config.foreignCaFiles());
+        caFiles.put(identity.jurisdiction(), config.caFile());
+        lastFileContents = readFileContents();
+        current = loadSnapshot();
+        tls = current.tls();
+    }
+
+    /** Returns contexts that always use the current files. */
+    NodeTls getTls() {
+        return tls;
+    }
+
+    Map<String, Instant> getExpiries() {
+        return current.expiries();
+    }
+
+    boolean hasRejectedFiles() {
+        return hasRejectedFiles;
+    }
+
+    @Override
+    public Signed sign(ByteString body) {
+        return current.credential().sign(body);
+    }
+
+    /** Adopts the files if they have changed and are valid together. It blocks. */
+    synchronized void reloadChangedFiles() {
+        List<Optional<ByteString>> contents = readFileContents();
+        if (contents.equals(lastFileContents)) {
+            return;
+        }
+        try {
+            Snapshot renewed = loadSnapshot();
+            // Loading reads each file several times, so a concurrent change could have bypassed the checks.
+            if (!contents.equals(readFileContents())) {
+                return;
+            }
+            tls.replaceCertificates(renewed.tls());
+            current = renewed;
+            hasRejectedFiles = false;
+            nextWarning = Instant.MIN;
+            LOG.info("Reloaded the certificate files; expiries: {}", renewed.expiries());
+        } catch (IOException | RuntimeException e) {
+            hasRejectedFiles = true;
+            LOG.error("The changed certificate files are invalid, so the previous ones stay in use: {}", e.toString());
+        }
+        lastFileContents = contents;
+    }
+
+    /** Logs the certificates that expire within {@link #EXPIRY_WARNING_PERIOD}, at most every six hours. */
+    synchronized void warnBeforeExpiry(Instant now) {
+        if (now.isBefore(nextWarning)) {
+            return;
+        }
+        nextWarning = now.plus(EXPIRY_WARNING_INTERVAL);
+        getExpiries().forEach((name, expiry) -> {
+            if (now.plus(EXPIRY_WARNING_PERIOD).isAfter(expiry)) {
+                LOG.warn("Certificate '{}' expires at {}; replace its file, which needs no restart", name, expiry);
+            }
+        });
+    }
+
+    /** An element is empty if its file is unreadable. */
+    private List<Optional<ByteString>> readFileContents() {
+        List<Path> files = new ArrayList<>(List.of(config.certFile(), config.keyFile()));
+        files.addAll(caFiles.values());
+        List<Optional<ByteString>> contents = new ArrayList<>();
+        for (Path file : files) {
+            try {
+                contents.add(Optional.of(ByteString.copyFrom(Files.readAllBytes(file))));
+            } catch (IOException reportedByLoadSnapshot) {
+                contents.add(Optional.empty());
+            }
+        }
+        return contents;
+    }
+
+    private Snapshot loadSnapshot() throws IOException {
+        Credential credential = Credential.read(config.certFile(), config.keyFile());
+        Credentials credentials = Credentials.load(config.caFile(), config.certFile(), config.keyFile());
+        checkCertificate(credential.certificate(), credentials.identity());
+        Map<String, Instant> expiries = new TreeMap<>();
+        expiries.put("node", credential.certificate().getNotAfter().toInstant());
+        caFiles.forEach((jurisdiction, file) -> {
+            List<X509Certificate> authorities = Credentials.readCertificates(file);
+            authorities.forEach(authority -> checkAuthority(file, authority, jurisdiction));
+            expiries.put(
+                    "ca-" + jurisdiction,
+                    authorities.stream()
+                            .map(authority -> authority.getNotAfter().toInstant())
+                            .max(Comparator.naturalOrder())
+                            .orElseThrow());
+        });
+        NodeTls contexts = new NodeTls(
+                TlsContexts.createLocal(credentials),
+                config.foreignCaFiles().isEmpty() ? null : TlsContexts.createBorder(credentials, caFiles));
+        return new Snapshot(credential, contexts, expiries);
+    }
+
+    private void checkCertificate(X509Certificate certificate, Identity actual) {
+        if (!actual.equals(identity)) {
+            throw new IllegalArgumentException(config.certFile() + " is for " + actual + ", not " + identity);
+        }
+        try {
+            certificate.checkValidity();
+        } catch (CertificateException e) {
+            throw new IllegalArgumentException(config.certFile() + " is not valid now: " + e.getMessage(), e);
+        }
+        if (Credentials.readCertificates(config.caFile()).stream()
+                .noneMatch(authority -> TlsContexts.isSignedBy(certificate, authority))) {
+            throw new IllegalArgumentException(config.certFile() + " was not issued by " + config.caFile());
+        }
+    }
+
+    private void checkAuthority(Path file, X509Certificate authority, String jurisdiction) {
+        if (!CertificateAuthority.isAuthorityOf(authority, identity.clusterId(), jurisdiction)) {
+            throw new IllegalArgumentException(file + " holds " + authority.getSubjectX500Principal()
+                    + ", not the authority of jurisdiction " + jurisdiction + " in cluster " + identity.clusterId());
+        }
+    }
+}

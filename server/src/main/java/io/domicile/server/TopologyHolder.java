@@ -1,0 +1,181 @@
+package io.domicile.server;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.domicile.protocol.Topology;
+import io.domicile.server.json.InvalidJsonException;
+import io.domicile.server.json.StrictJson;
+import io.domicile.storage.DataDirectory;
+import io.domicile.transport.TopologySource;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The current topology of the process. A newer map is durable before anything uses it. Thread-safe. */
+public final class TopologyHolder implements TopologySource, AutoCloseable {
+    static final String FILE_NAME = "topology.json";
+    private static final int FORMAT_VERSION = 1;
+
+    /** The catalog agent and other nodes offer a dropped map again. */
+    private static final int MAX_WAITING_MAPS = 32;
+
+    private static final Logger LOG = LoggerFactory.getLogger(TopologyHolder.class);
+
+    record StoredTopology(int formatVersion, Topology topology) {}
+
+    private final Path file;
+    private final int nodeId;
+    private final List<Consumer<Topology>> preparers = new CopyOnWriteArrayList<>();
+    private final List<Consumer<Topology>> listeners = new CopyOnWriteArrayList<>();
+    private final ExecutorService writer = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_WAITING_MAPS),
+            Thread.ofPlatform().name("topology").daemon().factory());
+    private volatile Topology current;
+
+    /** Merges {@code configured} with the topology that is stored in the locked {@code dataDirectory}. */
+    TopologyHolder(Path dataDirectory, Topology configured, int nodeId) throws IOException {
+        this.file = dataDirectory.resolve(FILE_NAME);
+        this.nodeId = nodeId;
+        Optional<Topology> stored = readStoredTopology(dataDirectory);
+        current = mergeAtStart(configured, stored.orElse(configured));
+        requireNotRemoved(current, nodeId);
+        // A node with a full disk must still start.
+        if (!stored.equals(Optional.of(current))) {
+            writeFile(current);
+        }
+    }
+
+    static void requireNotRemoved(Topology topology, int nodeId) {
+        Topology.Node node = topology.getNode(nodeId);
+        if (node.state() == Topology.NodeState.REMOVED) {
+            throw new IllegalArgumentException(describeRemoval(node));
+        }
+    }
+
+    static String describeRemoval(Topology.Node node) {
+        return "node " + node.name() + " was removed from the cluster and cannot run again; to reuse the machine, add"
+                + " it under a new name with an empty data directory";
+    }
+
+    @Override
+    public Topology getTopology() {
+        return current;
+    }
+
+    /** Calls {@code preparer} with each durable topology, before {@link #getTopology} returns it. */
+    void addPreparer(Consumer<Topology> preparer) {
+        preparers.add(preparer);
+    }
+
+    /** Calls {@code listener} with each new topology, once {@link #getTopology} returns it. */
+    void addListener(Consumer<Topology> listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // adoptMap logs its failures.
+    public void offerMaps(List<Topology.Jurisdiction> maps) {
+        maps.forEach(this::installMap);
+    }
+
+    /** Completes once {@link #getTopology} has at least the version of {@code map}. */
+    CompletableFuture<Void> installMap(Topology.Jurisdiction map) {
+        try {
+            return CompletableFuture.runAsync(() -> adoptMap(map), writer);
+        } catch (RejectedExecutionException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /** Waits for a running write, so that none follows the release of the data directory. */
+    @Override
+    public void close() {
+        writer.close();
+    }
+
+    private void adoptMap(Topology.Jurisdiction map) {
+        Topology merged;
+        try {
+            merged = current.withJurisdiction(map);
+            if (merged.equals(current)) {
+                return;
+            }
+            if (!merged.getNode(nodeId).name().equals(current.getNode(nodeId).name())) {
+                throw new IllegalArgumentException("it gives node id " + nodeId + " another name");
+            }
+            writeFile(merged);
+        } catch (IOException | RuntimeException e) {
+            LOG.error("Cannot adopt version {} of a map: {}", map.version(), e.toString());
+            throw new CompletionException(e);
+        }
+        LOG.info("Adopted version {} of the map of {}", map.version(), map.name());
+        preparers.forEach(preparer -> preparer.accept(merged));
+        current = merged;
+        listeners.forEach(listener -> listener.accept(merged));
+    }
+
+    /** At equal versions, the configured file may change addresses. Any other edit would move data without its logs. */
+    private Topology mergeAtStart(Topology configured, Topology stored) {
+        if (stored.partitionCount() != configured.partitionCount()) {
+            throw new IllegalArgumentException("topology_file has partition_count " + configured.partitionCount()
+                    + ", but the data directory was created with " + stored.partitionCount());
+        }
+        Topology merged = configured;
+        for (Topology.Jurisdiction map : stored.jurisdictions()) {
+            Topology.Jurisdiction configuredMap = configured
+                    .findJurisdiction(map.name())
+                    .orElseThrow(() -> new IllegalArgumentException(
+                            "topology_file lacks jurisdiction " + map.name() + ", which is in " + file));
+            if (configuredMap.version() == map.version() && !Addresses.isEqualExceptForAddresses(configuredMap, map)) {
+                throw new IllegalArgumentException("topology_file and " + file + " list different nodes or replicas"
+                        + " in version " + map.version() + " of jurisdiction " + map.name()
+                        + "; restore topology_file, and change the cluster with 'domicile node'");
+            }
+            merged = merged.withJurisdiction(map);
+        }
+        return merged;
+    }
+
+    /** Returns the newest topology that the node of {@code dataDirectory} has adopted. It takes no lock. */
+    public static Optional<Topology> readStoredTopology(Path dataDirectory) throws IOException {
+        Path file = dataDirectory.resolve(FILE_NAME);
+        if (!Files.exists(file)) {
+            return Optional.empty();
+        }
+        try {
+            // Read first, because another version may have other fields.
+            JsonNode version = StrictJson.parseFile(file, JsonNode.class).path("format_version");
+            if (version.asInt() != FORMAT_VERSION) {
+                throw new IOException(
+                        file + " has format_version " + version + ", but this release reads only " + FORMAT_VERSION);
+            }
+            return Optional.of(StrictJson.parseFile(file, StoredTopology.class).topology());
+        } catch (InvalidJsonException e) {
+            throw new IOException(
+                    file + " is damaged (" + e.getMessage() + "); replace it with the same file of another node", e);
+        }
+    }
+
+    private void writeFile(Topology topology) throws IOException {
+        DataDirectory.replaceFile(
+                file,
+                new String(StrictJson.encode(new StoredTopology(FORMAT_VERSION, topology)), StandardCharsets.UTF_8));
+    }
+}

@@ -1,0 +1,11 @@
+package io.domicile.server.net;
+
+import io.netty.channel.EventLoop;
+import java.util.function.IntConsumer;
+
+/**
+ * What the links of one shard share.
+ *
+ * @param refusalListener receives the id of a node that refused a link during the handshake
+ */
+public record LinkContext(EventLoop loop, int shardIndex, NodeTls tls, IntConsumer refusalListener) {}

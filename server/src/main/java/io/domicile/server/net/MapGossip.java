@@ -1,0 +1,101 @@
+package io.domicile.server.net;
+
+import io.domicile.protocol.Topology;
+import io.domicile.transport.Connector;
+import io.domicile.transport.TlsContexts;
+import io.domicile.transport.TopologySource;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Spreads maps without the catalogs, by short handshakes with random nodes of every jurisdiction. Both sides learn, so
+ * a node whose known foreign nodes are all gone is still reached by their successors. Thread-safe.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A later round repeats a failed exchange.
+public final class MapGossip {
+    private static final long ROUND_INTERVAL_SECONDS = 5;
+    private static final int FANOUT_AFTER_CHANGE = 2;
+    private static final long NODE_COOLDOWN_MILLIS = 250;
+    private static final Logger LOG = LoggerFactory.getLogger(MapGossip.class);
+
+    private final EventLoop loop;
+    private final TopologySource source;
+    private final UnaryOperator<Topology> dialOverrides;
+    private final NodeTls tls;
+
+    /** The ids of the nodes with a running or just finished exchange. */
+    private final Set<Integer> busyNodeIds = ConcurrentHashMap.newKeySet();
+
+    /** Creates the gossip. {@code dialOverrides} gives the addresses to dial, which are never passed on. */
+    public MapGossip(EventLoop loop, TopologySource source, UnaryOperator<Topology> dialOverrides, NodeTls tls) {
+        this.loop = loop;
+        this.source = source;
+        this.dialOverrides = dialOverrides;
+        this.tls = tls;
+    }
+
+    /** Runs a round now, and then periodically until the loop stops. */
+    public void start() {
+        loop.scheduleWithFixedDelay(() -> runRound(1), 0, ROUND_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** Passes a new map on at once. */
+    public void announceChange() {
+        runOnLoop(() -> runRound(FANOUT_AFTER_CHANGE));
+    }
+
+    /** Exchanges maps with a node that refused a link, since one of the two may have an outdated map. */
+    public void requestExchange(int nodeId) {
+        if (busyNodeIds.add(nodeId)) {
+            runOnLoop(() -> exchangeMaps(nodeId));
+        }
+    }
+
+    private void runRound(int fanout) {
+        for (Topology.Jurisdiction map : source.getTopology().jurisdictions()) {
+            List<Topology.Node> nodes = new ArrayList<>();
+            map.regions().forEach(region -> nodes.addAll(region.nodes()));
+            nodes.removeIf(node -> node.state() == Topology.NodeState.REMOVED
+                    || node.name().equals(tls.local().getIdentity().name())
+                    || busyNodeIds.contains(node.id()));
+            Collections.shuffle(nodes);
+            nodes.stream().limit(fanout).forEach(node -> requestExchange(node.id()));
+        }
+    }
+
+    private void exchangeMaps(int nodeId) {
+        Topology topology = source.getTopology();
+        Topology.Node node = dialOverrides.apply(topology).getNode(nodeId);
+        boolean isForeign = !topology.locateNode(nodeId)
+                .jurisdiction()
+                .name()
+                .equals(tls.local().getIdentity().jurisdiction());
+        TlsContexts contexts = isForeign ? Objects.requireNonNull(tls.border()) : tls.local();
+        new Connector(contexts).exchangeMaps(loop, topology, node).whenComplete((maps, error) -> {
+            if (error == null) {
+                source.offerMaps(maps);
+            } else {
+                LOG.debug("The map exchange with node {} failed: {}", node.name(), error.toString());
+            }
+            loop.schedule(() -> busyNodeIds.remove(nodeId), NODE_COOLDOWN_MILLIS, TimeUnit.MILLISECONDS);
+        });
+    }
+
+    private void runOnLoop(Runnable task) {
+        try {
+            loop.execute(task);
+        } catch (RejectedExecutionException e) {
+            LOG.debug("Dropped a map exchange because the node has stopped");
+        }
+    }
+}

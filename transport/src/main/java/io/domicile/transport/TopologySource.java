@@ -1,0 +1,12 @@
+package io.domicile.transport;
+
+import io.domicile.protocol.Topology;
+import java.util.List;
+
+/** The current topology of a node. Event loops call it, so it must be thread-safe and must not block. */
+public interface TopologySource {
+    Topology getTopology();
+
+    /** Receives maps from an authenticated node. A source whose topology is fixed ignores them. */
+    default void offerMaps(List<Topology.Jurisdiction> maps) {}
+}
