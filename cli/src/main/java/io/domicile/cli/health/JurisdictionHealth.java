@@ -60,7 +60,9 @@ public record JurisdictionHealth(
                 }
             }
         }
-        List<Leadership> leaderships = listConfirmedLeaderships(topology, reports);
+        List<Leadership> leaderships = listConfirmedLeaderships(topology, reports).stream()
+                .filter(each -> each.partition() != topology.getCatalogPartition())
+                .toList();
         int groupCount = topology.partitionCount() * Topology.REGION_COUNT;
         boolean serving = leaderships.size() == groupCount;
         return new JurisdictionHealth(
