@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Merge {
     private static final long LIST_TIMEOUT_MILLIS = 500;
 
+    /** A peer that lost its disk while the merge was queued is reachable, but never answers. */
+    private static final int MAX_UNANSWERED_LIST_REQUESTS = 6;
+
     private final ShardContext context;
     private final Partition partition;
     private final Customers customers;
@@ -36,6 +39,7 @@ final class Merge {
     private @Nullable ListReply firstPage;
     private long requestId;
     private long nextListMillis;
+    private int unansweredCount;
 
     Merge(ShardContext context, Partition partition, Customers customers, CopyReceiver receiver, RemoteReplica peer) {
         this.context = context;
@@ -51,9 +55,9 @@ final class Merge {
         return partition;
     }
 
-    /** Returns whether the peer is gone or has restarted, and so may no longer have what it listed. */
+    /** Returns whether the peer is gone, does not answer, or has restarted and may lack what it listed. */
     boolean isAbandoned() {
-        return peer.getSession() != session || !peer.isReachable();
+        return peer.getSession() != session || !peer.isReachable() || unansweredCount > MAX_UNANSWERED_LIST_REQUESTS;
     }
 
     boolean isCopied() {
@@ -65,6 +69,7 @@ final class Merge {
             return;
         }
         requestId = 0;
+        unansweredCount = 0;
         nextListMillis = 0;
         if (firstPage == null) {
             firstPage = page.toBuilder().clearCustomers().build();
@@ -91,6 +96,7 @@ final class Merge {
             }
         } else if (nextDigest != null && context.getNowMillis() >= nextListMillis) {
             nextListMillis = context.getNowMillis() + LIST_TIMEOUT_MILLIS;
+            unansweredCount++;
             requestId = context.getHost().random().nextLong(1, Long.MAX_VALUE);
             ListRequest.Builder request = ListRequest.newBuilder()
                     .setRequestId(requestId)
