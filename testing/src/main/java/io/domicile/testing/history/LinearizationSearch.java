@@ -6,8 +6,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -56,7 +56,7 @@ final class LinearizationSearch {
     private final List<Runnable> undoLog = new ArrayList<>();
     private final CustomerModel model = new CustomerModel(undoLog);
     private final Event sentinel = new Event(null, Step.NEVER, true);
-    private final Map<Step, List<Event>> eventsByPendingStep = new IdentityHashMap<>();
+    private final Map<Step, List<Event>> eventsByPendingStep = new HashMap<>();
     private final Set<Long> failedStateHashes = new HashSet<>();
     private final List<Slot> slots;
     private final List<Step> unversionedWrites;

@@ -32,8 +32,10 @@ final class ActiveFaults {
         return !healed && faults.stream().noneMatch(fault -> fault.isExclusive && fault.jurisdiction == jurisdiction);
     }
 
-    boolean hasFault(int jurisdiction) {
-        return faults.stream().anyMatch(fault -> fault.jurisdiction == jurisdiction);
+    long countFaults(int jurisdiction) {
+        return faults.stream()
+                .filter(fault -> fault.jurisdiction == jurisdiction)
+                .count();
     }
 
     /** Ends every fault. From now on {@link #acceptsFault} is false. */

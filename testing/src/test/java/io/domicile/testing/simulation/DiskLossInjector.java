@@ -17,22 +17,25 @@ import java.util.function.BooleanSupplier;
  */
 final class DiskLossInjector {
     private static final int POLL_MILLIS = 200;
+    private static final int ISOLATION_MILLIS = 1_500;
     private static final int RETIRE_RETRY_MILLIS = 500;
 
-    /** How long after its start the peers of an unflagged restore stay reachable. */
-    private static final int DETECTION_MILLIS = 1_000;
+    /** How long after its start an unflagged restore stays in contact with the peer that can see it. */
+    private static final int DETECTION_MILLIS = 400;
 
     private final Cluster cluster;
     private final EventQueue events;
     private final SplittableRandom random;
     private final ActiveFaults active;
+    private final NetworkFaultInjector links;
 
     /** By jurisdiction, the node that may lack durable state. */
     private final SimulatedNode[] unrecoveredNodes = new SimulatedNode[Scenario.JURISDICTIONS.size()];
 
     private final int[] lossCounts = new int[Scenario.JURISDICTIONS.size()];
 
-    DiskLossInjector(Cluster cluster, ActiveFaults active) {
+    DiskLossInjector(Cluster cluster, ActiveFaults active, NetworkFaultInjector links) {
+        this.links = links;
         this.cluster = cluster;
         this.active = active;
         events = cluster.environment.events;
@@ -76,13 +79,25 @@ final class DiskLossInjector {
         SimulatedDisk.Snapshot snapshot = device.disk.takeSnapshot();
         int peerStartCount = countPeerStarts(node);
         boolean wasUntrusted = node.isUntrusted();
-        events.scheduleMillis(drawLogUniform(random, 200, 6_000), () -> {
+        int delayMillis = drawLogUniform(random, 200, 6_000);
+        Machine lagging = Draws.drawElement(random, cluster.listNodes(jurisdiction)).machine;
+        boolean cutsPeer = lagging != node.machine;
+        if (cutsPeer) {
+            // Writes then depend on the disk that forgets them. The peer that got them can still see the rollback.
+            links.cutLinks(
+                    jurisdiction,
+                    delayMillis + downMillis + DETECTION_MILLIS,
+                    (from, to) -> from == lagging || to == lagging);
+        }
+        events.scheduleMillis(delayMillis, () -> {
             if (node.getDevice() != device || !active.acceptsFault(jurisdiction) || !mayLoseState(node)) {
                 return;
             }
             if (!flagged) {
                 // A peer sees the rollback only if it remembers what the node told it, and is reachable at the start.
-                if (countPeerStarts(node) != peerStartCount || !isUndisturbed(jurisdiction)) {
+                if (countPeerStarts(node) != peerStartCount
+                        || active.countFaults(jurisdiction) > (cutsPeer ? 1 : 0)
+                        || !areAllRunning(jurisdiction)) {
                     return;
                 }
                 active.reserveJurisdiction(jurisdiction, downMillis + DETECTION_MILLIS);
@@ -93,7 +108,21 @@ final class DiskLossInjector {
             if (flagged || wasUntrusted) {
                 node.markUntrusted();
             }
+            if (cutsPeer && random.nextBoolean()) {
+                events.scheduleMillis(downMillis + DETECTION_MILLIS, () -> isolatePair(node.machine, lagging));
+            }
         });
+    }
+
+    /** Leaves the two replicas that lack the latest writes alone, so that they could elect a leader. */
+    private void isolatePair(Machine first, Machine second) {
+        if (active.acceptsFault(first.jurisdiction)) {
+            List<Machine> pair = List.of(first, second);
+            links.cutLinks(
+                    first.jurisdiction,
+                    ISOLATION_MILLIS,
+                    (from, to) -> pair.contains(from) != pair.contains(to) && !from.hostsClient && !to.hostsClient);
+        }
     }
 
     private boolean mayLoseState(SimulatedNode node) {
@@ -101,10 +130,9 @@ final class DiskLossInjector {
         return unrecoveredNode == null || unrecoveredNode == node;
     }
 
-    private boolean isUndisturbed(int jurisdiction) {
-        return !active.hasFault(jurisdiction)
-                && cluster.listNodes(jurisdiction).stream()
-                        .allMatch(node -> node.isRunning() && !node.getDevice().syncFailurePending);
+    private boolean areAllRunning(int jurisdiction) {
+        return cluster.listNodes(jurisdiction).stream()
+                .allMatch(node -> node.isRunning() && !node.getDevice().syncFailurePending);
     }
 
     private int countPeerStarts(SimulatedNode node) {

@@ -6,11 +6,9 @@ import static io.domicile.testing.simulation.Draws.drawLogUniform;
 
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.Move;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
-import java.util.function.BiPredicate;
 
 /** Draws faults at random times, and right after moves change state. Any number of them may overlap. */
 final class FaultInjector implements PlacementTracker.MoveListener {
@@ -19,6 +17,10 @@ final class FaultInjector implements PlacementTracker.MoveListener {
     private static final int SHUTDOWN_TIMEOUT_MILLIS = 1_000;
     private static final int MAX_WALL_STEP_MILLIS = 600_000;
     private static final int MAX_TIME_JUMP_MILLIS = 2 * (int) Limits.REQUEST_ID_RETENTION_MILLIS;
+
+    /** Border noise matters only while a move runs, so it lasts longer than other faults. */
+    private static final int BORDER_NOISE_FACTOR = 4;
+
     private static final int PERMANENT_MILLIS = 3_600_000;
 
     private final Cluster cluster;
@@ -26,6 +28,7 @@ final class FaultInjector implements PlacementTracker.MoveListener {
     private final EventQueue events;
     private final SplittableRandom random;
     private final ActiveFaults active;
+    private final NetworkFaultInjector links;
     private final DiskLossInjector diskLosses;
     private final double moveTriggerProbability;
 
@@ -35,7 +38,8 @@ final class FaultInjector implements PlacementTracker.MoveListener {
         events = cluster.environment.events;
         random = cluster.environment.createRandom("faults");
         active = new ActiveFaults(cluster.environment);
-        diskLosses = new DiskLossInjector(cluster, active);
+        links = new NetworkFaultInjector(cluster, active);
+        diskLosses = new DiskLossInjector(cluster, active, links);
         moveTriggerProbability = drawElement(random, List.of(0.0, 0.1, 0.4));
     }
 
@@ -64,11 +68,11 @@ final class FaultInjector implements PlacementTracker.MoveListener {
             switch (random.nextInt(6)) {
                 case 0 -> holdNodeDown(node, PERMANENT_MILLIS, true);
                 case 1 -> stallDisk(node, PERMANENT_MILLIS);
-                case 2 -> cutLinks(jurisdiction, PERMANENT_MILLIS, (from, to) -> from == first);
-                case 3 -> cutLinks(jurisdiction, PERMANENT_MILLIS, (from, to) -> to == first);
-                case 4 -> cutLinks(jurisdiction, PERMANENT_MILLIS, (from, to) -> from == first && to == second);
+                case 2 -> links.cutLinks(jurisdiction, PERMANENT_MILLIS, (from, to) -> from == first);
+                case 3 -> links.cutLinks(jurisdiction, PERMANENT_MILLIS, (from, to) -> to == first);
+                case 4 -> links.cutLinks(jurisdiction, PERMANENT_MILLIS, (from, to) -> from == first && to == second);
                 default ->
-                    cutLinks(
+                    links.cutLinks(
                             jurisdiction,
                             PERMANENT_MILLIS,
                             (from, to) -> (from == first && to == second) || (from == second && to == first));
@@ -124,22 +128,24 @@ final class FaultInjector implements PlacementTracker.MoveListener {
             case CLIENT_PAUSE ->
                 pauseMachine(drawElement(random, cluster.listClients(jurisdiction)).machine, millis, false);
             case REGION_PARTITION ->
-                cutLinks(jurisdiction, millis, (from, to) -> isInRegion(from, machine) != isInRegion(to, machine));
+                links.cutLinks(
+                        jurisdiction, millis, (from, to) -> isInRegion(from, machine) != isInRegion(to, machine));
             case ONE_WAY_PARTITION -> {
                 boolean cutsOutbound = random.nextBoolean();
-                cutLinks(jurisdiction, millis, (from, to) -> (cutsOutbound ? from : to) == machine);
+                links.cutLinks(jurisdiction, millis, (from, to) -> (cutsOutbound ? from : to) == machine);
             }
             case PARTIAL_PARTITION -> {
                 double share = random.nextDouble(0.1, 0.5);
-                cutLinks(
+                links.cutLinks(
                         jurisdiction,
                         millis,
                         (from, to) -> from.jurisdiction == jurisdiction
                                 && to.jurisdiction == jurisdiction
                                 && drawChance(random, share));
             }
-            case BORDER_PARTITION -> cutBorder(jurisdiction, millis);
-            case NETWORK_NOISE -> addNoise(jurisdiction, millis);
+            case BORDER_PARTITION -> links.cutBorder(jurisdiction, millis);
+            case BORDER_NOISE -> links.addBorderNoise(BORDER_NOISE_FACTOR * millis);
+            case NETWORK_NOISE -> links.addNoise(jurisdiction, millis);
             case WALL_CLOCK_STEP -> stepWallClock(drawElement(random, cluster.listMachines(jurisdiction)), millis);
             case TIME_JUMP -> {
                 int stepMillis = random.nextInt(MAX_TIME_JUMP_MILLIS);
@@ -220,43 +226,6 @@ final class FaultInjector implements PlacementTracker.MoveListener {
                 "wall clock step of " + stepMillis + " ms on " + machine,
                 millis,
                 () -> machine.clock.stepWallClock(-stepMillis));
-    }
-
-    private void addNoise(int jurisdiction, int millis) {
-        SimulatedNetwork.Noise noise = new SimulatedNetwork.Noise(
-                random.nextDouble(0.3), random.nextDouble(0.3), random.nextDouble(), drawLogUniform(random, 10, 1_500));
-        cluster.network.addNoise(jurisdiction, noise);
-        active.addFault(
-                jurisdiction,
-                noise + " in " + Scenario.JURISDICTIONS.get(jurisdiction),
-                millis,
-                () -> cluster.network.removeNoise(jurisdiction, noise));
-    }
-
-    private void cutBorder(int jurisdiction, int millis) {
-        double outboundShare = drawElement(random, List.of(0.0, 0.5, 1.0));
-        double inboundShare = drawElement(random, List.of(0.0, 0.5, 1.0));
-        cutLinks(
-                ActiveFaults.NO_JURISDICTION,
-                millis,
-                (from, to) -> (from.jurisdiction == jurisdiction) != (to.jurisdiction == jurisdiction)
-                        && drawChance(random, from.jurisdiction == jurisdiction ? outboundShare : inboundShare));
-    }
-
-    private void cutLinks(int jurisdiction, int millis, BiPredicate<Machine, Machine> selector) {
-        List<Runnable> repairs = new ArrayList<>();
-        StringBuilder description = new StringBuilder("cut of");
-        for (Machine from : cluster.machines) {
-            for (Machine to : cluster.machines) {
-                boolean isUsed = from.jurisdiction == to.jurisdiction || !(from.hostsClient || to.hostsClient);
-                if (from != to && isUsed && selector.test(from, to)) {
-                    cluster.network.cutLink(from, to);
-                    repairs.add(() -> cluster.network.healLink(from, to));
-                    description.append(' ').append(from).append('>').append(to);
-                }
-            }
-        }
-        active.addFault(jurisdiction, description.toString(), millis, () -> repairs.forEach(Runnable::run));
     }
 
     private static boolean isInRegion(Machine machine, Machine member) {

@@ -27,6 +27,8 @@ enum FaultKind {
     BORDER_PARTITION,
     /** A jurisdiction's frames are delayed, lost, repeated and reordered. */
     NETWORK_NOISE,
+    /** The same on all borders only, so that the messages of a move overtake each other while both ends are healthy. */
+    BORDER_NOISE,
     WALL_CLOCK_STEP,
     /** All wall clocks advance by minutes, so that request ids expire. */
     TIME_JUMP,

@@ -7,6 +7,7 @@ final class InvariantViolation extends AssertionError {
     /** The property that a check protects. */
     enum Invariant {
         ONE_HOME,
+        ONE_LEADER,
         REPLICAS_AGREE,
         DURABILITY,
         RESIDENCY,

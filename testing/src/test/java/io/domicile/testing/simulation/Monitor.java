@@ -5,6 +5,7 @@ import static io.domicile.testing.simulation.Environment.require;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Requests;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.MoveStatus;
@@ -24,6 +25,7 @@ final class Monitor {
     private static final int REGION_BITS = 0b111;
 
     final ResidencyChecker residency;
+    final LeaderChecker leaders;
     private final Environment environment;
     private final ReceiptChecker receipts;
     private final List<Device> devices = new ArrayList<>();
@@ -32,7 +34,8 @@ final class Monitor {
     private final List<PlacementTracker.MoveListener> moveListeners = new ArrayList<>();
     private final Map<Integer, Integer> durableRegionsByWrite = new HashMap<>();
 
-    Monitor(Environment environment, List<Customer> customers) {
+    Monitor(Environment environment, Topology topology, List<Customer> customers) {
+        leaders = new LeaderChecker(topology);
         this.environment = environment;
         for (Customer customer : customers) {
             trackers.add(new PlacementTracker(environment, customer, moveListeners));

@@ -8,15 +8,17 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
-/** Reports the numbers of the writes that a log holds durably. */
+/** Reports each appended record, and the numbers of the writes that a log holds durably. */
 final class ObservedLog implements WriteAheadLog {
     private record PendingWrite(long position, int writeNumber) {}
 
     private final WriteAheadLog delegate;
+    private final Consumer<ByteString> appendObserver;
     private final IntConsumer durableWriteObserver;
     private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
 
-    ObservedLog(WriteAheadLog delegate, IntConsumer durableWriteObserver) {
+    ObservedLog(WriteAheadLog delegate, Consumer<ByteString> appendObserver, IntConsumer durableWriteObserver) {
+        this.appendObserver = appendObserver;
         this.delegate = delegate;
         this.durableWriteObserver = durableWriteObserver;
     }
@@ -31,6 +33,7 @@ final class ObservedLog implements WriteAheadLog {
 
     @Override
     public long append(ByteString record) {
+        appendObserver.accept(record);
         long position = delegate.append(record);
         Markers.visitWriteNumbers(
                 record.toString(StandardCharsets.ISO_8859_1),

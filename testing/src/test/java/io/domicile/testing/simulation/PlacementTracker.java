@@ -40,7 +40,7 @@ final class PlacementTracker {
         this.environment = environment;
         this.customer = customer;
         this.listeners = listeners;
-        Scenario.JURISDICTIONS.forEach(unused -> headersBySequence.add(new HashMap<>()));
+        Scenario.JURISDICTIONS.forEach(_ -> headersBySequence.add(new HashMap<>()));
         owner = customer.issuer();
         allowedMask = TrackedMove.getJurisdictionMask(owner);
     }

@@ -63,6 +63,10 @@ final class RequestGenerator {
         return (choice < 88 ? request.setTransaction(drawRead()) : request.setScan(drawScan())).build();
     }
 
+    Request drawLeaseRead() {
+        return customer.createRequest().setTransaction(drawRead()).build();
+    }
+
     /** Returns a write that has no condition. */
     Request createUnconditionalWrite() {
         return customer.createRequest()

@@ -100,7 +100,8 @@ final class ResidencyChecker implements PlacementTracker.MoveListener {
             for (Device device : devices) {
                 if (holdsForbiddenCopy(
                         device, customer, trackers.get(customer.index()).getAllowedMask())) {
-                    return device + " holds a marker of " + describeCustomer(customer);
+                    return device + " holds in " + device.listFilesWithMarker(customer) + " a marker of "
+                            + describeCustomer(customer);
                 }
             }
         }

@@ -33,6 +33,7 @@ final class SimulatedNetwork {
     private final Scenario scenario;
     private final SplittableRandom random;
     private final Link[][] links;
+    private final List<Noise> borderNoises = new ArrayList<>();
     private final List<List<Noise>> noisesByJurisdiction = new ArrayList<>();
 
     SimulatedNetwork(Environment environment, Scenario scenario, List<Machine> machines) {
@@ -48,7 +49,7 @@ final class SimulatedNetwork {
                 links[from.id][to.id] = new Link(latencyMicros * 1_000L);
             }
         }
-        Scenario.JURISDICTIONS.forEach(unused -> noisesByJurisdiction.add(new ArrayList<>()));
+        Scenario.JURISDICTIONS.forEach(_ -> noisesByJurisdiction.add(new ArrayList<>()));
     }
 
     /** Delivers a frame between nodes zero or more times. */
@@ -112,7 +113,18 @@ final class SimulatedNetwork {
         noisesByJurisdiction.get(jurisdiction).remove(noise);
     }
 
+    void addBorderNoise(Noise noise) {
+        borderNoises.add(noise);
+    }
+
+    void removeBorderNoise(Noise noise) {
+        borderNoises.remove(noise);
+    }
+
     private Noise findNoise(Machine from, Machine to) {
+        if (from.jurisdiction != to.jurisdiction && !borderNoises.isEmpty()) {
+            return borderNoises.getLast();
+        }
         List<Noise> noises = noisesByJurisdiction.get(from.jurisdiction);
         if (noises.isEmpty()) {
             noises = noisesByJurisdiction.get(to.jurisdiction);

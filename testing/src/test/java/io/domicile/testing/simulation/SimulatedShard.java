@@ -51,6 +51,7 @@ final class SimulatedShard implements Network {
         Monitor monitor = cluster.monitor;
         log = new ObservedLog(
                 SegmentedLog.open(openDirectory(getLogDirectory(index)), LogSettings.SIMULATION),
+                record -> monitor.leaders.observeLogRecord(machine, record),
                 writeNumber -> monitor.observeDurableWrite(machine, writeNumber));
         store = new ObservedStore(
                 SegmentStore.open(openDirectory("store-" + index), cluster.scenario.storeSettings()),
@@ -110,6 +111,7 @@ final class SimulatedShard implements Network {
     void receiveRequest(Request request, Consumer<Response> responder) {
         boolean[] answered = {false};
         unansweredCount++;
+        Consumer<Response> leaderCheck = cluster.monitor.leaders.createResponseCheck(machine, request);
         shard.receiveRequest(request, Role.ADMIN, response -> {
             require(
                     !answered[0] && response.getCallId() == request.getCallId(),
@@ -117,6 +119,7 @@ final class SimulatedShard implements Network {
                     () -> machine + " answers call " + request.getCallId() + " twice or with another call id");
             answered[0] = true;
             unansweredCount--;
+            leaderCheck.accept(response);
             cluster.monitor.checkResponse(machine, request, response);
             responder.accept(response);
         });

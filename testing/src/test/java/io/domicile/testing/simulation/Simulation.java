@@ -71,7 +71,7 @@ final class Simulation {
                 TraceLevel.EVENTS,
                 () -> customer + " has digest " + customer.digest() + " and partition "
                         + scenario.topology().getPartition(customer.digest())));
-        Cluster cluster = new Cluster(environment, scenario, new Monitor(environment, customers));
+        Cluster cluster = new Cluster(environment, scenario, new Monitor(environment, scenario.topology(), customers));
         Workload workload = new Workload(cluster, recorder, customers);
         FaultInjector faults = new FaultInjector(cluster);
         LivenessChecker liveness = new LivenessChecker(cluster, recorder, workload, customers);

@@ -52,6 +52,8 @@ final class Workload {
     }
 
     void start() {
+        cluster.monitor.leaders.addElectionListener(
+                jurisdiction -> scheduleAction(0, () -> readResidents(jurisdiction)));
         for (Customer customer : customers) {
             // A second creator races with the first, or finds that the customer has moved or been erased.
             scheduleAction(random.nextInt(1_500), () -> createCustomer(customer));
@@ -78,6 +80,17 @@ final class Workload {
                 .setCreateCustomer(
                         CreateCustomer.newBuilder().setCustomerId(customer.id()).setHome(drawHome()))
                 .build();
+    }
+
+    /** Reads from every client at once, since a deposed leader may be wrong for only a few milliseconds. */
+    private void readResidents(int jurisdiction) {
+        for (Customer customer : customers) {
+            if (cluster.monitor.getTracker(customer).getOwner() == jurisdiction) {
+                for (SimulatedClient client : cluster.listClients(jurisdiction)) {
+                    recorder.makeCall(client, customer, getGenerator(customer).drawLeaseRead(), _ -> {});
+                }
+            }
+        }
     }
 
     private int[] listIssuers() {

@@ -1,0 +1,103 @@
+package io.domicile.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.testing.simulation.Environment.TraceLevel;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.reflect.Constructor;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import javax.tools.ToolProvider;
+
+/** Compiles a class with a planted bug, and loads a separate copy of the simulator that uses it. */
+final class MutatedProduct extends ClassLoader {
+    private static final List<String> RELOADED_PACKAGES =
+            List.of("io.domicile.core.", "io.domicile.client.", "io.domicile.testing.simulation.");
+
+    /** Runs a seed, and returns the violated invariant's name, another failure's description, or an empty string. */
+    static final class SeedRunner implements LongFunction<String> {
+        @Override
+        public String apply(long seed) {
+            return switch (Simulation.runSeed(seed, TraceLevel.NONE, System.out).failure()) {
+                case null -> "";
+                case InvariantViolation violation -> violation.getInvariant().name();
+                case Throwable other -> other.toString();
+            };
+        }
+    }
+
+    private final Path classDirectory;
+
+    private MutatedProduct(Path classDirectory) {
+        super(MutatedProduct.class.getClassLoader());
+        this.classDirectory = classDirectory;
+    }
+
+    /** Returns a {@link SeedRunner} of the product with {@code bug}. It needs {@code workDirectory} while it runs. */
+    @SuppressWarnings("unchecked") // The reloaded class is a LongFunction<String>, but not this loader's SeedRunner.
+    static LongFunction<String> createSeedRunner(PlantedBug bug, Path workDirectory)
+            throws IOException, ReflectiveOperationException {
+        for (PlantedBug.Edit edit : bug.edits) {
+            compileEdit(edit, workDirectory);
+        }
+        Constructor<?> constructor = new MutatedProduct(workDirectory)
+                .loadClass(SeedRunner.class.getName())
+                .getDeclaredConstructor();
+        constructor.setAccessible(true);
+        return (LongFunction<String>) constructor.newInstance();
+    }
+
+    @Override
+    protected synchronized Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+        if (RELOADED_PACKAGES.stream().noneMatch(name::startsWith)) {
+            return super.loadClass(name, resolve);
+        }
+        Class<?> loaded = findLoadedClass(name);
+        return loaded != null ? loaded : findClass(name);
+    }
+
+    @Override
+    protected Class<?> findClass(String name) throws ClassNotFoundException {
+        String resource = name.replace('.', '/') + ".class";
+        Path mutatedFile = classDirectory.resolve(resource);
+        try (InputStream input =
+                Files.exists(mutatedFile) ? Files.newInputStream(mutatedFile) : getResourceAsStream(resource)) {
+            if (input == null) {
+                throw new ClassNotFoundException(name);
+            }
+            byte[] bytes = input.readAllBytes();
+            return defineClass(name, bytes, 0, bytes.length);
+        } catch (IOException e) {
+            throw new ClassNotFoundException(name, e);
+        }
+    }
+
+    private static void compileEdit(PlantedBug.Edit edit, Path workDirectory) throws IOException {
+        String module = edit.className().substring(0, edit.className().indexOf('.'));
+        Path sourceFile = Path.of(System.getProperty("domicile.home"), module, "src/main/java/io/domicile")
+                .resolve(edit.className().replace('.', '/') + ".java");
+        String[] parts = Files.readString(sourceFile).split(createPattern(edit.originalText()), -1);
+        assertThat(parts.length - 1)
+                .as("occurrences of '%s' in %s; update PlantedBug", edit.originalText(), sourceFile)
+                .isEqualTo(1);
+        Path mutatedFile = workDirectory.resolve(sourceFile.getFileName());
+        Files.writeString(mutatedFile, String.join(edit.replacementText(), parts));
+        ByteArrayOutputStream errors = new ByteArrayOutputStream();
+        int exitCode = ToolProvider.getSystemJavaCompiler()
+                .run(null, errors, errors, "-proc:none", "-d", workDirectory.toString(), mutatedFile.toString());
+        assertThat(exitCode).as("compiler output: %s", errors).isZero();
+    }
+
+    private static String createPattern(String text) {
+        return Arrays.stream(text.replace(" ", "").split(""))
+                .map(Pattern::quote)
+                .collect(Collectors.joining("\\s*"));
+    }
+}

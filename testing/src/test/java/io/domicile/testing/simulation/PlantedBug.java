@@ -1,0 +1,134 @@
+package io.domicile.testing.simulation;
+
+import io.domicile.testing.simulation.InvariantViolation.Invariant;
+import java.util.List;
+
+/** Edits of the product's source, each of which breaks a promise. Matching ignores differences in white space. */
+enum PlantedBug {
+    ACKNOWLEDGEMENT_BEFORE_SYNC("core.raft.Follower", "leader.sendWhenDurable(", "leader.send(", Invariant.DURABILITY),
+    COMMIT_IN_ONE_REGION(
+            "core.raft.Leader",
+            "computeQuorumValue(durableIndex, Replicator::getQuorumIndex)",
+            "durableIndex",
+            Invariant.DURABILITY),
+    /** A leader also steps down when its support lapses, which would hide the first edit. */
+    LEASE_WITHOUT_TERM(
+            List.of(
+                    new Edit(
+                            "core.raft.Follower",
+                            "reply.setTerm(group.state.getTerm())",
+                            "reply.setSupported(!group.isRecovering()).setTerm(claim.getTerm())"),
+                    new Edit(
+                            "core.raft.Leader",
+                            "nowMillis - lastSupportMillis > context.getSettings().supportMillis()",
+                            "false")),
+            Invariant.ONE_LEADER),
+    LEASE_WITHOUT_EXPIRY(
+            "core.raft.Leader",
+            "context.getNowMillis() < leaseUntilMillis && context.getWallMillis() < leaseUntilWallMillis",
+            "true",
+            Invariant.ONE_LEADER),
+    LEASE_IGNORES_SUSPENSION(
+            "core.raft.Leader", "context.getWallMillis() < leaseUntilWallMillis", "true", Invariant.ONE_LEADER),
+    VOTE_DURING_SUPPORT(
+            "core.raft.Election",
+            "group.getLeader() != null || group.follower.isSupporting()",
+            "false",
+            Invariant.ONE_LEADER),
+    VOTE_FROM_EMPTY_DISK(
+            "core.raft.Election",
+            "trustedVotes.set(replicaId, !recovering)",
+            "trustedVotes.set(replicaId)",
+            Invariant.ONE_HOME,
+            Invariant.HISTORY),
+    OLD_DISK_UNDETECTED(
+            "core.lease.Heartbeats", "peer.isStale(newSession, reply)", "false", Invariant.ONE_HOME, Invariant.HISTORY),
+    SERVICE_BEFORE_FIRST_COMMIT(
+            "core.raft.Leader",
+            "group.getCommitIndex() >= firstIndex && !succession.isInProgress()",
+            "!succession.isInProgress()",
+            Invariant.ONE_HOME,
+            Invariant.HISTORY),
+    SKIPPED_SEQUENCE_GAP(
+            "core.partition.Partition",
+            "(followsGap && !change.getClear())",
+            "false",
+            Invariant.ONE_HOME,
+            Invariant.HISTORY,
+            Invariant.REPLICAS_AGREE),
+    COPY_MISSES_CONCURRENT_WRITE(
+            "core.partition.Customers",
+            "export.observe(change.getMutationsList());",
+            "",
+            Invariant.HISTORY,
+            Invariant.REPLICAS_AGREE),
+    WRITE_DURING_FREEZE(
+            "core.request.CommandExecutor", "residence == Residence.RESIDENCE_FROZEN", "false", Invariant.ONE_HOME),
+    LATE_CHUNK_AFTER_ABORT(
+            "core.move.Destination",
+            "customer.getAppliedHeader().getGeneration() <= attempt",
+            "isStaging(customer.getPlacement()) && customer.getAppliedHeader().getGeneration() <= attempt",
+            Invariant.ERASURE,
+            Invariant.RESIDENCY),
+    DONE_WITH_HOLDER_DOWN(
+            "core.move.Settlement",
+            "HolderSet.isLive(holder) && findStatement(holder) == null",
+            "HolderSet.isLive(holder) && findStatement(holder) == null"
+                    + " && (holder.getNodeId() == context.getIdentity().nodeId()"
+                    + " || services.peers().get(holder.getNodeId()).isReachable())",
+            Invariant.ERASURE,
+            Invariant.RECEIPT),
+    DONE_BEFORE_EARLIER_MOVE(
+            "core.move.Settlement", "listEarlierMoves(customer, move).isEmpty()", "true", Invariant.ERASURE),
+    DONE_INSIDE_RESIDENCE_WINDOW(
+            "core.move.Eraser", "Limits.RESIDENCE_WINDOW_MILLIS * 11 / 10", "0", Invariant.RESIDENCY),
+    CHECKPOINT_INSTEAD_OF_PURGE("core.partition.Checkpointer", "store.purge(", "store.checkpoint(", Invariant.ERASURE),
+    VALUE_IN_LOG_LINE(
+            "core.request.TransactionEvaluator",
+            "mutations.add(record.build());",
+            "mutations.add(record.build());"
+                    + " org.slf4j.LoggerFactory.getLogger(getClass()).trace(\"{}\", record.getValue().toStringUtf8());",
+            Invariant.NO_CONTENTS_IN_LOGS),
+    IDEMPOTENCY_STATE_LEFT_BEHIND(
+            "core.move.Transfer",
+            "return chunk.build();",
+            "var kept = chunk.getMutationsList().stream().filter(each -> each.getExpiresAtMillis() == 0).toList();"
+                    + " return chunk.clearMutations().addAllMutations(kept).build();",
+            Invariant.HISTORY),
+    RETRY_APPLIED_TWICE(
+            "core.request.Deduplicator",
+            "createdAtMillis <= header.getLatestRequestMillis()",
+            "false",
+            Invariant.HISTORY),
+    FAILURE_FROM_UNCOMMITTED_STATE(
+            "core.partition.OwnedCustomer",
+            "if (pending == null) {",
+            "if (true) {",
+            Invariant.HISTORY,
+            Invariant.DURABILITY),
+    UNKNOWN_OUTCOME_REPORTED_AS_DEFINITE(
+            "client.internal.Call", "hasUnknownOutcome |= canChangeState();", "", Invariant.HISTORY),
+    CONFIRMATION_WITHOUT_EXPIRY(
+            "client.internal.Call", "nowNanos - residenceExpiryNanos < 0", "true", Invariant.RESIDENCY);
+
+    /**
+     * The replacement of a text that occurs once in a class.
+     *
+     * @param className the name after {@code io.domicile.}, which starts with the module
+     */
+    record Edit(String className, String originalText, String replacementText) {}
+
+    final List<Edit> edits;
+
+    /** The checks that count as catching the bug. */
+    final List<Invariant> expectedInvariants;
+
+    PlantedBug(String className, String originalText, String replacementText, Invariant... expectedInvariants) {
+        this(List.of(new Edit(className, originalText, replacementText)), expectedInvariants);
+    }
+
+    PlantedBug(List<Edit> edits, Invariant... expectedInvariants) {
+        this.edits = edits;
+        this.expectedInvariants = List.of(expectedInvariants);
+    }
+}
