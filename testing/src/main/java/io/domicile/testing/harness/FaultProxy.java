@@ -7,6 +7,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
@@ -21,6 +22,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.util.NetUtil;
 import java.io.File;
 import java.net.InetSocketAddress;
@@ -57,10 +59,7 @@ final class FaultProxy implements AutoCloseable {
     /** Creates a proxy for connections between the holders of {@code allCredentials}. */
     FaultProxy(List<Credentials> allCredentials, MarkerListener listener) throws SSLException {
         this.listener = listener;
-        List<X509Certificate> authorities = allCredentials.stream()
-                .flatMap(credentials -> Credentials.readCertificates(credentials.caFile()).stream())
-                .distinct()
-                .toList();
+        // Both ends verify the certificates that the proxy presents. Verifying theirs too would only cost CPU time.
         for (Credentials credentials : allCredentials) {
             File certificateFile = credentials.certificateFile().toFile();
             File keyFile = credentials.keyFile().toFile();
@@ -69,7 +68,7 @@ final class FaultProxy implements AutoCloseable {
                     SslContextBuilder.forServer(certificateFile, keyFile)
                             .clientAuth(ClientAuth.REQUIRE)
                             .sslProvider(SslProvider.OPENSSL)
-                            .trustManager(authorities)
+                            .trustManager(InsecureTrustManagerFactory.INSTANCE)
                             .build());
             clientContexts.put(
                     credentials.identity(),
@@ -77,23 +76,22 @@ final class FaultProxy implements AutoCloseable {
                             .keyManager(certificateFile, keyFile)
                             .endpointIdentificationAlgorithm(null)
                             .sslProvider(SslProvider.OPENSSL)
-                            .trustManager(authorities)
+                            .trustManager(InsecureTrustManagerFactory.INSTANCE)
                             .build());
         }
     }
 
     /** Forwards {@code listenPort} (0 for any) to {@code nodePort}, and returns the bound port. */
     int addRoute(Identity node, int listenPort, int nodePort) {
-        SslContext context = Objects.requireNonNull(serverContexts.get(node));
         Channel serverChannel = new ServerBootstrap()
                 .group(loop)
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.AUTO_READ, false)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        channel.pipeline()
-                                .addLast(context.newHandler(channel.alloc()), new HandshakeHandler(node, nodePort));
+                        connectNode(channel, node, nodePort);
                     }
                 })
                 .bind(NetUtil.LOCALHOST4, listenPort)
@@ -123,6 +121,30 @@ final class FaultProxy implements AutoCloseable {
                 .syncUninterruptibly();
     }
 
+    /** If the node is down, the initiator learns it before any TLS handshake, unless a fault hides the whole region. */
+    private void connectNode(Channel initiatorChannel, Identity node, int nodePort) {
+        ChannelFuture connecting = new Bootstrap()
+                .group(loop)
+                .channel(EpollSocketChannel.class)
+                .handler(new ClosingHandler())
+                .connect(NetUtil.LOCALHOST4, nodePort);
+        connecting.addListener(_ -> {
+            boolean isRefusalLost = faults.stream()
+                    .anyMatch(fault -> clientContexts.keySet().stream()
+                            .allMatch(receiver -> fault.links().test(node, receiver)));
+            if (!connecting.isSuccess() && !isRefusalLost) {
+                initiatorChannel.close();
+                return;
+            }
+            initiatorChannel
+                    .pipeline()
+                    .addLast(
+                            Objects.requireNonNull(serverContexts.get(node)).newHandler(initiatorChannel.alloc()),
+                            new HandshakeHandler(node, connecting.channel()));
+            initiatorChannel.config().setAutoRead(true);
+        });
+    }
+
     private ProxyStream createStream(Identity sender, Identity receiver, Channel output) {
         ProxyStream stream = new ProxyStream(sender, receiver, output, faults, listener);
         streams.add(stream);
@@ -130,14 +152,22 @@ final class FaultProxy implements AutoCloseable {
         return stream;
     }
 
-    /** Connects to the node once the initiator's certificate is known. */
-    private final class HandshakeHandler extends ChannelInboundHandlerAdapter {
-        private final Identity node;
-        private final int nodePort;
+    /** Closes its channel on an error, since resets are routine here. */
+    private static class ClosingHandler extends ChannelInboundHandlerAdapter {
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            context.close();
+        }
+    }
 
-        HandshakeHandler(Identity node, int nodePort) {
+    /** Starts TLS with the node once the initiator's certificate is known. */
+    private final class HandshakeHandler extends ClosingHandler {
+        private final Identity node;
+        private final Channel nodeChannel;
+
+        HandshakeHandler(Identity node, Channel nodeChannel) {
             this.node = node;
-            this.nodePort = nodePort;
+            this.nodeChannel = nodeChannel;
         }
 
         @Override
@@ -150,27 +180,23 @@ final class FaultProxy implements AutoCloseable {
                     .engine()
                     .getSession()
                     .getPeerCertificates()[0]);
-            SslHandler tls =
-                    Objects.requireNonNull(clientContexts.get(initiator)).newHandler(context.alloc());
-            // A paused node completes the handshake late, and a timeout would reset the initiator's connection.
-            tls.setHandshakeTimeoutMillis(0);
-            Channel nodeChannel = new Bootstrap()
-                    .group(loop)
-                    .channel(EpollSocketChannel.class)
-                    .handler(tls)
-                    .connect(NetUtil.LOCALHOST4, nodePort)
-                    .channel();
             ProxyStream toNode = createStream(initiator, node, nodeChannel);
             ProxyStream toInitiator = createStream(node, initiator, context.channel());
-            nodeChannel.pipeline().addLast(new StreamHandler(toInitiator, toNode));
+            if (nodeChannel.isActive()) {
+                SslHandler tls =
+                        Objects.requireNonNull(clientContexts.get(initiator)).newHandler(context.alloc());
+                // A paused node completes the handshake late, and a timeout would reset the initiator's connection.
+                tls.setHandshakeTimeoutMillis(0);
+                nodeChannel.pipeline().addLast(tls, new StreamHandler(toInitiator, toNode));
+            }
             nodeChannel.closeFuture().addListener(_ -> toInitiator.closeInput());
             context.channel().closeFuture().addListener(_ -> toNode.closeInput());
             context.pipeline().replace(this, null, new StreamHandler(toNode, toInitiator));
         }
 
         @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            context.close();
+        public void channelInactive(ChannelHandlerContext context) {
+            nodeChannel.close();
         }
     }
 
@@ -187,11 +213,6 @@ final class FaultProxy implements AutoCloseable {
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
             inbound.receiveBytes(bytes);
-        }
-
-        @Override
-        public void channelActive(ChannelHandlerContext context) {
-            outbound.forwardBytes();
         }
 
         @Override
