@@ -14,13 +14,13 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Acts as the operator of one jurisdiction: it replaces and damages disks, restarts nodes and awaits recovery. */
 final class NodeSupervisor {
+    private static final int MAX_ERROR_CHARS = 2000;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(60);
 
@@ -154,18 +154,28 @@ final class NodeSupervisor {
             if (node.pid() != null || !processes.listNodeNames(target).contains(node.name())) {
                 continue;
             }
-            if (Objects.equals(node.name(), corruptedNode)) {
+            String lastError = readLastError(node);
+            if (node.name().equals(corruptedNode) && lastError.contains("Corrupt")) {
                 log.incrementCounter("exits_after_corruption");
             } else {
                 log.reportViolation(
                         Check.PROCESS_EXIT,
-                        "%s exited; see the logs in %s. Its output: %s"
+                        "%s exited; see the logs in %s. Last error: %s. Output: %s"
                                 .formatted(
                                         node.name(),
                                         node.directory(),
+                                        lastError,
                                         Files.readString(node.directory().resolve("output.log"))));
             }
             startNodes(node.name());
         }
+    }
+
+    private static String readLastError(LocalStatus.Node node) throws IOException {
+        String serverLog = Files.readString(node.directory().resolve("server.log"));
+        int offset = serverLog.lastIndexOf(" ERROR ");
+        return offset < 0
+                ? "none"
+                : serverLog.substring(offset, Math.min(serverLog.length(), offset + MAX_ERROR_CHARS));
     }
 }

@@ -20,10 +20,9 @@ class FaultHarnessIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     private Path directory;
 
-    private final RunLog log = new RunLog(System.out::println);
-
     @Test
     void keepsPromisesUnderEveryKindOfFault() throws Exception {
+        RunLog log = new RunLog(System.out::println);
         new FaultTest(new FaultTest.Settings(SEED, Duration.ofSeconds(30), CUSTOMER_COUNT, 1, directory), log)
                 .runTest();
 
@@ -44,6 +43,7 @@ class FaultHarnessIT {
     /** Runs only one jurisdiction, and withholds from the harness what a correct run would tell it. */
     @Test
     void reportsUndeclaredContentsUndeclaredExitAndMissingRecovery() throws Exception {
+        RunLog log = new RunLog(_ -> {});
         AllowedSets allowedSets = new AllowedSets();
         try (ProxiedCluster cluster =
                 ProxiedCluster.create(directory, 1, new TrafficChecker(allowedSets, log), log::printEvent)) {
@@ -54,21 +54,21 @@ class FaultHarnessIT {
                 NodeSupervisor supervisor = new NodeSupervisor(processes, client, fileChecker, directory, log);
                 assertThat(supervisor.waitForRecovery(FaultTest.RECOVERY_TIMEOUT))
                         .isTrue();
-                assertThat(listFailedChecks()).isEmpty();
+                assertThat(listFailedChecks(log)).isEmpty();
 
                 client.asBlocking().createCustomer(new TestCustomer(0, "eu").getId(), "eu-1");
                 fileChecker.checkJurisdiction("eu");
-                assertThat(listFailedChecks()).containsExactly(Check.TRAFFIC_RESIDENCY, Check.FILE_RESIDENCY);
+                assertThat(listFailedChecks(log)).containsExactly(Check.TRAFFIC_RESIDENCY, Check.FILE_RESIDENCY);
 
                 processes.kill("eu-2");
                 processes.pause("eu-3");
                 assertThat(supervisor.waitForRecovery(Duration.ZERO)).isFalse();
-                assertThat(listFailedChecks()).contains(Check.PROCESS_EXIT, Check.LIVENESS);
+                assertThat(listFailedChecks(log)).contains(Check.PROCESS_EXIT, Check.LIVENESS);
             }
         }
     }
 
-    private List<Check> listFailedChecks() {
+    private static List<Check> listFailedChecks(RunLog log) {
         return log.listViolations().stream()
                 .map(RunLog.Violation::check)
                 .distinct()
