@@ -8,3 +8,10 @@ Seeds are those of the commit before each fix. Any later change of the product o
 | After a crash between a store checkpoint and the log's truncation, replay loaded entries whose tombstone the store already had. Applying the tombstone again scrubs nothing, and the next checkpoint copied the entries into the new log segment. | **Contents stayed on disk after `done` and `aborted`**, under a signed statement. | Simulator, byte search at the end of a move: 2 of 12,000 seeds (5189, 11535) | Replayed entries are checked against the tombstones at start. |
 | The watermark advanced to the lower of the leader's and the client's clock. When both were minutes ahead it never came back. The HTTP gateway shares the leader's clock, so one wrong machine was enough. | The customer refused every write until real time caught up. | Simulator, liveness: 2 of 12,000 seeds (3889, 11433) | The reachable followers' clocks bound it too. |
 | One lost frame restarted the copy of a customer from its first chunk. | A customer of 200 chunks never finished a merge on a link that lost 2% of its frames. | Simulator, liveness: 3 of 12,000 seeds (2016, 8349, 9025) | The receiver repeats a continuation, and the sender repeats its last reply. |
+
+## The benchmark's marker search named the wrong customer
+
+One `bank-steady` run reported a `foreign_copy` in a write-ahead log segment. The directory was already deleted, so the
+cause is inferred: a sector header can cut a marker after 11 of its 12 bytes, and the header's first byte is a valid digit
+one time in eight, which yields the marker of a neighbouring customer. Markers now end in two check digits. A whole marker
+is found exactly as before.

@@ -11,9 +11,9 @@ import java.util.Arrays;
 /**
  * Derives all contents of a run from its seed, so that a check needs no stored copy.
  *
- * <p>A customer's <i>marker</i> is 6 characters that name the run, then the customer's index in 6 base-32 digits. It is
- * part of the customer's id, idempotency keys, ledger keys and values. A value is the marker, a 4-byte write id, and
- * pseudorandom bytes that depend on the customer, the record and the write id.
+ * <p>A customer's <i>marker</i> is 4 characters that name the run, the customer's index in 6 base-32 digits, and 2 check
+ * digits. It is part of the customer's id, idempotency keys, ledger keys and values. A value is the marker, a 4-byte
+ * write id, and pseudorandom bytes that depend on the customer, the record and the write id.
  */
 public final class ContentGenerator {
     public static final int MARKER_BYTES = 12;
@@ -21,7 +21,11 @@ public final class ContentGenerator {
     /** The result of {@link #parseWriteId} and {@link #parseMarker} for bytes that this run did not generate. */
     public static final int INVALID = -1;
 
-    private static final int RUN_ID_BYTES = 6;
+    private static final int RUN_ID_BYTES = 4;
+
+    /** Two check digits. A log sector's header can cut a marker, and the rest must not name another customer. */
+    private static final int CHECK_MODULUS = 1 << 10;
+
     private static final String RUN_ID_ALPHABET = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
     private static final int INDEX_RADIX = 32;
     private static final long GOLDEN_GAMMA = 0x9E37_79B9_7F4A_7C15L;
@@ -55,16 +59,17 @@ public final class ContentGenerator {
         if (bytes[offset] != runId[0] || !Arrays.equals(bytes, offset, offset + RUN_ID_BYTES, runId, 0, RUN_ID_BYTES)) {
             return INVALID;
         }
-        int customerIndex = 0;
+        long number = 0;
         for (int position = RUN_ID_BYTES; position < MARKER_BYTES; position++) {
             int character = bytes[offset + position];
             int digit = Character.digit(character, INDEX_RADIX);
             if (digit < 0 || Character.forDigit(digit, INDEX_RADIX) != character) {
                 return INVALID;
             }
-            customerIndex = customerIndex * INDEX_RADIX + digit;
+            number = number * INDEX_RADIX + digit;
         }
-        return customerIndex;
+        int customerIndex = (int) (number / CHECK_MODULUS);
+        return number == appendCheckDigits(customerIndex) ? customerIndex : INVALID;
     }
 
     public byte[] createValue(int customerIndex, int slot, int writeId, Distribution sizes) {
@@ -102,11 +107,16 @@ public final class ContentGenerator {
 
     private void writeMarker(byte[] target, int customerIndex) {
         System.arraycopy(runId, 0, target, 0, RUN_ID_BYTES);
-        int remainder = customerIndex;
+        long remainder = appendCheckDigits(customerIndex);
         for (int position = MARKER_BYTES - 1; position >= RUN_ID_BYTES; position--) {
-            target[position] = (byte) Character.forDigit(remainder % INDEX_RADIX, INDEX_RADIX);
+            target[position] = (byte) Character.forDigit((int) (remainder % INDEX_RADIX), INDEX_RADIX);
             remainder /= INDEX_RADIX;
         }
+    }
+
+    private static long appendCheckDigits(int customerIndex) {
+        return (long) customerIndex * CHECK_MODULUS
+                + Math.floorMod(mixBits(customerIndex + GOLDEN_GAMMA), CHECK_MODULUS);
     }
 
     /** Returns element {@code index} of a SplitMix64 sequence. The JDK's generators offer no random access. */
