@@ -1,5 +1,6 @@
 package io.domicile.cli;
 
+import io.domicile.cli.operator.RegionCommand;
 import io.domicile.cli.bench.BenchCommand;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
@@ -112,6 +113,7 @@ public final class Main {
                 new ExportCommand(console),
                 new StatusCommand(console),
                 new NodeCommand(console),
+                new RegionCommand(console),
                 new DiskCommand(console),
                 new MoveCommand(console),
                 new ReceiptCommand(console),

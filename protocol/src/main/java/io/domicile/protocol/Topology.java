@@ -184,6 +184,14 @@ public record Topology(
                 .toList();
     }
 
+    /** Counts the partitions in which the node has the oldest listed replica of its region, which is the voter. */
+    public int countVotingReplicas(int nodeId) {
+        Location location = locateNode(nodeId);
+        return (int) listPartitions(nodeId).stream()
+                .filter(partition -> getReplica(location.jurisdiction(), partition, location.regionIndex()).id() == nodeId)
+                .count();
+    }
+
     public List<Location> listRegions() {
         List<Location> locations = new ArrayList<>();
         for (Jurisdiction jurisdiction : jurisdictions) {

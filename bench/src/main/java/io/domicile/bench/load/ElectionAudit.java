@@ -1,5 +1,6 @@
 package io.domicile.bench.load;
 
+import java.util.Optional;
 import io.domicile.bench.report.BenchReport;
 import io.domicile.client.ShardReport;
 import io.domicile.protocol.wire.ShardStatus;
@@ -18,12 +19,20 @@ final class ElectionAudit {
         intervalStarts.put(jurisdiction, reports);
     }
 
-    /** Ends the jurisdiction's interval, if one is open. Both lists of reports name the shards in the same order. */
+    /** Ends the jurisdiction's interval, if one is open. A shard that joined during it counts from 0. */
     synchronized void closeInterval(int jurisdiction, List<ShardReport> reports) {
         List<ShardReport> starts = intervalStarts.remove(jurisdiction);
-        for (int index = 0; starts != null && index < starts.size(); index++) {
-            ShardStatus before = starts.get(index).status().orElse(null);
-            ShardStatus after = reports.get(index).status().orElse(null);
+        if (starts == null) {
+            return;
+        }
+        for (ShardReport end : reports) {
+            ShardStatus before = starts.stream()
+                    .filter(start -> start.nodeName().equals(end.nodeName()) && start.shardIndex() == end.shardIndex())
+                    .map(ShardReport::status)
+                    .findFirst()
+                    .orElse(Optional.of(ShardStatus.getDefaultInstance()))
+                    .orElse(null);
+            ShardStatus after = end.status().orElse(null);
             if (before == null || after == null) {
                 unreachableShardCount++;
             } else {

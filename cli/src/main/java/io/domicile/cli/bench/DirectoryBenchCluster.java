@@ -21,7 +21,7 @@ public record DirectoryBenchCluster(
         ClusterDirectory directory, @Nullable LocalCluster local) implements BenchCluster {
     @Override
     public Topology getTopology() {
-        return directory.topology();
+        return (local == null ? directory : local.getDirectory()).topology();
     }
 
     @Override

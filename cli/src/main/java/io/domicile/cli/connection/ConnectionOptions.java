@@ -2,6 +2,7 @@ package io.domicile.cli.connection;
 
 import static io.domicile.cli.console.CommandException.requireArgument;
 
+import java.util.Optional;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.deploy.ClusterDirectory;
 import io.domicile.cli.deploy.CredentialFiles;
@@ -78,11 +79,10 @@ public final class ConnectionOptions {
 
     /** Like {@link #connect(Role)}, with further settings for each client. */
     public Router connect(Role role, UnaryOperator<ClientBuilder> configure) {
-        // An option on the command line overrides the environment variable of the other way to connect.
-        boolean useEndpoints = root == null || (endpoints != null && !isOnCommandLine("--dir"));
-        if (root != null && !useEndpoints) {
+        ClusterDirectory directory = findDirectory().orElse(null);
+        if (directory != null) {
             requireAbsent(List.of("--endpoints", "--ca", "--cert", "--key"), "--dir");
-            return Router.connectDirectory(ClusterDirectory.open(root), region, role, configure);
+            return Router.connectDirectory(directory, region, role, configure);
         }
         if (endpoints == null || caFile == null || certFile == null || keyFile == null) {
             throw CommandException.createInvalidArgument(
@@ -93,6 +93,14 @@ public final class ConnectionOptions {
                 Arrays.stream(endpoints.split(",", -1)).map(String::strip).toList();
         ClientBuilder builder = new CredentialFiles(caFile, certFile, keyFile).createClientBuilder(endpointList);
         return Router.wrapClient(configure.apply(builder).build());
+    }
+
+    /** Returns the cluster directory, unless the command connects by endpoints. */
+    public Optional<ClusterDirectory> findDirectory() {
+        // An option on the command line overrides the environment variable of the other way to connect.
+        return root == null || (endpoints != null && !isOnCommandLine("--dir"))
+                ? Optional.empty()
+                : Optional.of(ClusterDirectory.open(root));
     }
 
     private void requireAbsent(List<String> options, String reason) {

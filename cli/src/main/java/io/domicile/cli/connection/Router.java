@@ -1,5 +1,6 @@
 package io.domicile.cli.connection;
 
+import io.domicile.core.catalog.MapEdits;
 import io.domicile.cli.deploy.ClusterDirectory;
 import io.domicile.client.BlockingClient;
 import io.domicile.client.ClientBuilder;
@@ -73,8 +74,23 @@ public final class Router implements AutoCloseable {
         return router;
     }
 
+    /** Returns the newest maps that the open clients know. */
     public Topology getTopology() {
-        return topology;
+        Topology merged = topology;
+        for (DomicileClient client : clients.values()) {
+            merged = merged.withJurisdiction(client.getTopology().findJurisdiction(client.getJurisdiction()).orElseThrow());
+        }
+        return merged;
+    }
+
+    /** Finds a node by name, asking the jurisdictions if it is newer than the known maps. */
+    public Topology.Node findNode(String name) {
+        for (String jurisdiction : jurisdictions) {
+            if (getTopology().findNode(name).isEmpty()) {
+                getClient(jurisdiction);
+            }
+        }
+        return MapEdits.requireNode(getTopology(), name);
     }
 
     /** Returns the jurisdictions that an operator command covers: the entry region's, or else all. */
@@ -130,7 +146,7 @@ public final class Router implements AutoCloseable {
 
     /** Returns the jurisdiction of {@code region}, or fails with {@code invalid_argument}. */
     public String getJurisdictionOfRegion(String region) {
-        return ClusterDirectory.locateRegion(topology, region).jurisdiction().name();
+        return ClusterDirectory.locateRegion(getTopology(), region).jurisdiction().name();
     }
 
     /** Returns the jurisdiction that starts {@code customerId}, or the empty string. */

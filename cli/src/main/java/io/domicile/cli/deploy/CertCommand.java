@@ -2,6 +2,8 @@ package io.domicile.cli.deploy;
 
 import static io.domicile.cli.console.CommandException.requireArgument;
 
+import io.domicile.cli.console.Table;
+import picocli.CommandLine.Parameters;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.protocol.Role;
@@ -21,7 +23,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code cert} commands. */
-@Command(name = "cert", description = "Issue certificates.")
+@Command(name = "cert", description = "Issue and renew certificates.")
 public final class CertCommand {
     private static final int MAX_VALIDITY_DAYS = 3650;
 
@@ -29,10 +31,28 @@ public final class CertCommand {
 
     private record Result(String subject, String expiresAt, Path ca, Path cert, Path key) {}
 
-    static final class IssueOptions {
+    private record Renewals(List<CertificateRenewer.Renewal> certificates) {}
+
+    static class AuthorityOptions {
         @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The cluster directory.")
         Path root;
 
+        @Option(
+                names = "--days",
+                paramLabel = "N",
+                defaultValue = "730",
+                description = "Validity. Default: ${DEFAULT-VALUE}.")
+        int validityDays;
+
+        Duration getValidity() {
+            requireArgument(
+                    validityDays >= 1 && validityDays <= MAX_VALIDITY_DAYS,
+                    "--days must be from 1 to %d, not %d".formatted(MAX_VALIDITY_DAYS, validityDays));
+            return Duration.ofDays(validityDays);
+        }
+    }
+
+    static final class IssueOptions extends AuthorityOptions {
         @Option(names = "--role", required = true, paramLabel = "ROLE", description = "app, admin or node.")
         Role role;
 
@@ -54,13 +74,6 @@ public final class CertCommand {
         List<String> hosts = new ArrayList<>();
 
         @Option(
-                names = "--days",
-                paramLabel = "N",
-                defaultValue = "730",
-                description = "Validity. Default: ${DEFAULT-VALUE}.")
-        int validityDays;
-
-        @Option(
                 names = "--out",
                 paramLabel = "DIR",
                 defaultValue = ".",
@@ -77,9 +90,7 @@ public final class CertCommand {
         requireArgument(
                 options.name.matches("[A-Za-z0-9][A-Za-z0-9@._-]{0,63}") && !options.name.equals("ca"),
                 "--name must be 1 to 64 letters, digits and '@._-', start with a letter or digit, and not be 'ca'");
-        requireArgument(
-                options.validityDays >= 1 && options.validityDays <= MAX_VALIDITY_DAYS,
-                "--days must be from 1 to %d, not %d".formatted(MAX_VALIDITY_DAYS, options.validityDays));
+        Duration validity = options.getValidity();
         ClusterDirectory directory = ClusterDirectory.open(options.root);
         Topology.Location location = locateSubject(directory, options);
         CertificateAuthority authority =
@@ -96,7 +107,6 @@ public final class CertCommand {
                 files.ca() + " is the certificate of another authority; choose another --out");
 
         String region = location.getRegion().name();
-        Duration validity = Duration.ofDays(options.validityDays);
         Credential credential = options.role == Role.NODE
                 ? authority.issueNodeCredential(region, options.name, listHosts(directory, options), validity)
                 : authority.issueUserCredential(region, options.role, options.name, validity);
@@ -108,6 +118,25 @@ public final class CertCommand {
                 new Result(credential.toString(), expiresAt, files.ca(), files.cert(), files.key()),
                 () -> "Issued %s, valid until %s.\n  --ca %s --cert %s --key %s"
                         .formatted(credential, expiresAt, files.ca(), files.cert(), files.key()));
+    }
+
+    @Command(name = "renew", description = "Replace certificates by ones with the same key and a new expiry date.")
+    void renewCertificates(
+            @Mixin AuthorityOptions options,
+            @Parameters(
+                            paramLabel = "FILE",
+                            arity = "0..*",
+                            description = "Default: all node and client certificates in the cluster directory.")
+                    @Nullable List<Path> files)
+            throws IOException {
+        CertificateRenewer renewer = new CertificateRenewer(ClusterDirectory.open(options.root));
+        List<CertificateRenewer.Renewal> renewals =
+                renewer.renewCertificates(files == null ? renewer.listCertificateFiles() : files, options.getValidity());
+        Table table = new Table("NAME", "VALID UNTIL", "FILE");
+        renewals.forEach(renewal -> table.addRow(renewal.name(), renewal.expiresAt(), renewal.cert()));
+        console.printResult(
+                new Renewals(renewals),
+                () -> table + "\n\nCopy each file to where it is used. A running node reloads its certificate.");
     }
 
     private static Topology.Location locateSubject(ClusterDirectory directory, IssueOptions options) {

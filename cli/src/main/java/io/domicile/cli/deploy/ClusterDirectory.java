@@ -1,5 +1,6 @@
 package io.domicile.cli.deploy;
 
+import io.domicile.cli.console.DirectoryLock;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.CommandFiles;
 import io.domicile.client.ClientBuilder;
@@ -17,8 +18,9 @@ import java.util.Locale;
  * The directory that {@code init} and {@code local start} create.
  *
  * <pre>
- * cluster.json                  the topology; written last, so it marks a complete directory
+ * cluster.json                  the topology as of the last change of nodes; written last, so it marks a complete directory
  * authorities/JURISDICTION/     ca.pem, ca.key
+ * authorities/cluster.secret    copied to every new node
  * credentials/REGION/           ca.pem, app.pem, app.key, admin.pem, admin.key
  * nodes/NODE/                   node.json and every file that it names
  * </pre>
@@ -41,6 +43,24 @@ public record ClusterDirectory(Path root, Topology topology) {
         CommandException.requireArgument(
                 exists(root), "directory " + root + " holds no cluster; 'local start' or 'init' creates one");
         return new ClusterDirectory(root, CommandFiles.readJson(root.resolve(TOPOLOGY_FILE), Topology.class));
+    }
+
+    /** Adds the maps of {@code update} that are newer to {@code cluster.json}, and returns the result. */
+    public ClusterDirectory saveTopology(Topology update) throws IOException {
+        DirectoryLock.runExclusively(
+                root,
+                () -> CommandFiles.writeJson(
+                        root.resolve(TOPOLOGY_FILE), open(root).withTopology(update).topology()));
+        return open(root);
+    }
+
+    /** Returns this directory with the maps of {@code update} that are newer. It writes nothing. */
+    public ClusterDirectory withTopology(Topology update) {
+        Topology merged = topology;
+        for (Topology.Jurisdiction map : update.jurisdictions()) {
+            merged = merged.withJurisdiction(map);
+        }
+        return new ClusterDirectory(root, merged);
     }
 
     public Path getNodeDirectory(Topology.Node node) {
@@ -79,6 +99,7 @@ public record ClusterDirectory(Path root, Topology topology) {
     public ClientBuilder createClientBuilder(String region, Role role) {
         List<String> endpoints = locateRegion(region).jurisdiction().regions().stream()
                 .flatMap(each -> each.nodes().stream())
+                .filter(node -> node.state() != Topology.NodeState.REMOVED)
                 .map(node -> NetUtil.toSocketAddressString(node.host(), node.port()))
                 .toList();
         return getCredentialFiles(region, role).createClientBuilder(endpoints);
@@ -94,6 +115,10 @@ public record ClusterDirectory(Path root, Topology topology) {
 
     Path getAuthorityKeyFile(String jurisdiction) {
         return getAuthorityDirectory(jurisdiction).resolve("ca.key");
+    }
+
+    Path getSecretFile() {
+        return root.resolve(AUTHORITIES).resolve("cluster.secret");
     }
 
     Path getCredentialDirectory(String region) {

@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the files of a new {@link ClusterDirectory}. */
+/** Writes the files of a new {@link ClusterDirectory}, and those of nodes and regions that are added later. */
 public final class ClusterProvisioner {
     private static final int SECRET_BYTES = 32;
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -35,11 +35,9 @@ public final class ClusterProvisioner {
     private final ClusterDirectory directory;
     private final int memoryMib;
     private final @Nullable Path logFile;
-    private final Map<String, CertificateAuthority> authorities = new TreeMap<>();
-    private final byte[] clusterSecret = new byte[SECRET_BYTES];
 
     /**
-     * Creates a provisioner for one call of {@link #provision}.
+     * Creates a provisioner for the topology of {@code directory}.
      *
      * @param memoryMib the store memory of each node
      * @param logFile relative to a node's directory; null to log to standard error
@@ -48,7 +46,6 @@ public final class ClusterProvisioner {
         this.directory = directory;
         this.memoryMib = memoryMib;
         this.logFile = logFile;
-        RANDOM.nextBytes(clusterSecret);
     }
 
     /** Returns the names under which callers may reach {@code node}. */
@@ -79,29 +76,52 @@ public final class ClusterProvisioner {
         }
     }
 
+    /** Fails unless the files from which a node of {@code jurisdiction} is provisioned can be read. */
+    public void requireAuthority(String jurisdiction) throws IOException {
+        directory.readAuthority(jurisdiction);
+        Files.readString(directory.getSecretFile());
+    }
+
+    /** Writes what is missing for a node that joins a running cluster, so an interrupted call can be repeated. */
+    public void provisionAddedNode(Topology.Node node) throws IOException {
+        Topology.Location location = directory.topology().locateNode(node.id());
+        CertificateAuthority authority =
+                directory.readAuthority(location.jurisdiction().name());
+        String region = location.getRegion().name();
+        if (!Files.exists(directory.getCredentialFiles(region, Role.ADMIN).key())) {
+            writeUserCredentials(region, authority);
+        }
+        if (!Files.exists(directory.getNodeDirectory(node).resolve(ClusterDirectory.TOPOLOGY_FILE))) {
+            writeNode(location, node, authority);
+        }
+    }
+
     private void writeFiles(ProgressThrottle progress) throws IOException {
         Topology topology = directory.topology();
+        byte[] clusterSecret = new byte[SECRET_BYTES];
+        RANDOM.nextBytes(clusterSecret);
+        writeSecret(directory.getSecretFile(), HexFormat.of().formatHex(clusterSecret) + "\n");
         for (Topology.Jurisdiction jurisdiction : topology.jurisdictions()) {
             String name = jurisdiction.name();
             CertificateAuthority authority = CertificateAuthority.create(topology.clusterId(), name);
             Files.createDirectory(directory.getAuthorityDirectory(name));
             authority.write(directory.getAuthorityCertificateFile(name), directory.getAuthorityKeyFile(name));
-            authorities.put(name, authority);
         }
         for (Topology.Location location : topology.listRegions()) {
             CertificateAuthority authority =
-                    authorities.get(location.jurisdiction().name());
-            writeUserCredentials(location.getRegion().name(), Objects.requireNonNull(authority));
+                    directory.readAuthority(location.jurisdiction().name());
+            writeUserCredentials(location.getRegion().name(), authority);
             for (Topology.Node node : location.getRegion().nodes()) {
                 progress.reportProgress(() -> "writing the directory of node " + node.name());
                 writeNode(location, node, authority);
+                new FirstStart(directory.getConfigFile(node)).createMarker();
             }
         }
         CommandFiles.writeJson(directory.root().resolve(ClusterDirectory.TOPOLOGY_FILE), topology);
     }
 
     private void writeUserCredentials(String region, CertificateAuthority authority) throws IOException {
-        Files.createDirectory(directory.getCredentialDirectory(region));
+        Files.createDirectories(directory.getCredentialDirectory(region));
         for (Role role : List.of(Role.APP, Role.ADMIN)) {
             String userName = role.name().toLowerCase(Locale.ROOT) + "-" + region;
             directory
@@ -115,14 +135,15 @@ public final class ClusterProvisioner {
 
     private void writeNode(Topology.Location location, Topology.Node node, CertificateAuthority authority)
             throws IOException {
-        Path nodeDirectory = Files.createDirectory(directory.getNodeDirectory(node));
+        Path nodeDirectory = Files.createDirectories(directory.getNodeDirectory(node));
         Map<String, Path> foreignCaFiles = new TreeMap<>();
-        for (Map.Entry<String, CertificateAuthority> entry : authorities.entrySet()) {
-            if (!entry.getKey().equals(location.jurisdiction().name())) {
-                Path file = Path.of("ca-" + entry.getKey() + ".pem");
+        for (Topology.Jurisdiction jurisdiction : directory.topology().jurisdictions()) {
+            String name = jurisdiction.name();
+            if (!name.equals(location.jurisdiction().name())) {
+                Path file = Path.of("ca-" + name + ".pem");
                 PemFiles.writeCertificate(
-                        nodeDirectory.resolve(file), entry.getValue().getCertificate());
-                foreignCaFiles.put(entry.getKey(), file);
+                        nodeDirectory.resolve(file), PemFiles.readCertificate(directory.getAuthorityCertificateFile(name)));
+                foreignCaFiles.put(name, file);
             }
         }
         // Relative paths let the operator put the directory anywhere on the node's machine.
@@ -153,12 +174,14 @@ public final class ClusterProvisioner {
                                 node.name(),
                                 listHostNames(node),
                                 CertificateAuthority.DEFAULT_VALIDITY));
+        writeSecret(config.clusterSecretFile(), Files.readString(directory.getSecretFile()));
+        // Written last, so it marks a complete node directory.
         CommandFiles.writeJson(config.topologyFile(), directory.topology());
-        Files.createFile(
-                config.clusterSecretFile(),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(
-                config.clusterSecretFile(), HexFormat.of().formatHex(clusterSecret) + "\n", StandardOpenOption.SYNC);
-        new FirstStart(directory.getConfigFile(node)).createMarker();
+    }
+
+    private static void writeSecret(Path file, String secret) throws IOException {
+        Files.deleteIfExists(file);
+        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(file, secret, StandardOpenOption.SYNC);
     }
 }

@@ -22,8 +22,8 @@ import picocli.CommandLine.Option;
             "    {\"name\": \"fra\", \"nodes\": [{\"name\": \"fra-0\", \"host\": \"10.1.0.1\"}]},",
             "    {\"name\": \"ams\", \"nodes\": [{\"name\": \"ams-0\", \"host\": \"10.2.0.1\"}]},",
             "    {\"name\": \"par\", \"nodes\": [{\"name\": \"par-0\", \"host\": \"10.3.0.1\"}]}]}]}",
-            "Optional fields: name, shard_count (event loops per node; default 4), partition_count, and a node's "
-                    + "port (default 7100), http_port (port + 1) and border_port (port + 2)."
+            "Optional fields: name, shard_count (event loops per node; default 4), max_nodes_per_region (the planned maximum; default three times the "
+                    + "largest region), partition_count, and a node's port (default 7100), http_port (port + 1) and border_port (port + 2)."
         })
 public final class InitCommand implements Callable<Integer> {
     private final Console console;

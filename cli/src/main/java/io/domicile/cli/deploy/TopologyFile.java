@@ -3,6 +3,7 @@ package io.domicile.cli.deploy;
 import static io.domicile.cli.console.CommandException.requireArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import io.domicile.core.catalog.NodeAddress;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
@@ -26,11 +27,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name starts the cluster id
  * @param shardCount event loops per node
+ * @param maxNodesPerRegion the size to which a region is planned to grow; it determines the default partition count
  */
 public record TopologyFile(
         @Nullable Integer formatVersion,
         @Nullable String name,
         @Nullable Integer shardCount,
+        @Nullable Integer maxNodesPerRegion,
         @Nullable Integer partitionCount,
         List<JurisdictionEntry> jurisdictions,
         @Nullable List<Topology.Delay> emulatedDelays) {
@@ -38,8 +41,9 @@ public record TopologyFile(
     private static final int DEFAULT_PORT = 7100;
     private static final int DEFAULT_SHARD_COUNT = 4;
     private static final int MAX_SHARD_COUNT = 256;
-    private static final int MAX_PARTITION_COUNT = 1 << 20;
-    private static final int PARTITIONS_PER_SHARD = 4;
+    private static final int MAX_PARTITION_COUNT = 1 << 16;
+    private static final int PARTITIONS_PER_SHARD_AT_MAX_SIZE = 2;
+    private static final int DEFAULT_GROWTH_FACTOR = 3;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** A jurisdiction and its regions. */
@@ -55,10 +59,10 @@ public record TopologyFile(
             @Nullable Integer port,
             @Nullable Integer httpPort,
             @Nullable Integer borderPort) {
-        private Topology.Node createNode(int nodeId) {
+        /** Applies the defaults. */
+        public NodeAddress createAddress() {
             int firstPort = requireNonNullElse(port, DEFAULT_PORT);
-            return new Topology.Node(
-                    nodeId,
+            return new NodeAddress(
                     name,
                     host,
                     firstPort,
@@ -112,7 +116,8 @@ public record TopologyFile(
         } catch (IllegalArgumentException e) {
             throw new CommandException(CommandException.INVALID_ARGUMENT, String.valueOf(e.getMessage()), e);
         }
-        TopologyRules.validate(topology);
+        TopologyRules.validateAddresses(topology);
+        TopologyRules.validateDelays(topology);
         return topology;
     }
 
@@ -126,12 +131,18 @@ public record TopologyFile(
     }
 
     private int choosePartitionCount(int shards) {
-        int maxNodesPerRegion = jurisdictions.stream()
+        int largestRegionSize = jurisdictions.stream()
                 .flatMap(jurisdiction -> jurisdiction.regions().stream())
                 .mapToInt(region -> region.nodes().size())
                 .reduce(1, Math::max);
-        int minCount = shards * maxNodesPerRegion;
-        int count = requireNonNullElse(partitionCount, PARTITIONS_PER_SHARD * minCount);
+        int plannedSize = requireNonNullElse(maxNodesPerRegion, DEFAULT_GROWTH_FACTOR * largestRegionSize);
+        int maxPlannedSize = MAX_PARTITION_COUNT / PARTITIONS_PER_SHARD_AT_MAX_SIZE / shards;
+        requireArgument(
+                plannedSize >= largestRegionSize && plannedSize <= maxPlannedSize,
+                "max_nodes_per_region must be from %d (the largest region) to %d, not %d"
+                        .formatted(largestRegionSize, maxPlannedSize, plannedSize));
+        int minCount = shards * largestRegionSize;
+        int count = requireNonNullElse(partitionCount, PARTITIONS_PER_SHARD_AT_MAX_SIZE * shards * plannedSize);
         requireArgument(
                 count >= minCount && count <= MAX_PARTITION_COUNT,
                 "partition_count must be from %d (one per shard of the largest region) to %d, not %d"
@@ -147,7 +158,7 @@ public record TopologyFile(
             for (RegionEntry region : jurisdiction.regions()) {
                 List<Topology.Node> nodes = new ArrayList<>();
                 for (NodeEntry node : region.nodes()) {
-                    nodes.add(node.createNode(nextNodeId++));
+                    nodes.add(node.createAddress().createNode(nextNodeId++));
                 }
                 regions.add(new Topology.Region(region.name(), List.copyOf(nodes)));
             }

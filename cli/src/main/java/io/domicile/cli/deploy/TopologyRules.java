@@ -18,12 +18,15 @@ final class TopologyRules {
 
     private TopologyRules() {}
 
-    static void validate(Topology topology) {
-        topology.listNodes().forEach(TopologyRules::validateHost);
+    static void validateAddresses(Topology topology) {
+        listMembers(topology.listNodes()).forEach(TopologyRules::validateHost);
         validatePorts(topology);
         if (!isLoopbackOnly(topology)) {
             validateFailureDomains(topology);
         }
+    }
+
+    static void validateDelays(Topology topology) {
         for (Topology.Delay delay : topology.emulatedDelays()) {
             requireArgument(
                     topology.findRegion(delay.firstRegion()).isPresent()
@@ -39,6 +42,11 @@ final class TopologyRules {
         return topology.listNodes().stream().allMatch(TopologyRules::isLoopback);
     }
 
+    /** The address of a removed node may be used again. */
+    private static List<Topology.Node> listMembers(List<Topology.Node> nodes) {
+        return nodes.stream().filter(node -> node.state() != Topology.NodeState.REMOVED).toList();
+    }
+
     private static void validateHost(Topology.Node node) {
         InetAddress address = NetUtil.createInetAddressFromIpAddressString(node.host());
         requireArgument(
@@ -49,7 +57,7 @@ final class TopologyRules {
 
     private static void validatePorts(Topology topology) {
         Map<String, String> nodeByEndpoint = new HashMap<>();
-        for (Topology.Node node : topology.listNodes()) {
+        for (Topology.Node node : listMembers(topology.listNodes())) {
             for (int port : List.of(node.port(), node.httpPort(), node.borderPort())) {
                 requireArgument(
                         port >= 1 && port <= MAX_PORT,
@@ -67,7 +75,7 @@ final class TopologyRules {
         Map<String, String> regionByHost = new HashMap<>();
         for (Topology.Location location : topology.listRegions()) {
             String region = location.getRegion().name();
-            for (Topology.Node node : location.getRegion().nodes()) {
+            for (Topology.Node node : listMembers(location.getRegion().nodes())) {
                 requireArgument(
                         !isLoopback(node),
                         "nodes on other hosts cannot reach node %s at loopback host %s"

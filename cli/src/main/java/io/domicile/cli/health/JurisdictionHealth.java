@@ -1,5 +1,6 @@
 package io.domicile.cli.health;
 
+import java.util.stream.Collectors;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
@@ -15,8 +16,9 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The state of one jurisdiction, as its shards report it.
  *
- * @param serving every group has a leader that a majority of its replicas follows
- * @param survivesRegionLoss it serves, and every replica is reachable and caught up
+ * @param serving every group of customers has a leader that a majority of the regions follows
+ * @param survivesRegionLoss it serves, and every group has a caught-up replica in each region
+ * @param catalogAvailable the catalog's groups have leaders; only changes of membership need them
  * @param servingGroupCount the groups that have such a leader
  * @param homeLeaderCount the serving groups whose leader is in their home region
  */
@@ -24,6 +26,7 @@ public record JurisdictionHealth(
         String name,
         boolean serving,
         boolean survivesRegionLoss,
+        boolean catalogAvailable,
         int groupCount,
         int servingGroupCount,
         int homeLeaderCount,
@@ -32,6 +35,9 @@ public record JurisdictionHealth(
 
     /** One replica's belief about who leads its group. */
     private record Leadership(int partition, int home, long term, int leaderRegion) {}
+
+    /** The status of one replica of a group that is not recovering. */
+    private record Member(int region, GroupStatus group) {}
 
     /** Asks every shard of the client's jurisdiction. The client needs role admin. */
     public static CompletableFuture<JurisdictionHealth> fetch(DomicileClient client) {
@@ -56,11 +62,15 @@ public record JurisdictionHealth(
         for (Topology.Location location : topology.listRegions()) {
             if (location.jurisdiction().name().equals(jurisdiction)) {
                 for (Topology.Node node : location.getRegion().nodes()) {
-                    nodes.add(NodeHealth.create(topology, location, node, reports));
+                    if (node.state() != Topology.NodeState.REMOVED) {
+ nodes.add(NodeHealth.create(topology, location, node, reports));
+}
                 }
             }
         }
-        List<Leadership> leaderships = listConfirmedLeaderships(topology, reports).stream()
+        List<Member> members = listMembers(topology, reports);
+        List<Leadership> allLeaderships = listConfirmedLeaderships(members);
+        List<Leadership> leaderships = allLeaderships.stream()
                 .filter(each -> each.partition() != topology.getCatalogPartition())
                 .toList();
         int groupCount = topology.partitionCount() * Topology.REGION_COUNT;
@@ -68,7 +78,8 @@ public record JurisdictionHealth(
         return new JurisdictionHealth(
                 jurisdiction,
                 serving,
-                serving && nodes.stream().allMatch(NodeHealth::isUp),
+                serving && countCaughtUpReplicas(topology, members) == (long) groupCount * Topology.REGION_COUNT,
+ allLeaderships.size() - leaderships.size() == Topology.REGION_COUNT,
                 groupCount,
                 leaderships.size(),
                 (int) leaderships.stream()
@@ -84,32 +95,49 @@ public record JurisdictionHealth(
         if (!serving) {
             problems.add("%d of %d groups without a leader".formatted(groupCount - servingGroupCount, groupCount));
         }
+        if (serving && !survivesRegionLoss && problems.isEmpty()) {
+            problems.add("replicas of removed nodes not rebuilt yet");
+        }
+        if (!catalogAvailable) {
+            problems.add("catalog without a leader");
+        }
         if (homeLeaderCount < servingGroupCount) {
             problems.add("%d groups led outside their home region".formatted(servingGroupCount - homeLeaderCount));
         }
         return problems;
     }
 
-    /** Followers may still name a dead leader, and a cut-off leader may still name itself, so both must agree. */
-    private static List<Leadership> listConfirmedLeaderships(Topology topology, List<ShardReport> reports) {
-        Map<Leadership, List<Integer>> regionsByLeadership = new HashMap<>();
+    private static List<Member> listMembers(Topology topology, List<ShardReport> reports) {
+        List<Member> members = new ArrayList<>();
         for (ShardReport report : reports) {
-            int regionIndex = topology.findRegion(report.region()).orElseThrow().regionIndex();
-            for (GroupStatus group : report.status().stream()
+            int nodeId = topology.findNode(report.nodeName()).orElseThrow().id();
+            int region = topology.locateNode(nodeId).regionIndex();
+            report.status().stream()
                     .flatMap(status -> status.getGroupsList().stream())
-                    .toList()) {
-                if (group.hasLeaderRegion() && !group.getRecovering()) {
-                    Leadership leadership = new Leadership(
-                            group.getPartition(), group.getHome(), group.getTerm(), group.getLeaderRegion());
-                    regionsByLeadership
-                            .computeIfAbsent(leadership, _ -> new ArrayList<>())
-                            .add(regionIndex);
-                }
-            }
+                    .filter(group -> !group.getRecovering())
+                    .forEach(group -> members.add(new Member(region, group)));
         }
-        return regionsByLeadership.entrySet().stream()
-                .filter(entry -> entry.getValue().size() >= MAJORITY
-                        && entry.getValue().contains(entry.getKey().leaderRegion()))
+        return members;
+    }
+
+    /** Counts the two replicas that a region has during a move as one. */
+    private static long countCaughtUpReplicas(Topology topology, List<Member> members) {
+        return members.stream()
+                .filter(member -> member.group().getCaughtUp() && member.group().getPartition() != topology.getCatalogPartition())
+                .map(member -> List.of(member.group().getPartition(), member.group().getHome(), member.region()))
+                .distinct()
+                .count();
+    }
+
+    /** Followers may still name a dead leader, and a cut-off leader may still name itself, so both must agree. */
+    private static List<Leadership> listConfirmedLeaderships(List<Member> members) {
+        Map<Leadership, List<Member>> supporters = members.stream()
+                .filter(member -> member.group().hasLeaderRegion())
+                .collect(Collectors.groupingBy(member -> new Leadership(
+                        member.group().getPartition(), member.group().getHome(), member.group().getTerm(), member.group().getLeaderRegion())));
+        return supporters.entrySet().stream()
+                .filter(entry -> entry.getValue().stream().map(Member::region).distinct().count() >= MAJORITY
+                        && entry.getValue().stream().anyMatch(member -> member.group().getLeading()))
                 .map(Map.Entry::getKey)
                 .toList();
     }

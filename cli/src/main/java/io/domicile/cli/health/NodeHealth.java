@@ -11,7 +11,8 @@ import java.util.List;
  * What the shards of one node report.
  *
  * @param state {@code up}, {@code catching_up}, {@code recovering} or {@code unreachable}
- * @param replicaCount the partitions that have a replica on the node
+ * @param draining the operator has ordered the node's replicas to move away
+ * @param replicaCount the partitions in which the node votes
  * @param leaderCount the groups that the node leads
  */
 public record NodeHealth(
@@ -20,6 +21,7 @@ public record NodeHealth(
         String region,
         String endpoint,
         String state,
+        boolean draining,
         int replicaCount,
         int leaderCount) {
     private static final String UP = "up";
@@ -47,10 +49,9 @@ public record NodeHealth(
                 location.getRegion().name(),
                 NetUtil.toSocketAddressString(node.host(), node.port()),
                 state,
-                topology.listPartitions(node.id()).size(),
-                (int) groups.stream()
-                        .filter(group -> group.hasLeaderRegion() && group.getLeaderRegion() == location.regionIndex())
-                        .count());
+                node.state() == Topology.NodeState.DRAINING,
+                topology.countVotingReplicas(node.id()),
+                (int) groups.stream().filter(GroupStatus::getLeading).count());
     }
 
     public boolean isUp() {

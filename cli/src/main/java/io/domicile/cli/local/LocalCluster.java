@@ -1,5 +1,7 @@
 package io.domicile.cli.local;
 
+import io.domicile.cli.deploy.NodeInstaller;
+import io.domicile.cli.console.DirectoryLock;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.CommandFiles;
 import io.domicile.cli.console.Polling;
@@ -37,18 +39,14 @@ public final class LocalCluster {
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(60);
 
-    private final ClusterDirectory directory;
+    private final Path root;
     private final LocalSettings settings;
-    private final List<NodeProcess> nodes;
     private final Consumer<String> progress;
 
     private LocalCluster(ClusterDirectory directory, LocalSettings settings, Consumer<String> progress) {
-        this.directory = directory;
+        this.root = directory.root();
         this.settings = settings;
         this.progress = progress;
-        this.nodes = directory.topology().listNodes().stream()
-                .map(node -> new NodeProcess(directory, node))
-                .toList();
     }
 
     /** Writes the files of a new cluster. Nothing runs yet, so the caller may still edit each {@code node.json}. */
@@ -78,7 +76,12 @@ public final class LocalCluster {
         return Files.exists(root.resolve(SETTINGS_FILE));
     }
 
+    /** Returns the directory with the newest maps that any of its nodes has stored. */
     public ClusterDirectory getDirectory() {
+        ClusterDirectory directory = ClusterDirectory.open(root);
+        for (NodeProcess node : listProcesses(directory)) {
+            directory = node.readStoredTopology().map(directory::withTopology).orElse(directory);
+        }
         return directory;
     }
 
@@ -88,12 +91,13 @@ public final class LocalCluster {
 
     /** Opens a client in {@code region}. The caller closes it. */
     public DomicileClient openClient(String region, Role role) {
-        return directory.createClientBuilder(region, role).build();
+        return getDirectory().createClientBuilder(region, role).build();
     }
 
     /** Starts the nodes that are down, resumes the paused ones, and then calls {@link #waitUntilSettled}. */
     public void start() throws IOException {
-        progress.accept("starting %d nodes in %s".formatted(nodes.size(), directory.root()));
+        List<NodeProcess> nodes = listMembers(listProcesses());
+        progress.accept("starting %d nodes in %s".formatted(nodes.size(), root));
         sendSignal(Signal.CONT, nodes);
         launchNodes(nodes);
         waitUntilSettled();
@@ -101,7 +105,8 @@ public final class LocalCluster {
 
     /** Returns once every replica is caught up and every group has a leader in its home region. */
     public void waitUntilSettled() {
-        for (Topology.Jurisdiction jurisdiction : directory.topology().jurisdictions()) {
+        List<NodeProcess> nodes = listMembers(listProcesses());
+        for (Topology.Jurisdiction jurisdiction : getDirectory().topology().jurisdictions()) {
             try (DomicileClient client =
                     openClient(jurisdiction.regions().getFirst().name(), Role.ADMIN)) {
                 waitForPending("jurisdiction " + jurisdiction.name(), START_TIMEOUT, () -> {
@@ -112,8 +117,18 @@ public final class LocalCluster {
         }
     }
 
+    /** Adds a node to {@code region}, and returns its name once it listens. The balancer then gives it replicas. */
+    public String addNode(String region) throws IOException {
+        ClusterDirectory directory = getDirectory();
+        Topology.Node node = new NodeInstaller(directory, settings.getStoreMemoryMib(), NodeProcess.LOG_FILE)
+                .addNode(region, topology -> LocalTopology.chooseAddress(topology, region));
+        launchNodes(selectNodes(node.name()));
+        return node.name();
+    }
+
     /** Stops all nodes, paused ones included, and keeps their data. */
     public void stop() {
+        List<NodeProcess> nodes = listProcesses();
         sendSignal(Signal.TERM, nodes);
         sendSignal(Signal.CONT, nodes);
         if (!Polling.waitUntil(
@@ -126,7 +141,7 @@ public final class LocalCluster {
 
     /** Sends SIGKILL to all nodes, and returns once they have exited. */
     public void killAll() {
-        killNodes(nodes);
+        killNodes(listProcesses());
     }
 
     /** Sends SIGKILL, and returns once the processes have exited. */
@@ -149,14 +164,16 @@ public final class LocalCluster {
     /** Kills the processes that exist, starts all nodes of {@code target}, and returns once they listen. */
     public void restart(String target) throws IOException {
         List<NodeProcess> selected = selectNodes(target);
+        CommandException.requireArgument(
+                !listMembers(selected).isEmpty(), "node " + target + " has been removed and cannot start again");
         killNodes(selected);
-        launchNodes(selected);
+        launchNodes(listMembers(selected));
     }
 
     /** Kills the nodes, destroys their data and retires their disks. They stay down until {@link #restart}. */
     public void wipe(String target) throws IOException {
         List<NodeProcess> selected = selectNodes(target);
-        LauncherLock.runExclusively(directory.root(), () -> {
+        DirectoryLock.runExclusively(root, () -> {
             killNodes(selected);
             selected.forEach(NodeProcess::replaceDisk);
         });
@@ -167,8 +184,9 @@ public final class LocalCluster {
         return selectNodes(target).stream().map(node -> node.getNode().name()).toList();
     }
 
-    /** Returns the state of the processes. It contacts no node. */
+    /** Returns the state of the processes. It contacts no node, and omits removed nodes that are down. */
     public LocalStatus getStatus() {
+        ClusterDirectory directory = getDirectory();
         Topology topology = directory.topology();
         Map<String, Map<String, CredentialFiles>> credentials = new LinkedHashMap<>();
         for (Topology.Location location : topology.listRegions()) {
@@ -185,13 +203,29 @@ public final class LocalCluster {
                 settings.cpuList(),
                 topology.shardCount(),
                 topology.partitionCount(),
-                nodes.stream().map(NodeProcess::readStatus).toList(),
+                listProcesses(directory).stream().filter(node -> !node.isRemoved() || node.readState() != ProcessState.DOWN).map(NodeProcess::readStatus).toList(),
                 credentials);
+    }
+
+    /** Read anew each time, because another process may have added a node. */
+    private List<NodeProcess> listProcesses() {
+        return listProcesses(getDirectory());
+    }
+
+    private static List<NodeProcess> listProcesses(ClusterDirectory directory) {
+        return directory.topology().listNodes().stream()
+                .filter(node -> Files.exists(directory.getConfigFile(node)))
+                .map(node -> new NodeProcess(directory, node))
+                .toList();
+    }
+
+    private static List<NodeProcess> listMembers(List<NodeProcess> selected) {
+        return selected.stream().filter(node -> !node.isRemoved()).toList();
     }
 
     private List<NodeProcess> selectNodes(String target) {
         List<NodeProcess> selected =
-                nodes.stream().filter(node -> node.belongsTo(target)).toList();
+                listProcesses().stream().filter(node -> node.belongsTo(target)).toList();
         CommandException.requireArgument(
                 !selected.isEmpty(),
                 "target '" + target + "' is not a node, region or jurisdiction, such as eu-1-0, eu-1 or eu");
@@ -211,7 +245,7 @@ public final class LocalCluster {
     private void launchNodes(List<NodeProcess> selected) throws IOException {
         List<NodeProcess> launched = new ArrayList<>();
         try {
-            LauncherLock.runExclusively(directory.root(), () -> {
+            DirectoryLock.runExclusively(root, () -> {
                 List<NodeProcess> down = selected.stream()
                         .filter(node -> node.readState() == ProcessState.DOWN)
                         .toList();
@@ -227,7 +261,7 @@ public final class LocalCluster {
                 requireAlive(selected);
                 return listNodes(selected, node -> !Ports.isListening(node.readListenAddress()));
             });
-            LauncherLock.runExclusively(directory.root(), () -> launched.forEach(NodeProcess::recordDiskIds));
+            DirectoryLock.runExclusively(root, () -> launched.forEach(NodeProcess::recordDiskIds));
         } catch (IOException | RuntimeException e) {
             killNodes(launched);
             throw e;

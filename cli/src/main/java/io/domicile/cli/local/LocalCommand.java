@@ -100,28 +100,38 @@ public final class LocalCommand {
         printStatus(cluster);
     }
 
+    @Command(
+            name = "add-node",
+            description = "Add a node to a region, and return once it listens. Replicas then move to it.")
+    void addNode(
+            @Parameters(paramLabel = "REGION", description = "Such as eu-1.") String region,
+            @Mixin DirectoryOption options)
+            throws IOException {
+        printTarget(options, openCluster(options).addNode(region));
+    }
+
     @Command(name = "kill", description = "Crash nodes with SIGKILL.")
     void killTarget(@Mixin TargetOptions options) {
         openCluster(options).kill(options.target);
-        printTarget(options);
+        printTarget(options, options.target);
     }
 
     @Command(name = "pause", description = "Freeze nodes with SIGSTOP. Their connections go silent.")
     void pauseTarget(@Mixin TargetOptions options) {
         openCluster(options).pause(options.target);
-        printTarget(options);
+        printTarget(options, options.target);
     }
 
     @Command(name = "resume", description = "Continue paused nodes.")
     void resumeTarget(@Mixin TargetOptions options) {
         openCluster(options).resume(options.target);
-        printTarget(options);
+        printTarget(options, options.target);
     }
 
     @Command(name = "restart", description = "Kill nodes if they run, start them, and return once they listen.")
     void restartTarget(@Mixin TargetOptions options) throws IOException {
         openCluster(options).restart(options.target);
-        printTarget(options);
+        printTarget(options, options.target);
     }
 
     @Command(
@@ -130,7 +140,7 @@ public final class LocalCommand {
                     + " both other regions.")
     void wipeTarget(@Mixin TargetOptions options) throws IOException {
         openCluster(options).wipe(options.target);
-        printTarget(options);
+        printTarget(options, options.target);
     }
 
     private LocalCluster openCluster(DirectoryOption options) {
@@ -142,9 +152,9 @@ public final class LocalCommand {
         console.printResult(status, () -> formatNodes(status.nodes()));
     }
 
-    private void printTarget(TargetOptions options) {
+    private void printTarget(DirectoryOption options, String target) {
         LocalCluster cluster = openCluster(options);
-        List<String> names = cluster.listNodeNames(options.target);
+        List<String> names = cluster.listNodeNames(target);
         List<LocalStatus.Node> nodes = cluster.getStatus().nodes().stream()
                 .filter(node -> names.contains(node.name()))
                 .toList();

@@ -11,7 +11,6 @@ import static io.domicile.cli.console.CommandException.requireArgument;
 public record LocalOptions(int nodesPerRegion, int basePort, boolean emulateDelays) {
     private static final int MAX_NODES_PER_REGION = 16;
     private static final int MIN_PORT = 1024;
-    private static final int PORT_LIMIT = 65_536;
 
     public static final LocalOptions DEFAULT = new LocalOptions(1, 7100, true);
 
@@ -19,7 +18,7 @@ public record LocalOptions(int nodesPerRegion, int basePort, boolean emulateDela
         requireArgument(
                 nodesPerRegion >= 1 && nodesPerRegion <= MAX_NODES_PER_REGION,
                 "--nodes-per-region must be from 1 to %d, not %d".formatted(MAX_NODES_PER_REGION, nodesPerRegion));
-        int maxBasePort = PORT_LIMIT - countPorts(nodesPerRegion);
+        int maxBasePort = Ports.PORT_LIMIT - countPorts(nodesPerRegion);
         requireArgument(
                 basePort >= MIN_PORT && basePort <= maxBasePort,
                 "--base-port must be from %d to %d, not %d".formatted(MIN_PORT, maxBasePort, basePort));

@@ -1,5 +1,6 @@
 package io.domicile.cli.local;
 
+import io.domicile.core.catalog.NodeAddress;
 import io.domicile.cli.deploy.TopologyFile;
 import io.domicile.protocol.Topology;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ final class LocalTopology {
     static final String HOST = "127.0.0.1";
     static final int PORTS_PER_NODE = 3;
 
+    private static final int MIN_PLANNED_NODES_PER_REGION = 3;
     private static final List<String> JURISDICTIONS = List.of("eu", "us", "br");
 
     /** Indexed by region within a jurisdiction. */
@@ -40,7 +42,18 @@ final class LocalTopology {
         }
         int shardCount = Math.max(1, cpuCount / options.getNodeCount());
         List<Topology.Delay> delays = options.emulateDelays() ? listDelays() : List.of();
-        return new TopologyFile(null, "local", shardCount, null, jurisdictions, delays).createTopology();
+        return new TopologyFile(null, "local", shardCount, Math.max(MIN_PLANNED_NODES_PER_REGION, options.nodesPerRegion()), null, jurisdictions, delays).createTopology();
+    }
+
+    /** Returns the next unused name in {@code region}, with free ports above those of all other nodes. */
+    static NodeAddress chooseAddress(Topology topology, String region) {
+        int index = 0;
+        while (topology.findNode(region + "-" + index).isPresent()) {
+            index++;
+        }
+        int highestPort = topology.listNodes().stream().mapToInt(Topology.Node::port).max().orElseThrow();
+        int port = Ports.findNextFreeRange(highestPort + PORTS_PER_NODE, PORTS_PER_NODE);
+        return new TopologyFile.NodeEntry(region + "-" + index, HOST, port, null, null).createAddress();
     }
 
     private static List<Topology.Delay> listDelays() {

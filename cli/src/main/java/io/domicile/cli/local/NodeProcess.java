@@ -2,6 +2,7 @@ package io.domicile.cli.local;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.domicile.server.TopologyHolder;
 import io.domicile.cli.console.CommandFiles;
 import io.domicile.cli.deploy.ClusterDirectory;
 import io.domicile.cli.deploy.FirstStart;
@@ -59,6 +60,10 @@ final class NodeProcess {
         return node;
     }
 
+    boolean isRemoved() {
+        return node.state() == Topology.NodeState.REMOVED;
+    }
+
     /** Returns whether {@code target} names the node, its region or its jurisdiction. */
     boolean belongsTo(String target) {
         return List.of(
@@ -76,7 +81,7 @@ final class NodeProcess {
                 location.getRegion().name(),
                 process.map(ProcessIdentity::readState).orElse(ProcessState.DOWN),
                 process.map(ProcessIdentity::pid).orElse(null),
-                cluster.topology().listPartitions(node.id()).size(),
+                cluster.topology().countVotingReplicas(node.id()),
                 node.host() + ":" + node.port(),
                 "https://" + node.host() + ":" + node.httpPort(),
                 directory,
@@ -89,6 +94,16 @@ final class NodeProcess {
 
     ProcessState readState() {
         return findLiveProcess().map(ProcessIdentity::readState).orElse(ProcessState.DOWN);
+    }
+
+    /** Returns nothing if the file is damaged or being wiped, since that must not prevent control of the process. */
+    Optional<Topology> readStoredTopology() {
+        try {
+            return TopologyHolder.readStoredTopology(readDataDirectory())
+                    .filter(stored -> stored.clusterId().equals(cluster.topology().clusterId()));
+        } catch (IOException unreadable) {
+            return Optional.empty();
+        }
     }
 
     /** Returns the node with the ports that it binds, which its configuration may override. */

@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 
 /** Finds and checks the loopback ports of a local cluster. */
 final class Ports {
+    static final int PORT_LIMIT = 65_536;
+
     private static final int MIN_RANDOM_PORT = 2_000;
 
     /** Linux assigns this range to outgoing connections, which would take the ports of a stopped node. */
@@ -39,6 +41,16 @@ final class Ports {
         throw new CommandException(
                 CommandException.UNAVAILABLE,
                 "found no %d consecutive free ports from %d to %d".formatted(portCount, MIN_RANDOM_PORT, maxPort));
+    }
+
+    /** Returns the first of the lowest {@code portCount} consecutive ports from {@code minPort} up that are free now. */
+    static int findNextFreeRange(int minPort, int portCount) {
+        return IntStream.rangeClosed(minPort, PORT_LIMIT - portCount)
+                .filter(basePort -> IntStream.range(basePort, basePort + portCount).allMatch(Ports::isFree))
+                .findFirst()
+                .orElseThrow(() -> new CommandException(
+                        CommandException.UNAVAILABLE,
+                        "found no %d consecutive free ports from %d up".formatted(portCount, minPort)));
     }
 
     /** Fails with {@code advice} if another process listens on a port of {@code nodes}. */

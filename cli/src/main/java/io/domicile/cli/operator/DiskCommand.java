@@ -59,17 +59,17 @@ public final class DiskCommand {
         long diskId = HexFormat.fromHexDigitsToLong(diskIdText);
         Disk retired = new Disk(nodeName, HexFormat.of().toHexDigits(diskId), Disk.RETIRED);
         try (Router router = connection.connect(Role.ADMIN)) {
-            Topology topology = router.getTopology();
-            Topology.Node node = topology.findNode(nodeName)
-                    .orElseThrow(() -> CommandException.createInvalidArgument("there is no node '" + nodeName + "'"));
-            String jurisdiction = topology.locateNode(node.id()).jurisdiction().name();
-            requireRetirable(retired, topology, JurisdictionReports.fetch(router, jurisdiction));
+            Topology.Node node = router.findNode(nodeName);
+            String jurisdiction = router.getTopology().locateNode(node.id()).jurisdiction().name();
+            JurisdictionReports current = JurisdictionReports.fetch(router, jurisdiction);
+            requireRetirable(retired, router.getTopology(), current);
 
             BlockingClient client = router.getClient(jurisdiction).asBlocking();
             ProgressThrottle throttle = new ProgressThrottle(console::printProgress);
             boolean finished = Polling.waitUntil(RETIRE_TIMEOUT, RETIRE_INTERVAL, () -> {
                 throttle.reportProgress(() -> "waiting for every partition to commit the attestation");
                 List<ShardReport> reports = client.retireDisk(node.id(), diskId);
+                Topology topology = router.getTopology();
                 // Unless every group has a leader, a partition that lacks the attestation may be missing from reports.
                 return Disk.listDisks(topology, reports).contains(retired)
                         && JurisdictionHealth.create(topology, jurisdiction, reports)

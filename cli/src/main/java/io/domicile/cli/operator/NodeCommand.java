@@ -1,43 +1,188 @@
 package io.domicile.cli.operator;
 
+import static io.domicile.cli.console.CommandException.requireArgument;
+
 import io.domicile.cli.connection.ConnectionOptions;
 import io.domicile.cli.connection.Router;
+import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
-import io.domicile.cli.console.Table;
-import io.domicile.cli.health.NodeHealth;
+import io.domicile.cli.console.Polling;
+import io.domicile.cli.console.ProgressThrottle;
+import io.domicile.cli.deploy.CatalogSession;
+import io.domicile.cli.deploy.ClusterDirectory;
+import io.domicile.cli.deploy.TopologyFile;
+import io.domicile.core.catalog.ClusterView;
+import io.domicile.core.catalog.MapEdits;
+import io.domicile.core.catalog.NodeAddress;
+import io.domicile.core.catalog.Obstacles;
 import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
-/** The {@code node} commands. */
-@Command(name = "node", description = "Inspect nodes.")
+/** The {@code node} commands. Each change can be repeated safely. */
+@Command(name = "node", description = "List, add, drain and remove nodes.")
 public final class NodeCommand {
     private final Console console;
 
-    private record Result(List<NodeHealth> nodes) {}
+    /**
+     * A node after a change.
+     *
+     * @param replicaCount the replicas that the map lists on the node
+     * @param waitingFor why a draining or removed node still holds data
+     */
+    private record Result(String name, Topology.NodeState state, int replicaCount, List<String> waitingFor) {
+        static Result create(Topology topology, String name, ClusterView view) {
+            Topology.Node node = MapEdits.requireNode(topology, name);
+            return new Result(
+                    name,
+                    node.state(),
+                    topology.listPartitions(node.id()).size(),
+                    node.state() == Topology.NodeState.ACTIVE ? List.of() : Obstacles.listObstacles(topology, node, view));
+        }
+
+        String formatText() {
+            String progress = "%d replicas left; waiting for %s".formatted(replicaCount, String.join("; ", waitingFor));
+            return "node " + name + switch (state) {
+                case ACTIVE -> " is active";
+                case DRAINING -> waitingFor.isEmpty() ? " is drained and can be removed" : " is draining: " + progress;
+                case REMOVED -> waitingFor.isEmpty() ? " is removed" : " is removed: " + progress;
+            };
+        }
+    }
+
+    static final class AddOptions {
+        @Parameters(paramLabel = "NODE", description = "A name that the cluster has never used.")
+        String name;
+
+        @Option(names = "--region", required = true, paramLabel = "REGION", description = "The node's region.")
+        String region;
+
+        @Option(names = "--host", required = true, paramLabel = "HOST", description = "Where other nodes reach it.")
+        String host;
+
+        @Option(names = "--port", paramLabel = "PORT", description = "For clients and peers. Default: 7100.")
+        @Nullable
+        Integer port;
+
+        @Option(names = "--http-port", paramLabel = "PORT", description = "Default: --port plus 1.")
+        @Nullable
+        Integer httpPort;
+
+        @Option(names = "--border-port", paramLabel = "PORT", description = "Default: --port plus 2.")
+        @Nullable
+        Integer borderPort;
+    }
+
+    static final class DrainOptions {
+        @Parameters(paramLabel = "NODE", description = "The node's name.")
+        String name;
+
+        @Option(names = "--wait", description = "Return once the node holds nothing. Ctrl-C does not end the drain.")
+        boolean waitsForEnd;
+
+        @Option(names = "--timeout", paramLabel = "SECONDS", description = "With --wait: fail after this time.")
+        @Nullable
+        Integer timeoutSeconds;
+
+        @Option(names = "--cancel", description = "End the drain, so that the node receives replicas again.")
+        boolean cancel;
+    }
 
     public NodeCommand(Console console) {
         this.console = console;
     }
 
-    @Command(name = "list", description = "Show each node's state, replicas and leaderships.")
+    @Command(name = "list", description = "Show each node's state, replicas, leaderships and load.")
     void listNodes(@Mixin ConnectionOptions connection) {
         try (Router router = connection.connect(Role.ADMIN)) {
-            List<NodeHealth> nodes = JurisdictionReports.fetchAll(router).stream()
-                    .flatMap(reports -> reports.health().nodes().stream())
-                    .toList();
-            Table table = new Table("NODE", "REGION", "ENDPOINT", "STATE", "REPLICAS", "GROUPS LED");
-            for (NodeHealth node : nodes) {
-                table.addRow(
-                        node.name(),
-                        node.region(),
-                        node.endpoint(),
-                        node.state(),
-                        node.replicaCount(),
-                        node.leaderCount());
-            }
-            console.printResult(new Result(nodes), () -> table);
+            NodeListing listing = NodeListing.fetchListing(router);
+            console.printResult(listing, listing::formatTable);
         }
+    }
+
+    @Command(name = "add", description = "List a new node in the catalog, and write its directory and certificate.")
+    void addNode(@Mixin AddOptions node, @Mixin InstallOptions options) throws IOException {
+        NodeAddress address =
+                new TopologyFile.NodeEntry(node.name, node.host, node.port, node.httpPort, node.borderPort).createAddress();
+        options.printNodes(console, List.of(options.createInstaller().addNode(node.region, _ -> address)));
+    }
+
+    @Command(name = "drain", description = "Move a node's replicas to other nodes of its region, and erase them on it.")
+    void drainNode(@Mixin DrainOptions options, @Mixin ConnectionOptions connection) {
+        requireArgument(!options.cancel || !options.waitsForEnd, "--cancel cannot be combined with --wait");
+        requireArgument(
+                options.timeoutSeconds == null || (options.waitsForEnd && options.timeoutSeconds > 0),
+                "--timeout must be positive, and needs --wait");
+        try (Router router = connection.connect(Role.ADMIN)) {
+            CatalogSession session = openSession(router, options.name);
+            session.updateMap(topology -> options.cancel
+                    ? MapEdits.resumeNode(topology, options.name)
+                    : MapEdits.drainNode(topology, options.name));
+            session.waitForLiveness();
+            printResult(options.waitsForEnd ? waitForDrain(session, options) : readResult(session, options.name));
+        }
+    }
+
+    @Command(name = "remove", description = "Remove a drained or dead node for good. Its certificate stops working.")
+    void removeNode(
+            @Parameters(paramLabel = "NODE", description = "The node's name.") String name,
+            @Option(
+                            names = "--dead",
+                            description = "The node is down and still holds data. Its replicas are rebuilt at once."
+                                    + " Moves wait for its disk until 'disk retire'.")
+                    boolean dead,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
+        try (Router router = connection.connect(Role.ADMIN)) {
+            CatalogSession session = openSession(router, name);
+            ClusterView view = session.waitForLiveness();
+            Topology updated = session.updateMap(topology -> MapEdits.removeNode(topology, name, view, dead));
+            ClusterDirectory directory = connection.findDirectory().orElse(null);
+            if (directory != null) {
+                directory.saveTopology(updated);
+            }
+            printResult(Result.create(updated, name, view));
+        }
+    }
+
+    private Result waitForDrain(CatalogSession session, DrainOptions options) {
+        ProgressThrottle throttle = new ProgressThrottle(console::printProgress);
+        long startNanos = System.nanoTime();
+        while (true) {
+            Result result = readResult(session, options.name);
+            if (result.state() == Topology.NodeState.ACTIVE) {
+                throw new CommandException(
+                        CommandException.INTERRUPTED, "the drain of node " + options.name + " was cancelled");
+            }
+            if (result.waitingFor().isEmpty()) {
+                return result;
+            }
+            if (options.timeoutSeconds != null
+                    && Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() >= options.timeoutSeconds) {
+                throw new CommandException("timeout", result.formatText());
+            }
+            throttle.reportProgress(result::formatText);
+            Polling.sleep(CatalogSession.POLL_INTERVAL);
+        }
+    }
+
+    private static CatalogSession openSession(Router router, String nodeName) {
+        int nodeId = router.findNode(nodeName).id();
+        return new CatalogSession(router.getClient(router.getTopology().locateNode(nodeId).jurisdiction().name()));
+    }
+
+    private static Result readResult(CatalogSession session, String nodeName) {
+        return Result.create(session.readTopology(), nodeName, session.observeNodes());
+    }
+
+    private void printResult(Result result) {
+        console.printResult(result, result::formatText);
     }
 }

@@ -3,6 +3,7 @@ package io.domicile.cli.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.security.cert.X509Certificate;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.domicile.cli.CommandResult;
 import io.domicile.cli.console.CommandFiles;
@@ -50,7 +51,7 @@ class DeployCommandsTest {
         Path movedDirectory = Files.move(root.resolve("nodes/brn-0"), directory.resolve("moved"));
 
         assertThat(result.get("cluster_id").asText()).startsWith("bank-");
-        assertThat(result.get("partition_count").asInt()).isEqualTo(4);
+        assertThat(result.get("partition_count").asInt()).isEqualTo(6);
         NodeConfig config = NodeConfig.read(movedDirectory.resolve("node.json"));
         assertThat(CommandFiles.readJson(config.topologyFile(), Topology.class).findNode("brn-0"))
                 .contains(new Topology.Node(2, "brn-0", "brn.example", 9000, 9002, 9001));
@@ -76,6 +77,7 @@ class DeployCommandsTest {
             9000                | 65535                  | must be from 1 to 65535
             "shard_count": 1    | "shard_count": 0       | shard_count must be from 1
             "shard_count": 1    | "partition_count": 3   | partition_count must be from 4
+            "shard_count": 1    | "max_nodes_per_region": 0 | max_nodes_per_region must be from 1
             "shard_count": 1    | "shards": 1            | unknown field 'shards'
             "host": "192.0.2.1" | "port": 1              | nodes[0].host' is missing
             "geneva",           | "geneva"               | line 3
@@ -167,6 +169,44 @@ class DeployCommandsTest {
                 .assertFailure("invalid_argument", "[zurich, geneva, bern]");
         CommandResult.runCommand("cert", "issue", "--dir", root, "--role", "node", "--name", "zrh-9")
                 .assertFailure("invalid_argument", "no node 'zrh-9'");
+    }
+
+    @Test
+    void initDerivesPartitionCountFromPlannedSize() throws IOException {
+        String topology = TOPOLOGY.replace("\"shard_count\": 1", "\"shard_count\": 8, \"max_nodes_per_region\": 10");
+
+        assertThat(runInit(topology, "json").parseOutput().get("partition_count").asInt()).isEqualTo(160);
+    }
+
+    @Test
+    void certRenewKeepsKeySubjectAndHosts() throws Exception {
+        runInit(TOPOLOGY, "text").assertSuccess();
+        Path file = configFile.resolveSibling("node.pem");
+        X509Certificate original = PemFiles.readCertificate(file);
+
+        JsonNode result = CommandResult.runCommand("cert", "renew", "--dir", root, "--days", 1000, "--output", "json").parseOutput();
+
+        assertThat(result.get("certificates")).hasSize(9);
+        X509Certificate renewed = PemFiles.readCertificate(file);
+        renewed.verify(PemFiles.readCertificate(configFile.resolveSibling("ca.pem")).getPublicKey());
+        assertThat(renewed.getNotAfter()).isAfter(original.getNotAfter());
+        assertThat(renewed.getPublicKey()).isEqualTo(original.getPublicKey());
+        assertThat(renewed.getSubjectX500Principal()).isEqualTo(original.getSubjectX500Principal());
+        assertThat(renewed.getSubjectAlternativeNames()).containsExactlyElementsOf(original.getSubjectAlternativeNames());
+    }
+
+    @Test
+    void certRenewRefusesCertificateOfAnotherCluster() throws IOException {
+        runInit(TOPOLOGY, "text").assertSuccess();
+        Path foreignFile = Files.move(root, directory.resolve("other")).resolve("nodes/zrh-0/node.pem");
+        runInit(TOPOLOGY, "text").assertSuccess();
+        Path ownFile = configFile.resolveSibling("node.pem");
+        String original = Files.readString(ownFile);
+
+        CommandResult.runCommand("cert", "renew", "--dir", root, ownFile, foreignFile)
+                .assertFailure("invalid_argument", "was not issued by");
+
+        assertThat(ownFile).hasContent(original);
     }
 
     private CommandResult runInit(String topology, String format) throws IOException {

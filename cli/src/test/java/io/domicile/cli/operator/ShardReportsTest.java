@@ -60,6 +60,20 @@ class ShardReportsTest {
     }
 
     @Test
+    void servesWithoutCatalog() {
+        ShardStatus.Builder[] statuses = {createStatus(0, 1, 2), createStatus(0, 1, 2), createStatus(0, 1, 2)};
+        for (ShardStatus.Builder status : statuses) {
+            status.getGroupsBuilder(3).clearLeaderRegion();
+        }
+
+        JurisdictionHealth health =
+                createHealth(createReport(0, statuses[0]), createReport(1, statuses[1]), createReport(2, statuses[2]));
+
+        assertThat(health.survivesRegionLoss()).isTrue();
+        assertThat(health.listProblems()).containsExactly("catalog without a leader");
+    }
+
+    @Test
     void ignoresLeaderWithoutFollower() {
         assertThat(createHealth(createReport(0, createStatus(0, 0, 0))).servingGroupCount())
                 .isZero();
@@ -115,8 +129,10 @@ class ShardReportsTest {
 
     private static ShardStatus.Builder createStatus(int... leaderRegionByHome) {
         ShardStatus.Builder status = ShardStatus.newBuilder();
-        for (int home = 0; home < leaderRegionByHome.length; home++) {
+        for (int index = 0; index < 2 * leaderRegionByHome.length; index++) {
+            int home = index % leaderRegionByHome.length;
             status.addGroups(GroupStatus.newBuilder()
+                    .setPartition(index / leaderRegionByHome.length)
                     .setHome(home)
                     .setTerm(1)
                     .setLeaderRegion(leaderRegionByHome[home])
@@ -134,6 +150,7 @@ class ShardReportsTest {
     }
 
     private static ShardReport createReport(int regionIndex, ShardStatus.Builder status) {
+        status.getGroupsBuilderList().forEach(group -> group.setLeading(group.getLeaderRegion() == regionIndex));
         return new ShardReport(
                 "n" + regionIndex, "r" + regionIndex, 0, Optional.of(status.build()), List.of(), Optional.empty());
     }

@@ -19,10 +19,13 @@ import java.util.Optional;
  * of the squared node weights, so no placement recurs under constant load, and the margin absorbs noise in the rates.
  */
 public final class Balancer {
+    /** A new balancer knows no rates, and balancing by count alone would undo its predecessor's work. */
+    private static final long MIN_OBSERVED_MILLIS = 10_000;
+
     private static final double MIN_MARGIN = 0.5;
 
     /** The part of a node's measured work that is treated as noise. */
-    private static final double WORK_MARGIN_FRACTION = 0.2;
+    private static final double WORK_MARGIN_FRACTION = 0.15;
 
     private record Move(int partition, int sourceId, int targetId) {}
 
@@ -44,10 +47,13 @@ public final class Balancer {
         MapDraft draft = new MapDraft(topology, map);
         pruneFinishedMoves(draft, view.reports());
         Balancer balancer = new Balancer(draft, view, settings);
-        for (int region = 0; region < Topology.REGION_COUNT; region++) {
-            balancer.evacuateNodes(region);
+        // Repairs come first, since a partition has only one move at a time.
+        for (boolean sourceIsLive : List.of(false, true)) {
+            for (int region = 0; region < Topology.REGION_COUNT; region++) {
+                balancer.evacuateNodes(region, sourceIsLive);
+            }
         }
-        for (int region = 0; region < Topology.REGION_COUNT && view.hasStableRates(); region++) {
+        for (int region = 0; region < Topology.REGION_COUNT && view.observedMillis() >= MIN_OBSERVED_MILLIS; region++) {
             balancer.balanceRegion(region);
         }
         return draft.build();
@@ -64,16 +70,15 @@ public final class Balancer {
         }
     }
 
-    /** Moves replicas off the nodes that are leaving, first off those that are down. */
-    private void evacuateNodes(int region) {
+    /** Moves replicas off the nodes that are leaving, either off the live ones or off the others. */
+    private void evacuateNodes(int region, boolean sourceIsLive) {
         List<Node> sources = draft.getRegion(region).nodes().stream()
-                .filter(this::isLeaving)
-                .sorted(Comparator.comparing(node -> view.isLive(node.id())))
+                .filter(node -> isLeaving(node) && view.isLive(node.id()) == sourceIsLive)
                 .toList();
         for (Node source : sources) {
             // A node that is down sends nothing, so only the targets limit its replacement.
             for (int partition : List.copyOf(loads.getPartitions(source.id()))) {
-                if (isBlocked(partition) || (view.isLive(source.id()) && isBusy(source.id()))) {
+                if (isBlocked(partition) || (sourceIsLive && isBusy(source.id()))) {
                     continue;
                 }
                 List<Move> moves = listTargets(region).stream()
@@ -114,7 +119,9 @@ public final class Balancer {
     private List<Move> listImprovingMoves(int sourceId, List<Integer> targetIds, int region) {
         double sourceWeight = loads.getWeight(sourceId);
         List<Integer> partitions = loads.getPartitions(sourceId);
-        double margin = Math.max(MIN_MARGIN, WORK_MARGIN_FRACTION * (sourceWeight - partitions.size()));
+        // The noise in a mean falls with the square root of the time that it covers.
+        double noiseFactor = Math.sqrt(Math.max(1, NodeMonitor.RATE_TIME_CONSTANT_MILLIS / view.observedMillis()));
+        double margin = Math.max(MIN_MARGIN, noiseFactor * WORK_MARGIN_FRACTION * (sourceWeight - partitions.size()));
         List<Move> moves = new ArrayList<>();
         for (int targetId : targetIds) {
             double maxReplicaWeight = sourceWeight - loads.getWeight(targetId) - margin;

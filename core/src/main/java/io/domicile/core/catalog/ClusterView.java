@@ -11,14 +11,14 @@ import java.util.Set;
  *
  * @param reports the latest report of each node, however old
  * @param workRates requests and entries per second, smoothed
- * @param hasStableRates the rates cover enough time to justify a move
+ * @param observedMillis how long the monitor has been able to read the reports
  */
 public record ClusterView(
         Set<Integer> liveNodeIds,
         Set<Integer> deadNodeIds,
         List<NodeReport> reports,
         Map<Slot, Double> workRates,
-        boolean hasStableRates) {
+        long observedMillis) {
     /** One region's share of a partition. Its load stays the same when the replica moves to another node. */
     public record Slot(int partition, int region) {}
 

@@ -28,19 +28,11 @@ public final class MapEdits {
     public static Jurisdiction addNode(Topology topology, String regionName, NodeAddress address) {
         Location location = locateRegion(topology, regionName);
         List<Node> nodes = new ArrayList<>(location.getRegion().nodes());
-        if (nodes.stream()
-                .anyMatch(node -> node.state() == NodeState.ACTIVE
-                        && NodeAddress.fromNode(node).equals(address))) {
+        if (hasActiveNode(location, address)) {
             return location.jurisdiction();
         }
         requireUsableAddress(topology, address);
-        nodes.add(new Node(
-                allocateNodeId(topology, location.jurisdiction()),
-                address.name(),
-                address.host(),
-                address.port(),
-                address.borderPort(),
-                address.httpPort()));
+        nodes.add(address.createNode(allocateNodeId(topology, location.jurisdiction())));
         return setRegion(topology, location, new Region(regionName, List.copyOf(nodes)));
     }
 
@@ -88,9 +80,13 @@ public final class MapEdits {
     /** Removes all nodes of a lost region, and gives its index to a new region. */
     public static Jurisdiction replaceRegion(
             Topology topology, String oldName, String newName, List<NodeAddress> addresses, ClusterView view) {
+        require(!addresses.isEmpty(), "region " + newName + " has no node");
+        Location replacement = topology.findRegion(newName).orElse(null);
+        if (replacement != null && addresses.stream().allMatch(address -> hasActiveNode(replacement, address))) {
+            return replacement.jurisdiction();
+        }
         Location location = locateRegion(topology, oldName);
         List<Node> oldNodes = location.getRegion().nodes();
-        require(!addresses.isEmpty(), "region " + newName + " has no node");
         for (Node node : oldNodes) {
             require(
                     node.state() == NodeState.REMOVED || !view.isLive(node.id()),
@@ -117,6 +113,11 @@ public final class MapEdits {
         return topology.findRegion(regionName)
                 .orElseThrow(
                         () -> new IllegalArgumentException("the cluster has no region named '" + regionName + "'"));
+    }
+
+    private static boolean hasActiveNode(Location location, NodeAddress address) {
+        return location.getRegion().nodes().stream()
+                .anyMatch(node -> node.state() == NodeState.ACTIVE && NodeAddress.fromNode(node).equals(address));
     }
 
     private static Node requireMember(Topology topology, String nodeName) {

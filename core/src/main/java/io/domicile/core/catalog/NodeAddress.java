@@ -9,6 +9,10 @@ public record NodeAddress(String name, String host, int port, int borderPort, in
         return new NodeAddress(node.name(), node.host(), node.port(), node.borderPort(), node.httpPort());
     }
 
+    public Node createNode(int nodeId) {
+        return new Node(nodeId, name, host, port, borderPort, httpPort);
+    }
+
     List<Integer> listPorts() {
         return List.of(port, borderPort, httpPort);
     }

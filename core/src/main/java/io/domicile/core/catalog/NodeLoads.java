@@ -8,10 +8,13 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The load of each node once the listed moves have finished. A replica weighs 1 plus its work rate relative to the mean
- * of its region, so an idle region is balanced by count, and in a busy one count and work matter equally.
+ * The load of each node once the listed moves have finished. A replica weighs 1 plus a multiple of its work rate relative
+ * to the mean of its region, so an idle region is balanced by count, and a busy one mostly by work.
  */
 final class NodeLoads {
+    /** With 1, idle replicas offset hot ones so far that one node kept three times the work of another. */
+    private static final double WORK_WEIGHT = 3;
+
     /** Keeps the background work of an idle cluster from being treated as load. */
     private static final double MIN_MEAN_WORK_RATE = 500;
 
@@ -53,7 +56,7 @@ final class NodeLoads {
     }
 
     double getReplicaWeight(int partition, int region) {
-        return 1 + view.getWorkRate(partition, region) / meanWorkRates[region];
+        return 1 + WORK_WEIGHT * view.getWorkRate(partition, region) / meanWorkRates[region];
     }
 
     double getWeight(int nodeId) {

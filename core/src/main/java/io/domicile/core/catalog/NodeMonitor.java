@@ -21,9 +21,9 @@ public final class NodeMonitor {
     /** A node is live if its report changed within this time. */
     public static final long LIVENESS_TIMEOUT_MILLIS = 5_000;
 
+    static final double RATE_TIME_CONSTANT_MILLIS = 120_000;
+
     private static final long MAX_COUNTED_INTERVAL_MILLIS = 2 * CatalogAgent.TICK_MILLIS;
-    private static final long MIN_RATE_WINDOW_MILLIS = 10_000;
-    private static final double RATE_TIME_CONSTANT_MILLIS = 120_000;
 
     /** Exponentially decayed sums, whose quotient is unbiased from the first sample on. */
     private record Rate(double workCount, double elapsedMillis) {
@@ -89,7 +89,7 @@ public final class NodeMonitor {
         Map<Slot, Double> workRates = rates.entrySet().stream()
                 .collect(Collectors.toMap(
                         Map.Entry::getKey, entry -> entry.getValue().getPerSecond()));
-        return new ClusterView(liveIds, deadIds, reports, workRates, observedMillis >= MIN_RATE_WINDOW_MILLIS);
+        return new ClusterView(liveIds, deadIds, reports, workRates, observedMillis);
     }
 
     /** Samples only voting replicas, since the work of a learner is that of catching up. */

@@ -1,5 +1,7 @@
 package io.domicile.server.pki;
 
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
+import org.bouncycastle.cert.X509CertificateHolder;
 import io.domicile.protocol.Role;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -109,6 +111,29 @@ public final class CertificateAuthority {
             throw new IllegalArgumentException("role must be app or admin, not node");
         }
         return issueCredential(region, role, userName, List.of(), validity);
+    }
+
+    /**
+     * Returns a certificate with the subject, key and host names of {@code certificate}, and a new validity period.
+     *
+     * @throws GeneralSecurityException if this authority did not issue {@code certificate}
+     */
+    public X509Certificate renewCertificate(X509Certificate certificate, Duration validity)
+            throws GeneralSecurityException, IOException {
+        certificate.verify(getCertificate().getPublicKey());
+        X509CertificateHolder original = new JcaX509CertificateHolder(certificate);
+        X509v3CertificateBuilder builder =
+                createBuilder(original.getIssuer(), original.getSubject(), certificate.getPublicKey(), validity);
+        for (ASN1ObjectIdentifier identifier : original.getExtensions().getExtensionOIDs()) {
+            if (!builder.hasExtension(identifier)) {
+                builder.addExtension(original.getExtension(identifier));
+            }
+        }
+        try {
+            return signCertificate(builder, credential.key());
+        } catch (OperatorCreationException e) {
+            throw new IllegalStateException("cannot renew the certificate of " + original.getSubject(), e);
+        }
     }
 
     /** Returns whether {@code certificate} names itself the authority of this cluster and jurisdiction. */

@@ -1,0 +1,76 @@
+package io.domicile.cli.deploy;
+
+import static io.domicile.cli.console.CommandException.requireArgument;
+
+import io.domicile.cli.console.CommandException;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
+import io.domicile.server.pki.PemFiles;
+import io.domicile.transport.Identity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Extends certificates in place. The key stays, so only one public file has to be deployed again. */
+record CertificateRenewer(ClusterDirectory directory) {
+    record Renewal(String name, String expiresAt, Path cert) {}
+
+    /** Lists the certificates of the current nodes and regions that are in the cluster directory. */
+    List<Path> listCertificateFiles() {
+        List<Path> files = new ArrayList<>();
+        for (Topology.Location location : directory.topology().listRegions()) {
+            for (Role role : List.of(Role.APP, Role.ADMIN)) {
+                files.add(directory.getCredentialFiles(location.getRegion().name(), role).cert());
+            }
+            location.getRegion().nodes().stream()
+                    .filter(node -> node.state() != Topology.NodeState.REMOVED)
+                    .forEach(node -> files.add(directory.getNodeDirectory(node).resolve("node.pem")));
+        }
+        return files.stream().filter(Files::exists).toList();
+    }
+
+    /** Changes no file if one of them is refused. */
+    List<Renewal> renewCertificates(List<Path> files, Duration validity) throws IOException {
+        Map<Path, X509Certificate> certificates = new LinkedHashMap<>();
+        for (Path file : files) {
+            certificates.put(file.toAbsolutePath(), renewCertificate(file, validity));
+        }
+        List<Renewal> renewals = new ArrayList<>();
+        for (Map.Entry<Path, X509Certificate> entry : certificates.entrySet()) {
+            X509Certificate certificate = entry.getValue();
+            PemFiles.writeCertificate(entry.getKey(), certificate);
+            renewals.add(new Renewal(
+                    Identity.parseCertificate(certificate).name(),
+                    certificate.getNotAfter().toInstant().toString(),
+                    entry.getKey()));
+        }
+        return renewals;
+    }
+
+    private X509Certificate renewCertificate(Path file, Duration validity) throws IOException {
+        X509Certificate certificate = PemFiles.readCertificate(file);
+        requireArgument(certificate.getBasicConstraints() < 0, file + " is the certificate of an authority");
+        Identity identity = Identity.parseCertificate(certificate);
+        Topology topology = directory.topology();
+        String foreignDetail = file + " was not issued by an authority of cluster " + topology.clusterId();
+        requireArgument(topology.findJurisdiction(identity.jurisdiction()).isPresent(), foreignDetail);
+        requireArgument(
+                identity.role() != Role.NODE
+                        || topology.findNode(identity.name())
+                                .filter(node -> node.state() == Topology.NodeState.REMOVED)
+                                .isEmpty(),
+                "node " + identity.name() + " has been removed");
+        try {
+            return directory.readAuthority(identity.jurisdiction()).renewCertificate(certificate, validity);
+        } catch (GeneralSecurityException e) {
+            throw new CommandException(CommandException.INVALID_ARGUMENT, foreignDetail, e);
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package io.domicile.cli.operator;
+
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.Console;
+import io.domicile.cli.deploy.TopologyFile;
+import io.domicile.core.catalog.NodeAddress;
+import java.io.IOException;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code region} commands. */
+@Command(name = "region", description = "Replace a lost region.")
+public final class RegionCommand {
+    private static final Pattern NODE =
+            Pattern.compile("(?<name>[^=]+)=(?:\\[(?<ipv6>[^\\]]+)]|(?<host>[^:]+))(?::(?<port>\\d{1,5}))?");
+
+    private final Console console;
+
+    public RegionCommand(Console console) {
+        this.console = console;
+    }
+
+    @Command(
+            name = "replace",
+            description = "Remove all nodes of a lost region for good, and rebuild its replicas in a new region of the"
+                    + " same jurisdiction. The customers at home in OLD are then at home in NEW.")
+    void replaceRegion(
+            @Parameters(paramLabel = "OLD", description = "The lost region.") String oldName,
+            @Parameters(paramLabel = "NEW", description = "The new region. It may have the same name.") String newName,
+            @Option(
+                            names = "--node",
+                            required = true,
+                            paramLabel = "NAME=HOST[:PORT]",
+                            description = "A node of the new region. It uses PORT (default 7100) and the next two."
+                                    + " Repeatable.")
+                    List<String> nodes,
+            @Mixin InstallOptions options)
+            throws IOException {
+        List<NodeAddress> addresses = nodes.stream().map(RegionCommand::parseNode).toList();
+        options.printNodes(console, options.createInstaller().replaceRegion(oldName, newName, addresses));
+    }
+
+    private static NodeAddress parseNode(String text) {
+        Matcher matcher = NODE.matcher(text);
+        CommandException.requireArgument(
+                matcher.matches(),
+                "--node must be NAME=HOST or NAME=HOST:PORT, with an IPv6 address in brackets, not '" + text + "'");
+        String host = matcher.group("host") == null ? matcher.group("ipv6") : matcher.group("host");
+        Integer port = matcher.group("port") == null ? null : Integer.valueOf(matcher.group("port"));
+        return new TopologyFile.NodeEntry(matcher.group("name"), host, port, null, null).createAddress();
+    }
+}

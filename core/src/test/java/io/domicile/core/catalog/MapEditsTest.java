@@ -1,0 +1,130 @@
+package io.domicile.core.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.Topology.Jurisdiction;
+import io.domicile.protocol.Topology.Node;
+import io.domicile.protocol.Topology.NodeState;
+import io.domicile.protocol.wire.NodeReport;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MapEditsTest {
+    private final ModelCluster cluster = new ModelCluster(2, 1, 7, 1);
+
+    @Test
+    void addedNodeGetsIdOfItsJurisdictionAndNoReplica() {
+        Node node = cluster.addNode(0);
+        Topology abroad = cluster.topology.withJurisdiction(MapEdits.addNode(cluster.topology, "us-0", cluster.createAddress()));
+
+        assertThat(node.id()).isEqualTo(1_000_000);
+        assertThat(cluster.addNode(1).id()).isEqualTo(1_000_001);
+        assertThat(abroad.findLocation(2_000_000)).isPresent();
+        assertThat(cluster.countReplicas(node)).isZero();
+    }
+
+    @Test
+    void repeatedEditChangesNothing() {
+        NodeAddress address = cluster.createAddress();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            cluster.editMap(topology -> MapEdits.addNode(topology, "eu-0", address));
+            cluster.editMap(topology -> MapEdits.drainNode(topology, "eu-1-0"));
+        }
+
+        assertThat(cluster.getMap().version()).isEqualTo(2);
+    }
+
+    @Test
+    void concurrentEditFailsInsteadOfOverwriting() {
+        assertRefused(
+                stale -> {
+                    cluster.addNode(0);
+                    return MapEdits.drainNode(stale, "eu-1-0");
+                },
+                "a condition failed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "eu-9, new, new.example, 1, no region named 'eu-9'",
+        "eu-0, us-0-0, new.example, 1, never reused",
+        "eu-0, eu-1, new.example, 1, is used twice",
+        "eu-0, New, new.example, 1, lowercase letters",
+        "eu-0, new, eu-0-0.example, 1, already uses one of the ports",
+        "eu-0, new, new.example, 2, three different ports",
+        "us-0, new, new.example, 1, cannot change jurisdiction us"
+    })
+    void refusesIllegalNode(String region, String name, String host, int port, String expectedMessage) {
+        assertRefused(topology -> MapEdits.addNode(topology, region, new NodeAddress(name, host, port, 2, 3)), expectedMessage);
+    }
+
+    @Test
+    void removesLiveNodeOnlyOnceDrained() {
+        ClusterView view = cluster.observeNodes();
+        assertRefused(topology -> MapEdits.removeNode(topology, "eu-1-0", view, true), "drain it first");
+
+        cluster.editMap(topology -> MapEdits.drainNode(topology, "eu-1-0"));
+        cluster.runUntilStable();
+        cluster.editMap(topology -> MapEdits.removeNode(topology, "eu-1-0", view, false));
+        cluster.runSeconds(2);
+
+        Node removed = cluster.getNode("eu-1-0");
+        assertThat(removed.state()).isEqualTo(NodeState.REMOVED);
+        assertThat(cluster.catalog.readReports().join()).extracting(NodeReport::getNodeId).doesNotContain(removed.id());
+        assertRefused(topology -> MapEdits.resumeNode(topology, "eu-1-0"), "has been removed");
+        assertRefused(topology -> MapEdits.removeNode(topology, "eu-1-1", view, true), "last node of region eu-1");
+    }
+
+    @Test
+    void removesDeadNodeOnlyWithFlag() {
+        stopNodes("eu-1-0");
+        ClusterView view = cluster.observeNodes();
+        assertRefused(topology -> MapEdits.removeNode(topology, "eu-1-0", view, false), "remove it as dead");
+
+        cluster.editMap(topology -> MapEdits.removeNode(topology, "eu-1-0", view, true));
+        cluster.runUntilStable();
+
+        assertThat(cluster.countReplicas(cluster.getNode("eu-1-0"))).isZero();
+    }
+
+    @Test
+    void refusesRemovalThatWouldLoseQuorum() {
+        stopNodes("eu-1-0", "eu-2-0");
+        ClusterView view = cluster.observeNodes();
+
+        assertRefused(topology -> MapEdits.removeNode(topology, "eu-1-0", view, true), "eu-2-0 is down too");
+    }
+
+    @Test
+    void replacesOnlyLostRegion() {
+        List<NodeAddress> addresses = List.of(cluster.createAddress(), cluster.createAddress());
+        stopNodes("eu-1-0");
+        ClusterView partlyDown = cluster.observeNodes();
+        assertRefused(topology -> MapEdits.replaceRegion(topology, "eu-1", "new", addresses, partlyDown), "eu-1-1 is running");
+
+        stopNodes("eu-1-1");
+        ClusterView lost = cluster.observeNodes();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            cluster.editMap(topology -> MapEdits.replaceRegion(topology, "eu-1", "new", addresses, lost));
+        }
+        cluster.runUntilStable();
+
+        assertThat(cluster.getMap().regions().get(1).name()).isEqualTo("new");
+        assertThat(cluster.getMap().regions().get(1).nodes()).map(cluster::countReplicas).containsExactly(0, 0, 4, 4);
+    }
+
+    private void stopNodes(String... names) {
+        for (String name : names) {
+            cluster.stoppedNodeIds.add(cluster.getNode(name).id());
+        }
+    }
+
+    private void assertRefused(Function<Topology, Jurisdiction> edit, String expectedMessage) {
+        assertThatThrownBy(() -> cluster.editMap(edit)).hasMessageContaining(expectedMessage);
+    }
+}

@@ -1,0 +1,242 @@
+package io.domicile.core.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.protocol.Clock;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.Topology.Jurisdiction;
+import io.domicile.protocol.Topology.Node;
+import io.domicile.protocol.Topology.NodeState;
+import io.domicile.protocol.Topology.Replica;
+import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.ReplicaReport;
+import io.domicile.protocol.wire.ShardStatus;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Real catalog agents over a model of the shards, in which a learner becomes the voter after a random time. Every
+ * second, it checks that the change of the map is legal. Jurisdiction eu has the regions eu-0 to eu-2.
+ */
+final class ModelCluster implements Clock {
+    static final BalancerSettings SETTINGS = BalancerSettings.DEFAULT.withDeadNodeDelayMillis(30_000);
+
+    final InMemoryCatalogStore store = new InMemoryCatalogStore();
+    final Catalog catalog = new Catalog(store);
+    final Set<Integer> stoppedNodeIds = new HashSet<>();
+    Topology topology;
+    IntToLongFunction workRates = _ -> 0;
+    int balancerRegion;
+    int moveCount;
+
+    /** The moves that took a partition back to a node that it had left. */
+    int returnCount;
+
+    private final Random random;
+    private final Map<Integer, ModelNode> nodes = new TreeMap<>();
+    private final Map<ClusterView.Slot, Integer> voterIds = new HashMap<>();
+    private final Set<List<Integer>> formerPlacements = new HashSet<>();
+    private final long[] workCounts;
+    private final NodeMonitor operatorMonitor = new NodeMonitor(SETTINGS, 0);
+    private long nowMillis;
+    private int nextNodeNumber = 100;
+
+    private final class ModelNode implements CatalogHost {
+        final int id;
+        final CatalogAgent agent;
+        Topology known = topology;
+
+        ModelNode(int id) {
+            this.id = id;
+            this.agent = new CatalogAgent(id, store, this, ModelCluster.this, SETTINGS);
+        }
+
+        @Override
+        public Topology getTopology() {
+            return known;
+        }
+
+        @Override
+        public CompletableFuture<List<ShardStatus>> getShardStatuses() {
+            ShardStatus.Builder status = ShardStatus.newBuilder();
+            for (int partition : known.listPartitions(id)) {
+                Replica local = known.listReplicas(known.jurisdictions().getFirst(), partition).stream()
+                        .filter(replica -> replica.nodeId() == id)
+                        .findFirst()
+                        .orElseThrow();
+                ReplicaReport.Builder report = status.addReplicasBuilder()
+                        .setPartition(partition)
+                        .setReplicaId(local.id())
+                        .setWorkCount(workCounts[partition])
+                        .setVoting(getVoterId(partition, local.region()) == local.id());
+                IntStream.range(0, 3).forEach(region -> report.addVoterIds(getVoterId(partition, region)));
+            }
+            boolean leading = listRunningNodes(balancerRegion).stream().limit(1).anyMatch(node -> node.id() == id);
+            status.addGroups(GroupStatus.newBuilder().setPartition(known.getCatalogPartition()).setLeading(leading));
+            return CompletableFuture.completedFuture(List.of(status.build()));
+        }
+
+        @Override
+        public CompletableFuture<Void> installMap(Jurisdiction map) {
+            known = known.withJurisdiction(map);
+            return CompletableFuture.completedFuture(null);
+        }
+    }
+
+    ModelCluster(int nodesPerRegion, int shardCount, int partitionCount, long seed) {
+        random = new Random(seed);
+        workCounts = new long[partitionCount + 1];
+        topology = new Topology("test", partitionCount, shardCount,
+                List.of(createMap("eu", 0, nodesPerRegion), createMap("us", 1000, 2)), List.of());
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return nowMillis * 1_000_000;
+    }
+
+    @Override
+    public long getWallMillis() {
+        throw new AssertionError("the catalog must not depend on the wall clock");
+    }
+
+    Jurisdiction getMap() {
+        return topology.jurisdictions().getFirst();
+    }
+
+    Node getNode(String name) {
+        return topology.findNode(name).orElseThrow();
+    }
+
+    int countReplicas(Node node) {
+        return topology.listPartitions(node.id()).size();
+    }
+
+    List<Node> listRunningNodes(int region) {
+        return getMap().regions().get(region).nodes().stream()
+                .filter(node -> node.state() != NodeState.REMOVED && !stoppedNodeIds.contains(node.id()))
+                .toList();
+    }
+
+    void editMap(Function<Topology, Jurisdiction> edit) {
+        topology = catalog.updateMap(topology, "eu", edit).join();
+    }
+
+    NodeAddress createAddress() {
+        String name = "added-" + nextNodeNumber++;
+        return new NodeAddress(name, name + ".example", 1, 2, 3);
+    }
+
+    Node addNode(int region) {
+        NodeAddress address = createAddress();
+        editMap(current -> MapEdits.addNode(current, getMap().regions().get(region).name(), address));
+        return getNode(address.name());
+    }
+
+    /** Returns the view of an operator who watches for longer than the liveness timeout. */
+    ClusterView observeNodes() {
+        for (int second = 0; second < 7; second++) {
+            operatorMonitor.observe(getMap(), catalog.readReports().join(), nowMillis);
+            runSeconds(1);
+        }
+        return operatorMonitor.observe(getMap(), catalog.readReports().join(), nowMillis);
+    }
+
+    /** Runs until the map has not changed for longer than the dead node delay. */
+    void runUntilStable() {
+        for (int attempt = 0; attempt < 50; attempt++) {
+            long version = getMap().version();
+            runSeconds(40);
+            if (getMap().version() == version) {
+                return;
+            }
+        }
+        throw new AssertionError("the map still changes after 2000 s");
+    }
+
+    void runSeconds(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            nowMillis += 1000;
+            advanceShards();
+            for (int region = 0; region < 3; region++) {
+                listRunningNodes(region).forEach(node -> nodes.computeIfAbsent(node.id(), ModelNode::new).agent.tick());
+            }
+            Topology previous = topology;
+            nodes.values().forEach(node -> topology = topology.withJurisdiction(node.known.jurisdictions().getFirst()));
+            checkChange(previous);
+        }
+    }
+
+    private void advanceShards() {
+        for (int partition = 0; partition < workCounts.length; partition++) {
+            workCounts[partition] += workRates.applyAsLong(partition);
+            Map<Integer, Replica> newestByRegion = new TreeMap<>();
+            topology.listReplicas(getMap(), partition).forEach(replica -> newestByRegion.put(replica.region(), replica));
+            for (Replica newest : newestByRegion.values()) {
+                if (!stoppedNodeIds.contains(newest.nodeId()) && random.nextInt(3) == 0) {
+                    voterIds.put(new ClusterView.Slot(partition, newest.region()), newest.id());
+                }
+            }
+        }
+    }
+
+    private int getVoterId(int partition, int region) {
+        return voterIds.getOrDefault(new ClusterView.Slot(partition, region), region + 1);
+    }
+
+    /** The constructor of {@link Topology} has checked that each replica is on a node of its own region. */
+    private void checkChange(Topology previous) {
+        if (previous.jurisdictions().getFirst().version() == getMap().version()) {
+            return;
+        }
+        Map<Integer, Integer> incomingCounts = new HashMap<>();
+        for (int partition = 0; partition < workCounts.length; partition++) {
+            List<Replica> before = previous.listReplicas(previous.jurisdictions().getFirst(), partition);
+            List<Replica> after = topology.listReplicas(getMap(), partition);
+            for (Replica replica : before) {
+                if (!after.contains(replica)) {
+                    formerPlacements.add(List.of(partition, replica.nodeId()));
+                    assertThat(replica.id()).as("a pruned id").isLessThan(getVoterId(partition, replica.region()));
+                }
+            }
+            List<Replica> learners = new ArrayList<>();
+            for (Replica replica : after) {
+                if (!before.contains(replica)) {
+                    moveCount++;
+                    returnCount += formerPlacements.contains(List.of(partition, replica.nodeId())) ? 1 : 0;
+                    assertThat(replica.id()).isGreaterThan(before.getLast().id());
+                    assertThat(topology.getNode(replica.nodeId()).state()).isEqualTo(NodeState.ACTIVE);
+                }
+                if (replica.id() > getVoterId(partition, replica.region()) && !stoppedNodeIds.contains(replica.nodeId())) {
+                    learners.add(replica);
+                    incomingCounts.merge(replica.nodeId(), 1, Integer::sum);
+                }
+            }
+            assertThat(learners).as("running learners of one partition").hasSizeLessThanOrEqualTo(1);
+        }
+        assertThat(incomingCounts.values()).allMatch(count -> count <= SETTINGS.maxMovesPerNode());
+    }
+
+    private static Jurisdiction createMap(String name, int firstNodeId, int nodesPerRegion) {
+        List<Topology.Region> regions = new ArrayList<>();
+        for (int region = 0; region < 3; region++) {
+            List<Node> nodes = new ArrayList<>();
+            for (int index = 0; index < nodesPerRegion; index++) {
+                String nodeName = name + "-" + region + "-" + index;
+                nodes.add(new Node(firstNodeId + region * nodesPerRegion + index, nodeName, nodeName + ".example", 1, 2, 3));
+            }
+            regions.add(new Topology.Region(name + "-" + region, nodes));
+        }
+        return new Jurisdiction(name, regions);
+    }
+}
