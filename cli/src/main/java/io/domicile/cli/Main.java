@@ -1,6 +1,5 @@
 package io.domicile.cli;
 
-import io.domicile.cli.operator.RegionCommand;
 import io.domicile.cli.bench.BenchCommand;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
@@ -20,6 +19,7 @@ import io.domicile.cli.operator.DiskCommand;
 import io.domicile.cli.operator.MoveCommand;
 import io.domicile.cli.operator.NodeCommand;
 import io.domicile.cli.operator.ReceiptCommand;
+import io.domicile.cli.operator.RegionCommand;
 import io.domicile.cli.operator.StatusCommand;
 import io.domicile.cli.transfer.ExportCommand;
 import io.domicile.cli.transfer.ImportCommand;

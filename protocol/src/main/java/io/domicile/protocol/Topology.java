@@ -188,7 +188,9 @@ public record Topology(
     public int countVotingReplicas(int nodeId) {
         Location location = locateNode(nodeId);
         return (int) listPartitions(nodeId).stream()
-                .filter(partition -> getReplica(location.jurisdiction(), partition, location.regionIndex()).id() == nodeId)
+                .filter(partition -> getReplica(location.jurisdiction(), partition, location.regionIndex())
+                                .id()
+                        == nodeId)
                 .count();
     }
 

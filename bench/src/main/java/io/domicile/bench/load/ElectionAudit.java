@@ -1,12 +1,12 @@
 package io.domicile.bench.load;
 
-import java.util.Optional;
 import io.domicile.bench.report.BenchReport;
 import io.domicile.client.ShardReport;
 import io.domicile.protocol.wire.ShardStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Counts the elections and handovers in the intervals in which a jurisdiction has no fault. Thread-safe. */
 final class ElectionAudit {

@@ -2,7 +2,6 @@ package io.domicile.cli.connection;
 
 import static io.domicile.cli.console.CommandException.requireArgument;
 
-import java.util.Optional;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.deploy.ClusterDirectory;
 import io.domicile.cli.deploy.CredentialFiles;
@@ -11,6 +10,7 @@ import io.domicile.protocol.Role;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -79,10 +79,10 @@ public final class ConnectionOptions {
 
     /** Like {@link #connect(Role)}, with further settings for each client. */
     public Router connect(Role role, UnaryOperator<ClientBuilder> configure) {
-        ClusterDirectory directory = findDirectory().orElse(null);
+        Path directory = findDirectory().orElse(null);
         if (directory != null) {
             requireAbsent(List.of("--endpoints", "--ca", "--cert", "--key"), "--dir");
-            return Router.connectDirectory(directory, region, role, configure);
+            return Router.connectDirectory(ClusterDirectory.open(directory), region, role, configure);
         }
         if (endpoints == null || caFile == null || certFile == null || keyFile == null) {
             throw CommandException.createInvalidArgument(
@@ -96,11 +96,9 @@ public final class ConnectionOptions {
     }
 
     /** Returns the cluster directory, unless the command connects by endpoints. */
-    public Optional<ClusterDirectory> findDirectory() {
+    public Optional<Path> findDirectory() {
         // An option on the command line overrides the environment variable of the other way to connect.
-        return root == null || (endpoints != null && !isOnCommandLine("--dir"))
-                ? Optional.empty()
-                : Optional.of(ClusterDirectory.open(root));
+        return root == null || (endpoints != null && !isOnCommandLine("--dir")) ? Optional.empty() : Optional.of(root);
     }
 
     private void requireAbsent(List<String> options, String reason) {

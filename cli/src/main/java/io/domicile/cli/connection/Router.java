@@ -1,12 +1,12 @@
 package io.domicile.cli.connection;
 
-import io.domicile.core.catalog.MapEdits;
 import io.domicile.cli.deploy.ClusterDirectory;
 import io.domicile.client.BlockingClient;
 import io.domicile.client.ClientBuilder;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
+import io.domicile.core.catalog.MapEdits;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import java.util.List;
@@ -78,7 +78,9 @@ public final class Router implements AutoCloseable {
     public Topology getTopology() {
         Topology merged = topology;
         for (DomicileClient client : clients.values()) {
-            merged = merged.withJurisdiction(client.getTopology().findJurisdiction(client.getJurisdiction()).orElseThrow());
+            merged = merged.withJurisdiction(client.getTopology()
+                    .findJurisdiction(client.getJurisdiction())
+                    .orElseThrow());
         }
         return merged;
     }
@@ -146,7 +148,9 @@ public final class Router implements AutoCloseable {
 
     /** Returns the jurisdiction of {@code region}, or fails with {@code invalid_argument}. */
     public String getJurisdictionOfRegion(String region) {
-        return ClusterDirectory.locateRegion(getTopology(), region).jurisdiction().name();
+        return ClusterDirectory.locateRegion(getTopology(), region)
+                .jurisdiction()
+                .name();
     }
 
     /** Returns the jurisdiction that starts {@code customerId}, or the empty string. */

@@ -39,7 +39,8 @@ public final class CatalogSession {
 
     /** Applies {@code edit}, which is called again if the map changed meanwhile or the outcome is unknown. */
     public Topology updateMap(Function<Topology, Topology.Jurisdiction> edit) {
-        return adoptTopology(retryRequest(() -> catalog.updateMap(client.getTopology(), client.getJurisdiction(), edit)));
+        return adoptTopology(
+                retryRequest(() -> catalog.updateMap(client.getTopology(), client.getJurisdiction(), edit)));
     }
 
     /** Reads the reports once more. The view is complete only after {@link #waitForLiveness}. */
@@ -84,7 +85,10 @@ public final class CatalogSession {
                     throw new CommandException(
                             CommandException.UNAVAILABLE,
                             "the catalog of jurisdiction %s did not answer for %d s (%s); see 'status', then repeat the command"
-                                    .formatted(client.getJurisdiction(), RETRY_TIMEOUT.toSeconds(), failure.getCode().getCodeName()),
+                                    .formatted(
+                                            client.getJurisdiction(),
+                                            RETRY_TIMEOUT.toSeconds(),
+                                            failure.getCode().getCodeName()),
                             e);
                 }
                 Polling.sleep(POLL_INTERVAL);

@@ -2,10 +2,9 @@ package io.domicile.cli.deploy;
 
 import static io.domicile.cli.console.CommandException.requireArgument;
 
-import io.domicile.cli.console.Table;
-import picocli.CommandLine.Parameters;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
+import io.domicile.cli.console.Table;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.server.pki.CertificateAuthority;
@@ -21,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** The {@code cert} commands. */
 @Command(name = "cert", description = "Issue and renew certificates.")
@@ -127,11 +127,12 @@ public final class CertCommand {
                             paramLabel = "FILE",
                             arity = "0..*",
                             description = "Default: all node and client certificates in the cluster directory.")
-                    @Nullable List<Path> files)
+                    @Nullable
+                    List<Path> files)
             throws IOException {
         CertificateRenewer renewer = new CertificateRenewer(ClusterDirectory.open(options.root));
-        List<CertificateRenewer.Renewal> renewals =
-                renewer.renewCertificates(files == null ? renewer.listCertificateFiles() : files, options.getValidity());
+        List<CertificateRenewer.Renewal> renewals = renewer.renewCertificates(
+                files == null ? renewer.listCertificateFiles() : files, options.getValidity());
         Table table = new Table("NAME", "VALID UNTIL", "FILE");
         renewals.forEach(renewal -> table.addRow(renewal.name(), renewal.expiresAt(), renewal.cert()));
         console.printResult(

@@ -27,7 +27,9 @@ record CertificateRenewer(ClusterDirectory directory) {
         List<Path> files = new ArrayList<>();
         for (Topology.Location location : directory.topology().listRegions()) {
             for (Role role : List.of(Role.APP, Role.ADMIN)) {
-                files.add(directory.getCredentialFiles(location.getRegion().name(), role).cert());
+                files.add(directory
+                        .getCredentialFiles(location.getRegion().name(), role)
+                        .cert());
             }
             location.getRegion().nodes().stream()
                     .filter(node -> node.state() != Topology.NodeState.REMOVED)

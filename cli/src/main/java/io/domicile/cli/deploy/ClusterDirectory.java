@@ -1,8 +1,8 @@
 package io.domicile.cli.deploy;
 
-import io.domicile.cli.console.DirectoryLock;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.CommandFiles;
+import io.domicile.cli.console.DirectoryLock;
 import io.domicile.client.ClientBuilder;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
@@ -50,7 +50,8 @@ public record ClusterDirectory(Path root, Topology topology) {
         DirectoryLock.runExclusively(
                 root,
                 () -> CommandFiles.writeJson(
-                        root.resolve(TOPOLOGY_FILE), open(root).withTopology(update).topology()));
+                        root.resolve(TOPOLOGY_FILE),
+                        open(root).withTopology(update).topology()));
         return open(root);
     }
 

@@ -19,7 +19,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -142,7 +141,8 @@ public final class ClusterProvisioner {
             if (!name.equals(location.jurisdiction().name())) {
                 Path file = Path.of("ca-" + name + ".pem");
                 PemFiles.writeCertificate(
-                        nodeDirectory.resolve(file), PemFiles.readCertificate(directory.getAuthorityCertificateFile(name)));
+                        nodeDirectory.resolve(file),
+                        PemFiles.readCertificate(directory.getAuthorityCertificateFile(name)));
                 foreignCaFiles.put(name, file);
             }
         }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param memoryMib the store memory of each new node
  * @param logFile relative to a node's directory; null to log to standard error
  */
-public record NodeInstaller(ClusterDirectory directory, int memoryMib, @Nullable Path logFile) {
+public record NodeInstaller(
+        ClusterDirectory directory, int memoryMib, @Nullable Path logFile) {
     public NodeInstaller {
         CommandException.requireArgument(
                 memoryMib >= NodeConfig.MIN_MEMORY_MIB,
@@ -32,8 +33,8 @@ public record NodeInstaller(ClusterDirectory directory, int memoryMib, @Nullable
     public Topology.Node addNode(String region, Function<Topology, NodeAddress> chooseAddress) throws IOException {
         try (DomicileClient client = openClient(region)) {
             CatalogSession session = new CatalogSession(client);
-            NodeAddress address =
-                    chooseAddress.apply(directory.withTopology(session.readTopology()).topology());
+            NodeAddress address = chooseAddress.apply(
+                    directory.withTopology(session.readTopology()).topology());
             return installNodes(session, List.of(address), topology -> MapEdits.addNode(topology, region, address))
                     .getFirst();
         }
@@ -50,7 +51,9 @@ public record NodeInstaller(ClusterDirectory directory, int memoryMib, @Nullable
             CatalogSession session = new CatalogSession(client);
             ClusterView view = session.waitForLiveness();
             return installNodes(
-                    session, addresses, topology -> MapEdits.replaceRegion(topology, oldName, newName, addresses, view));
+                    session,
+                    addresses,
+                    topology -> MapEdits.replaceRegion(topology, oldName, newName, addresses, view));
         }
     }
 

@@ -3,13 +3,13 @@ package io.domicile.cli.deploy;
 import static io.domicile.cli.console.CommandException.requireArgument;
 import static java.util.Objects.requireNonNullElse;
 
-import io.domicile.core.catalog.NodeAddress;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.domicile.cli.console.CommandException;
+import io.domicile.core.catalog.NodeAddress;
 import io.domicile.protocol.Topology;
 import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.StrictJson;

@@ -44,7 +44,9 @@ final class TopologyRules {
 
     /** The address of a removed node may be used again. */
     private static List<Topology.Node> listMembers(List<Topology.Node> nodes) {
-        return nodes.stream().filter(node -> node.state() != Topology.NodeState.REMOVED).toList();
+        return nodes.stream()
+                .filter(node -> node.state() != Topology.NodeState.REMOVED)
+                .toList();
     }
 
     private static void validateHost(Topology.Node node) {

@@ -1,6 +1,5 @@
 package io.domicile.cli.health;
 
-import java.util.stream.Collectors;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
@@ -8,10 +7,10 @@ import io.domicile.client.ShardReport;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * The state of one jurisdiction, as its shards report it.
@@ -63,8 +62,8 @@ public record JurisdictionHealth(
             if (location.jurisdiction().name().equals(jurisdiction)) {
                 for (Topology.Node node : location.getRegion().nodes()) {
                     if (node.state() != Topology.NodeState.REMOVED) {
- nodes.add(NodeHealth.create(topology, location, node, reports));
-}
+                        nodes.add(NodeHealth.create(topology, location, node, reports));
+                    }
                 }
             }
         }
@@ -79,7 +78,7 @@ public record JurisdictionHealth(
                 jurisdiction,
                 serving,
                 serving && countCaughtUpReplicas(topology, members) == (long) groupCount * Topology.REGION_COUNT,
- allLeaderships.size() - leaderships.size() == Topology.REGION_COUNT,
+                allLeaderships.size() - leaderships.size() == Topology.REGION_COUNT,
                 groupCount,
                 leaderships.size(),
                 (int) leaderships.stream()
@@ -123,8 +122,10 @@ public record JurisdictionHealth(
     /** Counts the two replicas that a region has during a move as one. */
     private static long countCaughtUpReplicas(Topology topology, List<Member> members) {
         return members.stream()
-                .filter(member -> member.group().getCaughtUp() && member.group().getPartition() != topology.getCatalogPartition())
-                .map(member -> List.of(member.group().getPartition(), member.group().getHome(), member.region()))
+                .filter(member ->
+                        member.group().getCaughtUp() && member.group().getPartition() != topology.getCatalogPartition())
+                .map(member ->
+                        List.of(member.group().getPartition(), member.group().getHome(), member.region()))
                 .distinct()
                 .count();
     }
@@ -134,10 +135,15 @@ public record JurisdictionHealth(
         Map<Leadership, List<Member>> supporters = members.stream()
                 .filter(member -> member.group().hasLeaderRegion())
                 .collect(Collectors.groupingBy(member -> new Leadership(
-                        member.group().getPartition(), member.group().getHome(), member.group().getTerm(), member.group().getLeaderRegion())));
+                        member.group().getPartition(),
+                        member.group().getHome(),
+                        member.group().getTerm(),
+                        member.group().getLeaderRegion())));
         return supporters.entrySet().stream()
-                .filter(entry -> entry.getValue().stream().map(Member::region).distinct().count() >= MAJORITY
-                        && entry.getValue().stream().anyMatch(member -> member.group().getLeading()))
+                .filter(entry ->
+                        entry.getValue().stream().map(Member::region).distinct().count() >= MAJORITY
+                                && entry.getValue().stream()
+                                        .anyMatch(member -> member.group().getLeading()))
                 .map(Map.Entry::getKey)
                 .toList();
     }

@@ -1,15 +1,15 @@
 package io.domicile.cli.local;
 
-import io.domicile.cli.deploy.NodeInstaller;
-import io.domicile.cli.console.DirectoryLock;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.CommandFiles;
+import io.domicile.cli.console.DirectoryLock;
 import io.domicile.cli.console.Polling;
 import io.domicile.cli.console.ProgressThrottle;
 import io.domicile.cli.deploy.ClusterDirectory;
 import io.domicile.cli.deploy.ClusterProvisioner;
 import io.domicile.cli.deploy.CredentialFiles;
 import io.domicile.cli.deploy.FirstStart;
+import io.domicile.cli.deploy.NodeInstaller;
 import io.domicile.cli.health.JurisdictionHealth;
 import io.domicile.client.DomicileClient;
 import io.domicile.protocol.Role;
@@ -203,7 +203,10 @@ public final class LocalCluster {
                 settings.cpuList(),
                 topology.shardCount(),
                 topology.partitionCount(),
-                listProcesses(directory).stream().filter(node -> !node.isRemoved() || node.readState() != ProcessState.DOWN).map(NodeProcess::readStatus).toList(),
+                listProcesses(directory).stream()
+                        .filter(node -> !node.isRemoved() || node.readState() != ProcessState.DOWN)
+                        .map(NodeProcess::readStatus)
+                        .toList(),
                 credentials);
     }
 

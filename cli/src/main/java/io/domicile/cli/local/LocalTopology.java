@@ -1,7 +1,7 @@
 package io.domicile.cli.local;
 
-import io.domicile.core.catalog.NodeAddress;
 import io.domicile.cli.deploy.TopologyFile;
+import io.domicile.core.catalog.NodeAddress;
 import io.domicile.protocol.Topology;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +42,15 @@ final class LocalTopology {
         }
         int shardCount = Math.max(1, cpuCount / options.getNodeCount());
         List<Topology.Delay> delays = options.emulateDelays() ? listDelays() : List.of();
-        return new TopologyFile(null, "local", shardCount, Math.max(MIN_PLANNED_NODES_PER_REGION, options.nodesPerRegion()), null, jurisdictions, delays).createTopology();
+        return new TopologyFile(
+                        null,
+                        "local",
+                        shardCount,
+                        Math.max(MIN_PLANNED_NODES_PER_REGION, options.nodesPerRegion()),
+                        null,
+                        jurisdictions,
+                        delays)
+                .createTopology();
     }
 
     /** Returns the next unused name in {@code region}, with free ports above those of all other nodes. */
@@ -51,7 +59,10 @@ final class LocalTopology {
         while (topology.findNode(region + "-" + index).isPresent()) {
             index++;
         }
-        int highestPort = topology.listNodes().stream().mapToInt(Topology.Node::port).max().orElseThrow();
+        int highestPort = topology.listNodes().stream()
+                .mapToInt(Topology.Node::port)
+                .max()
+                .orElseThrow();
         int port = Ports.findNextFreeRange(highestPort + PORTS_PER_NODE, PORTS_PER_NODE);
         return new TopologyFile.NodeEntry(region + "-" + index, HOST, port, null, null).createAddress();
     }

@@ -2,12 +2,12 @@ package io.domicile.cli.local;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.domicile.server.TopologyHolder;
 import io.domicile.cli.console.CommandFiles;
 import io.domicile.cli.deploy.ClusterDirectory;
 import io.domicile.cli.deploy.FirstStart;
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig;
+import io.domicile.server.TopologyHolder;
 import io.domicile.storage.DataDirectory;
 import io.domicile.storage.DataDirectoryException;
 import java.io.File;
@@ -100,7 +100,8 @@ final class NodeProcess {
     Optional<Topology> readStoredTopology() {
         try {
             return TopologyHolder.readStoredTopology(readDataDirectory())
-                    .filter(stored -> stored.clusterId().equals(cluster.topology().clusterId()));
+                    .filter(stored ->
+                            stored.clusterId().equals(cluster.topology().clusterId()));
         } catch (IOException unreadable) {
             return Optional.empty();
         }

@@ -46,7 +46,8 @@ final class Ports {
     /** Returns the first of the lowest {@code portCount} consecutive ports from {@code minPort} up that are free now. */
     static int findNextFreeRange(int minPort, int portCount) {
         return IntStream.rangeClosed(minPort, PORT_LIMIT - portCount)
-                .filter(basePort -> IntStream.range(basePort, basePort + portCount).allMatch(Ports::isFree))
+                .filter(basePort ->
+                        IntStream.range(basePort, basePort + portCount).allMatch(Ports::isFree))
                 .findFirst()
                 .orElseThrow(() -> new CommandException(
                         CommandException.UNAVAILABLE,

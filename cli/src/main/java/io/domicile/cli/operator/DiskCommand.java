@@ -60,7 +60,8 @@ public final class DiskCommand {
         Disk retired = new Disk(nodeName, HexFormat.of().toHexDigits(diskId), Disk.RETIRED);
         try (Router router = connection.connect(Role.ADMIN)) {
             Topology.Node node = router.findNode(nodeName);
-            String jurisdiction = router.getTopology().locateNode(node.id()).jurisdiction().name();
+            String jurisdiction =
+                    router.getTopology().locateNode(node.id()).jurisdiction().name();
             JurisdictionReports current = JurisdictionReports.fetch(router, jurisdiction);
             requireRetirable(retired, router.getTopology(), current);
 

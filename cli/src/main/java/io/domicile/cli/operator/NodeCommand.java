@@ -18,6 +18,7 @@ import io.domicile.core.catalog.Obstacles;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,16 +45,20 @@ public final class NodeCommand {
                     name,
                     node.state(),
                     topology.listPartitions(node.id()).size(),
-                    node.state() == Topology.NodeState.ACTIVE ? List.of() : Obstacles.listObstacles(topology, node, view));
+                    node.state() == Topology.NodeState.ACTIVE
+                            ? List.of()
+                            : Obstacles.listObstacles(topology, node, view));
         }
 
         String formatText() {
             String progress = "%d replicas left; waiting for %s".formatted(replicaCount, String.join("; ", waitingFor));
-            return "node " + name + switch (state) {
-                case ACTIVE -> " is active";
-                case DRAINING -> waitingFor.isEmpty() ? " is drained and can be removed" : " is draining: " + progress;
-                case REMOVED -> waitingFor.isEmpty() ? " is removed" : " is removed: " + progress;
-            };
+            return "node " + name
+                    + switch (state) {
+                        case ACTIVE -> " is active";
+                        case DRAINING ->
+                            waitingFor.isEmpty() ? " is drained and can be removed" : " is draining: " + progress;
+                        case REMOVED -> waitingFor.isEmpty() ? " is removed" : " is removed: " + progress;
+                    };
         }
     }
 
@@ -109,8 +114,9 @@ public final class NodeCommand {
 
     @Command(name = "add", description = "List a new node in the catalog, and write its directory and certificate.")
     void addNode(@Mixin AddOptions node, @Mixin InstallOptions options) throws IOException {
-        NodeAddress address =
-                new TopologyFile.NodeEntry(node.name, node.host, node.port, node.httpPort, node.borderPort).createAddress();
+        NodeAddress address = new TopologyFile.NodeEntry(
+                        node.name, node.host, node.port, node.httpPort, node.borderPort)
+                .createAddress();
         options.printNodes(console, List.of(options.createInstaller().addNode(node.region, _ -> address)));
     }
 
@@ -144,9 +150,9 @@ public final class NodeCommand {
             CatalogSession session = openSession(router, name);
             ClusterView view = session.waitForLiveness();
             Topology updated = session.updateMap(topology -> MapEdits.removeNode(topology, name, view, dead));
-            ClusterDirectory directory = connection.findDirectory().orElse(null);
+            Path directory = connection.findDirectory().orElse(null);
             if (directory != null) {
-                directory.saveTopology(updated);
+                ClusterDirectory.open(directory).saveTopology(updated);
             }
             printResult(Result.create(updated, name, view));
         }
@@ -175,7 +181,8 @@ public final class NodeCommand {
 
     private static CatalogSession openSession(Router router, String nodeName) {
         int nodeId = router.findNode(nodeName).id();
-        return new CatalogSession(router.getClient(router.getTopology().locateNode(nodeId).jurisdiction().name()));
+        return new CatalogSession(router.getClient(
+                router.getTopology().locateNode(nodeId).jurisdiction().name()));
     }
 
     private static Result readResult(CatalogSession session, String nodeName) {

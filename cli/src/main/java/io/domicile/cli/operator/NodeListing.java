@@ -63,7 +63,8 @@ record NodeListing(List<Row> nodes) {
 
     private static Map<ReplicaKey, Long> collectWorkCounts(List<JurisdictionReports> all) {
         Map<ReplicaKey, Long> counts = new HashMap<>();
-        for (ShardReport report : all.stream().flatMap(each -> each.reports().stream()).toList()) {
+        for (ShardReport report :
+                all.stream().flatMap(each -> each.reports().stream()).toList()) {
             for (ReplicaReport replica : report.status().stream()
                     .flatMap(status -> status.getReplicasList().stream())
                     .toList()) {

@@ -41,7 +41,8 @@ public final class RegionCommand {
                     List<String> nodes,
             @Mixin InstallOptions options)
             throws IOException {
-        List<NodeAddress> addresses = nodes.stream().map(RegionCommand::parseNode).toList();
+        List<NodeAddress> addresses =
+                nodes.stream().map(RegionCommand::parseNode).toList();
         options.printNodes(console, options.createInstaller().replaceRegion(oldName, newName, addresses));
     }
 

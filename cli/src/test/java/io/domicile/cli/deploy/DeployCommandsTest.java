@@ -3,7 +3,6 @@ package io.domicile.cli.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.security.cert.X509Certificate;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.domicile.cli.CommandResult;
 import io.domicile.cli.console.CommandFiles;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -175,7 +175,11 @@ class DeployCommandsTest {
     void initDerivesPartitionCountFromPlannedSize() throws IOException {
         String topology = TOPOLOGY.replace("\"shard_count\": 1", "\"shard_count\": 8, \"max_nodes_per_region\": 10");
 
-        assertThat(runInit(topology, "json").parseOutput().get("partition_count").asInt()).isEqualTo(160);
+        assertThat(runInit(topology, "json")
+                        .parseOutput()
+                        .get("partition_count")
+                        .asInt())
+                .isEqualTo(160);
     }
 
     @Test
@@ -184,15 +188,18 @@ class DeployCommandsTest {
         Path file = configFile.resolveSibling("node.pem");
         X509Certificate original = PemFiles.readCertificate(file);
 
-        JsonNode result = CommandResult.runCommand("cert", "renew", "--dir", root, "--days", 1000, "--output", "json").parseOutput();
+        JsonNode result = CommandResult.runCommand("cert", "renew", "--dir", root, "--days", 1000, "--output", "json")
+                .parseOutput();
 
         assertThat(result.get("certificates")).hasSize(9);
         X509Certificate renewed = PemFiles.readCertificate(file);
-        renewed.verify(PemFiles.readCertificate(configFile.resolveSibling("ca.pem")).getPublicKey());
+        renewed.verify(
+                PemFiles.readCertificate(configFile.resolveSibling("ca.pem")).getPublicKey());
         assertThat(renewed.getNotAfter()).isAfter(original.getNotAfter());
         assertThat(renewed.getPublicKey()).isEqualTo(original.getPublicKey());
         assertThat(renewed.getSubjectX500Principal()).isEqualTo(original.getSubjectX500Principal());
-        assertThat(renewed.getSubjectAlternativeNames()).containsExactlyElementsOf(original.getSubjectAlternativeNames());
+        assertThat(renewed.getSubjectAlternativeNames())
+                .containsExactlyElementsOf(original.getSubjectAlternativeNames());
     }
 
     @Test

@@ -117,7 +117,8 @@ public final class MapEdits {
 
     private static boolean hasActiveNode(Location location, NodeAddress address) {
         return location.getRegion().nodes().stream()
-                .anyMatch(node -> node.state() == NodeState.ACTIVE && NodeAddress.fromNode(node).equals(address));
+                .anyMatch(node -> node.state() == NodeState.ACTIVE
+                        && NodeAddress.fromNode(node).equals(address));
     }
 
     private static Node requireMember(Topology topology, String nodeName) {

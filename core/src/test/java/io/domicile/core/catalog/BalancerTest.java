@@ -160,7 +160,8 @@ class BalancerTest {
 
         cluster.addNode(1);
         cluster.runUntilStable();
-        assertThat(Obstacles.listObstacles(cluster.topology, drained, cluster.observeNodes())).isEmpty();
+        assertThat(Obstacles.listObstacles(cluster.topology, drained, cluster.observeNodes()))
+                .isEmpty();
     }
 
     @Example
@@ -190,8 +191,10 @@ class BalancerTest {
     private static ModelCluster createSettledCluster(int nodesPerRegion, long seed, double noiseFraction) {
         Random random = new Random(seed);
         ModelCluster cluster = new ModelCluster(nodesPerRegion, 2, 24, seed);
-        double[] meanRates = random.doubles(25).map(draw -> 300 * Math.pow(100, draw)).toArray();
-        cluster.workRates = partition -> Math.round(meanRates[partition] * (1 + noiseFraction * random.nextDouble(-1, 1)));
+        double[] meanRates =
+                random.doubles(25).map(draw -> 300 * Math.pow(100, draw)).toArray();
+        cluster.workRates =
+                partition -> Math.round(meanRates[partition] * (1 + noiseFraction * random.nextDouble(-1, 1)));
         cluster.runSeconds(300);
         return cluster;
     }

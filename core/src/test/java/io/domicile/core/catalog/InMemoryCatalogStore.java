@@ -33,12 +33,19 @@ final class InMemoryCatalogStore implements CatalogStore {
         for (Operation operation : transaction.getOperationsList()) {
             String key = operation.getKey().toStringUtf8();
             if (operation.getType() == OperationType.OPERATION_TYPE_PUT) {
-                records.put(key, StoredRecord.newBuilder().setKey(operation.getKey()).setValue(operation.getValue()).setVersion(version).build());
+                records.put(
+                        key,
+                        StoredRecord.newBuilder()
+                                .setKey(operation.getKey())
+                                .setValue(operation.getValue())
+                                .setVersion(version)
+                                .build());
             } else if (operation.getType() == OperationType.OPERATION_TYPE_DELETE) {
                 records.remove(key);
             }
             StoredRecord stored = getRecord(operation);
-            result.addResults(OperationResult.newBuilder().setVersion(stored.getVersion()).setValue(stored.getValue()));
+            result.addResults(
+                    OperationResult.newBuilder().setVersion(stored.getVersion()).setValue(stored.getValue()));
         }
         return CompletableFuture.completedFuture(result.build());
     }

@@ -20,7 +20,8 @@ class MapEditsTest {
     @Test
     void addedNodeGetsIdOfItsJurisdictionAndNoReplica() {
         Node node = cluster.addNode(0);
-        Topology abroad = cluster.topology.withJurisdiction(MapEdits.addNode(cluster.topology, "us-0", cluster.createAddress()));
+        Topology abroad =
+                cluster.topology.withJurisdiction(MapEdits.addNode(cluster.topology, "us-0", cluster.createAddress()));
 
         assertThat(node.id()).isEqualTo(1_000_000);
         assertThat(cluster.addNode(1).id()).isEqualTo(1_000_001);
@@ -60,7 +61,9 @@ class MapEditsTest {
         "us-0, new, new.example, 1, cannot change jurisdiction us"
     })
     void refusesIllegalNode(String region, String name, String host, int port, String expectedMessage) {
-        assertRefused(topology -> MapEdits.addNode(topology, region, new NodeAddress(name, host, port, 2, 3)), expectedMessage);
+        assertRefused(
+                topology -> MapEdits.addNode(topology, region, new NodeAddress(name, host, port, 2, 3)),
+                expectedMessage);
     }
 
     @Test
@@ -75,7 +78,9 @@ class MapEditsTest {
 
         Node removed = cluster.getNode("eu-1-0");
         assertThat(removed.state()).isEqualTo(NodeState.REMOVED);
-        assertThat(cluster.catalog.readReports().join()).extracting(NodeReport::getNodeId).doesNotContain(removed.id());
+        assertThat(cluster.catalog.readReports().join())
+                .extracting(NodeReport::getNodeId)
+                .doesNotContain(removed.id());
         assertRefused(topology -> MapEdits.resumeNode(topology, "eu-1-0"), "has been removed");
         assertRefused(topology -> MapEdits.removeNode(topology, "eu-1-1", view, true), "last node of region eu-1");
     }
@@ -105,7 +110,9 @@ class MapEditsTest {
         List<NodeAddress> addresses = List.of(cluster.createAddress(), cluster.createAddress());
         stopNodes("eu-1-0");
         ClusterView partlyDown = cluster.observeNodes();
-        assertRefused(topology -> MapEdits.replaceRegion(topology, "eu-1", "new", addresses, partlyDown), "eu-1-1 is running");
+        assertRefused(
+                topology -> MapEdits.replaceRegion(topology, "eu-1", "new", addresses, partlyDown),
+                "eu-1-1 is running");
 
         stopNodes("eu-1-1");
         ClusterView lost = cluster.observeNodes();
@@ -115,7 +122,9 @@ class MapEditsTest {
         cluster.runUntilStable();
 
         assertThat(cluster.getMap().regions().get(1).name()).isEqualTo("new");
-        assertThat(cluster.getMap().regions().get(1).nodes()).map(cluster::countReplicas).containsExactly(0, 0, 4, 4);
+        assertThat(cluster.getMap().regions().get(1).nodes())
+                .map(cluster::countReplicas)
+                .containsExactly(0, 0, 4, 4);
     }
 
     private void stopNodes(String... names) {

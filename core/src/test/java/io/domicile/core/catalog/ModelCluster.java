@@ -82,7 +82,9 @@ final class ModelCluster implements Clock {
                 IntStream.range(0, 3).forEach(region -> report.addVoterIds(getVoterId(partition, region)));
             }
             boolean leading = listRunningNodes(balancerRegion).stream().limit(1).anyMatch(node -> node.id() == id);
-            status.addGroups(GroupStatus.newBuilder().setPartition(known.getCatalogPartition()).setLeading(leading));
+            status.addGroups(GroupStatus.newBuilder()
+                    .setPartition(known.getCatalogPartition())
+                    .setLeading(leading));
             return CompletableFuture.completedFuture(List.of(status.build()));
         }
 
@@ -96,8 +98,12 @@ final class ModelCluster implements Clock {
     ModelCluster(int nodesPerRegion, int shardCount, int partitionCount, long seed) {
         random = new Random(seed);
         workCounts = new long[partitionCount + 1];
-        topology = new Topology("test", partitionCount, shardCount,
-                List.of(createMap("eu", 0, nodesPerRegion), createMap("us", 1000, 2)), List.of());
+        topology = new Topology(
+                "test",
+                partitionCount,
+                shardCount,
+                List.of(createMap("eu", 0, nodesPerRegion), createMap("us", 1000, 2)),
+                List.of());
     }
 
     @Override
@@ -139,7 +145,8 @@ final class ModelCluster implements Clock {
 
     Node addNode(int region) {
         NodeAddress address = createAddress();
-        editMap(current -> MapEdits.addNode(current, getMap().regions().get(region).name(), address));
+        editMap(current ->
+                MapEdits.addNode(current, getMap().regions().get(region).name(), address));
         return getNode(address.name());
     }
 
@@ -169,10 +176,15 @@ final class ModelCluster implements Clock {
             nowMillis += 1000;
             advanceShards();
             for (int region = 0; region < 3; region++) {
-                listRunningNodes(region).forEach(node -> nodes.computeIfAbsent(node.id(), ModelNode::new).agent.tick());
+                listRunningNodes(region)
+                        .forEach(node -> nodes.computeIfAbsent(node.id(), ModelNode::new)
+                                .agent
+                                .tick());
             }
             Topology previous = topology;
-            nodes.values().forEach(node -> topology = topology.withJurisdiction(node.known.jurisdictions().getFirst()));
+            nodes.values()
+                    .forEach(node -> topology =
+                            topology.withJurisdiction(node.known.jurisdictions().getFirst()));
             checkChange(previous);
         }
     }
@@ -181,7 +193,8 @@ final class ModelCluster implements Clock {
         for (int partition = 0; partition < workCounts.length; partition++) {
             workCounts[partition] += workRates.applyAsLong(partition);
             Map<Integer, Replica> newestByRegion = new TreeMap<>();
-            topology.listReplicas(getMap(), partition).forEach(replica -> newestByRegion.put(replica.region(), replica));
+            topology.listReplicas(getMap(), partition)
+                    .forEach(replica -> newestByRegion.put(replica.region(), replica));
             for (Replica newest : newestByRegion.values()) {
                 if (!stoppedNodeIds.contains(newest.nodeId()) && random.nextInt(3) == 0) {
                     voterIds.put(new ClusterView.Slot(partition, newest.region()), newest.id());
@@ -201,7 +214,8 @@ final class ModelCluster implements Clock {
         }
         Map<Integer, Integer> incomingCounts = new HashMap<>();
         for (int partition = 0; partition < workCounts.length; partition++) {
-            List<Replica> before = previous.listReplicas(previous.jurisdictions().getFirst(), partition);
+            List<Replica> before =
+                    previous.listReplicas(previous.jurisdictions().getFirst(), partition);
             List<Replica> after = topology.listReplicas(getMap(), partition);
             for (Replica replica : before) {
                 if (!after.contains(replica)) {
@@ -217,7 +231,8 @@ final class ModelCluster implements Clock {
                     assertThat(replica.id()).isGreaterThan(before.getLast().id());
                     assertThat(topology.getNode(replica.nodeId()).state()).isEqualTo(NodeState.ACTIVE);
                 }
-                if (replica.id() > getVoterId(partition, replica.region()) && !stoppedNodeIds.contains(replica.nodeId())) {
+                if (replica.id() > getVoterId(partition, replica.region())
+                        && !stoppedNodeIds.contains(replica.nodeId())) {
                     learners.add(replica);
                     incomingCounts.merge(replica.nodeId(), 1, Integer::sum);
                 }
@@ -233,7 +248,8 @@ final class ModelCluster implements Clock {
             List<Node> nodes = new ArrayList<>();
             for (int index = 0; index < nodesPerRegion; index++) {
                 String nodeName = name + "-" + region + "-" + index;
-                nodes.add(new Node(firstNodeId + region * nodesPerRegion + index, nodeName, nodeName + ".example", 1, 2, 3));
+                nodes.add(new Node(
+                        firstNodeId + region * nodesPerRegion + index, nodeName, nodeName + ".example", 1, 2, 3));
             }
             regions.add(new Topology.Region(name + "-" + region, nodes));
         }
