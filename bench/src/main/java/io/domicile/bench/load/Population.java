@@ -44,8 +44,9 @@ final class Population {
             for (int index = range.first(); index < range.end(); index++) {
                 String issuer = issuers.get(issuerSampler.sampleIndex(random.nextDouble()))
                         .getKey();
-                Residence residence = new Residence(
-                        regions.getJurisdictionNames().indexOf(issuer), random.nextInt(Topology.REGION_COUNT));
+                int home = Objects.requireNonNullElseGet(cohort.home(), () -> random.nextInt(Topology.REGION_COUNT));
+                Residence residence =
+                        new Residence(regions.getJurisdictionNames().indexOf(issuer), home);
                 customers.add(new Customer(contents, index, cohort, issuer, residence));
             }
         }

@@ -1,6 +1,7 @@
 package io.domicile.bench.workload;
 
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.Topology;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param weight the cohort's share of the customers that remain after the cohorts of fixed size; 0 with a fixed size
  * @param customers a fixed size, or 0
  * @param jurisdictions the weight of each issuing jurisdiction
+ * @param home the index of the region that is every customer's first home; null for a uniform choice
  * @param ledger present if each customer has a balance and takes payments
  */
 public record Cohort(
@@ -20,6 +22,7 @@ public record Cohort(
         double weight,
         int customers,
         Map<String, Double> jurisdictions,
+        @Nullable Integer home,
         List<RecordKind> records,
         @Nullable Ledger ledger) {
     /** The key of a customer's balance, and the name by which an operation selects it. */
@@ -63,6 +66,7 @@ public record Cohort(
         Validation.require(!jurisdictions.isEmpty(), "jurisdictions needs at least one element");
         jurisdictions.forEach((key, value) -> Validation.requireWeight("jurisdictions." + key, value));
         jurisdictions = Collections.unmodifiableMap(new TreeMap<>(jurisdictions));
+        Validation.require(home == null || (home >= 0 && home < Topology.REGION_COUNT), "home must be from 0 to 2");
         records = Validation.copyOrEmpty(records);
         Validation.requireDistinct(
                 "records", records.stream().map(RecordKind::name).toList());

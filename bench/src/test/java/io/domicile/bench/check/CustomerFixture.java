@@ -25,6 +25,7 @@ final class CustomerFixture {
             1,
             0,
             Map.of("eu", 1.0),
+            null,
             List.of(new Cohort.RecordKind("card", new Distribution(2), new Distribution(61))),
             new Cohort.Ledger(new Distribution(LOADED_ENTRY_COUNT), new Distribution(32)));
 

@@ -41,6 +41,7 @@ public enum Counter {
     CUSTOMERS_COPIED,
     COPIES_CONTINUED,
     COPY_BYTES_RECEIVED,
+    LOG_SYNCS,
     CHECKPOINTS,
     PURGES,
     REHOMES,

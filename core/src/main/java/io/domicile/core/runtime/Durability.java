@@ -12,11 +12,15 @@ public final class Durability {
 
     private final WriteAheadLog log;
     private final ArrayDeque<Action> actions = new ArrayDeque<>();
+    private final Runnable onSync;
+    private long countedPosition;
     private long lastDurablePosition;
     private long lastProgressMillis;
     private boolean stalled;
 
-    Durability(WriteAheadLog log) {
+    Durability(WriteAheadLog log, Runnable onSync) {
+        this.onSync = onSync;
+        countedPosition = log.getDurablePosition();
         this.log = log;
     }
 
@@ -32,6 +36,10 @@ public final class Durability {
     /** Returns whether any action ran. */
     public boolean runDueActions() {
         long durablePosition = log.getDurablePosition();
+        if (durablePosition != countedPosition) {
+            countedPosition = durablePosition;
+            onSync.run();
+        }
         boolean ran = false;
         while (!actions.isEmpty() && actions.peek().position() <= durablePosition) {
             actions.remove().runnable().run();

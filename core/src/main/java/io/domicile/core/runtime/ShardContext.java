@@ -33,7 +33,7 @@ public final class ShardContext {
         location = topology.locateNode(identity.nodeId());
         nodeName = identity.topology().getNode(identity.nodeId()).name();
         startNanos = host.clock().getMonotonicNanos();
-        durability = new Durability(host.log());
+        durability = new Durability(host.log(), () -> count(Counter.LOG_SYNCS));
     }
 
     public ShardIdentity getIdentity() {
