@@ -19,6 +19,7 @@ import io.domicile.cli.operator.DiskCommand;
 import io.domicile.cli.operator.MoveCommand;
 import io.domicile.cli.operator.NodeCommand;
 import io.domicile.cli.operator.ReceiptCommand;
+import io.domicile.cli.operator.RegionCommand;
 import io.domicile.cli.operator.StatusCommand;
 import io.domicile.cli.transfer.ExportCommand;
 import io.domicile.cli.transfer.ImportCommand;
@@ -112,6 +113,7 @@ public final class Main {
                 new ExportCommand(console),
                 new StatusCommand(console),
                 new NodeCommand(console),
+                new RegionCommand(console),
                 new DiskCommand(console),
                 new MoveCommand(console),
                 new ReceiptCommand(console),

@@ -29,8 +29,10 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -109,6 +111,29 @@ public final class CertificateAuthority {
             throw new IllegalArgumentException("role must be app or admin, not node");
         }
         return issueCredential(region, role, userName, List.of(), validity);
+    }
+
+    /**
+     * Returns a certificate with the subject, key and host names of {@code certificate}, and a new validity period.
+     *
+     * @throws GeneralSecurityException if this authority did not issue {@code certificate}
+     */
+    public X509Certificate renewCertificate(X509Certificate certificate, Duration validity)
+            throws GeneralSecurityException, IOException {
+        certificate.verify(getCertificate().getPublicKey());
+        X509CertificateHolder original = new JcaX509CertificateHolder(certificate);
+        X509v3CertificateBuilder builder =
+                createBuilder(original.getIssuer(), original.getSubject(), certificate.getPublicKey(), validity);
+        for (ASN1ObjectIdentifier identifier : original.getExtensions().getExtensionOIDs()) {
+            if (!builder.hasExtension(identifier)) {
+                builder.addExtension(original.getExtension(identifier));
+            }
+        }
+        try {
+            return signCertificate(builder, credential.key());
+        } catch (OperatorCreationException e) {
+            throw new IllegalStateException("cannot renew the certificate of " + original.getSubject(), e);
+        }
     }
 
     /** Returns whether {@code certificate} names itself the authority of this cluster and jurisdiction. */
