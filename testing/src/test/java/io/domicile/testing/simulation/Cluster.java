@@ -2,7 +2,9 @@ package io.domicile.testing.simulation;
 
 import io.domicile.protocol.Topology;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /** The machines of one run and the network between them. Each jurisdiction has clients in two of its regions. */
@@ -15,9 +17,15 @@ final class Cluster {
     final SimulatedNetwork network;
     final List<Machine> machines = new ArrayList<>();
 
-    /** By node id. */
+    final MapTracker maps;
+    final MembershipChecker membershipChecker;
+
+    /** The nodes that have joined, and are neither removed nor destroyed. */
     final List<SimulatedNode> nodes = new ArrayList<>();
 
+    private final Map<Integer, SimulatedNode> nodesById = new HashMap<>();
+    private final Map<Machine, SimulatedNode> nodesByMachine = new HashMap<>();
+    private final List<Machine> spares = new ArrayList<>();
     private final List<SimulatedClient> clients = new ArrayList<>();
 
     Cluster(Environment environment, Scenario scenario, Monitor monitor) {
@@ -25,9 +33,11 @@ final class Cluster {
         this.scenario = scenario;
         this.monitor = monitor;
         Topology topology = scenario.topology();
+        maps = new MapTracker(environment, topology);
+        membershipChecker = monitor.createMembershipChecker(this);
         for (Topology.Location location : topology.listRegions()) {
             int jurisdiction = topology.jurisdictions().indexOf(location.jurisdiction());
-            location.getRegion().nodes().forEach(node -> addMachine(node.name(), jurisdiction, location.regionIndex()));
+            location.getRegion().nodes().forEach(node -> addMachine(node.name(), jurisdiction, location.regionIndex(), false));
         }
         SplittableRandom random = environment.createRandom("client regions");
         for (int jurisdiction = 0; jurisdiction < Scenario.JURISDICTIONS.size(); jurisdiction++) {
@@ -37,16 +47,46 @@ final class Cluster {
                 addMachine(
                         Scenario.JURISDICTIONS.get(jurisdiction) + "-" + (region + 1) + "-client",
                         jurisdiction,
-                        region);
+                        region, true);
+            }
+        }
+        for (int jurisdiction : scenario.membership().jurisdictions()) {
+            for (int index = 0; index < Topology.REGION_COUNT * MembershipPlan.SPARES_PER_REGION; index++) {
+                int region = index % Topology.REGION_COUNT;
+                String regionName = topology.jurisdictions().get(jurisdiction).regions().get(region).name();
+                addMachine(regionName + "-s" + index / Topology.REGION_COUNT, jurisdiction, region, false);
+                spares.add(machines.getLast());
             }
         }
         network = new SimulatedNetwork(environment, scenario, machines);
+        List<Topology.Node> initialNodes = topology.listNodes();
         for (Machine machine : machines) {
             if (machine.hostsClient) {
-                clients.add(new SimulatedClient(this, machine));
-            } else {
-                nodes.add(new SimulatedNode(this, machine));
+                clients.add(new SimulatedClient(this, machine, topology, environment.createRandom("client " + machine.name)));
+            } else if (machine.id < initialNodes.size()) {
+                addNode(new SimulatedNode(this, machine, initialNodes.get(machine.id).id(), topology, true));
             }
+        }
+        maps.addListener(this::followTopology);
+    }
+
+    /** Returns a node that is or was a member. */
+    SimulatedNode getNode(int nodeId) {
+        return nodesById.get(nodeId);
+    }
+
+    SimulatedNode getNode(Machine machine) {
+        return nodesByMachine.get(machine);
+    }
+
+    List<Machine> listSpares(int jurisdiction) {
+        return spares.stream().filter(spare -> spare.jurisdiction == jurisdiction).toList();
+    }
+
+    /** Switches a node off for good. */
+    void decommissionNode(SimulatedNode node) {
+        if (nodes.remove(node)) {
+            node.holdDown(true);
         }
     }
 
@@ -62,11 +102,32 @@ final class Cluster {
 
     List<Machine> listMachines(int jurisdiction) {
         return machines.stream()
-                .filter(machine -> machine.jurisdiction == jurisdiction)
+                .filter(machine -> machine.jurisdiction == jurisdiction && !spares.contains(machine))
                 .toList();
     }
 
-    private void addMachine(String name, int jurisdiction, int region) {
-        machines.add(new Machine(environment, scenario, machines.size(), name, jurisdiction, region));
+    /** Starts the spares that a map has added, and switches off the nodes that it has removed. */
+    private void followTopology(Topology topology) {
+        for (Machine spare : List.copyOf(spares)) {
+            topology.findNode(spare.name).ifPresent(listed -> {
+                spares.remove(spare);
+                SimulatedNode node = new SimulatedNode(this, spare, listed.id(), topology, false);
+                addNode(node);
+                node.crash(true);
+            });
+        }
+        topology.listNodes().stream()
+                .filter(listed -> listed.state() == Topology.NodeState.REMOVED)
+                .forEach(listed -> decommissionNode(getNode(listed.id())));
+    }
+
+    private void addNode(SimulatedNode node) {
+        nodes.add(node);
+        nodesById.put(node.nodeId, node);
+        nodesByMachine.put(node.machine, node);
+    }
+
+    private void addMachine(String name, int jurisdiction, int region, boolean hostsClient) {
+        machines.add(new Machine(environment, scenario, machines.size(), name, jurisdiction, region, hostsClient));
     }
 }

@@ -1,5 +1,6 @@
 package io.domicile.testing.simulation;
 
+import io.domicile.protocol.Topology;
 import io.domicile.storage.disk.DiskFile;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.nio.ByteBuffer;
@@ -18,13 +19,23 @@ final class Device {
     /** The customers whose erased data a restore may have brought back, which no erasure can have known. */
     int restoredCustomerMask;
 
+    /** The customers that were written since the disk was last released from their partition. */
+    int heldCustomerMask;
+
+    /** The customers of the replicas that had left the disk when it was restored. */
+    int restoredReplicaMask;
+
+    /** The maps that are durable on the disk, or else those in the node's configuration. */
+    Topology topology;
+
     /** An operator has attested that the disk is destroyed. */
     boolean retired;
 
     boolean corrupted;
     boolean syncFailurePending;
 
-    Device(Machine machine, long diskId, SimulatedDisk disk) {
+    Device(Machine machine, long diskId, SimulatedDisk disk, Topology topology) {
+        this.topology = topology;
         this.machine = machine;
         this.diskId = diskId;
         this.disk = disk;

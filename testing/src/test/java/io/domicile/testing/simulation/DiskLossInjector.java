@@ -3,6 +3,7 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.Draws.drawLogUniform;
 
 import io.domicile.client.internal.ShardAddress;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Request;
 import io.domicile.storage.disk.SimulatedDisk;
@@ -61,12 +62,28 @@ final class DiskLossInjector {
         boolean retiresAtOnce = random.nextBoolean();
         node.replaceDevice(retiresAtOnce);
         if (!retiresAtOnce) {
-            active.addFault(
-                    ActiveFaults.NO_JURISDICTION,
-                    "missing attestation for " + oldDevice,
-                    random.nextInt(10_000),
-                    () -> retireDevice(oldDevice));
+            scheduleRetirement(oldDevice);
         }
+    }
+
+    /**
+     * Destroys nodes of one region, unless the jurisdiction is recovering from a loss. It gets no other loss until
+     * {@code isReplaced} is true.
+     */
+    boolean tryDestroyNodes(List<SimulatedNode> nodes, BooleanSupplier isReplaced) {
+        int jurisdiction = nodes.getFirst().machine.jurisdiction;
+        if (unrecoveredNodes[jurisdiction] != null) {
+            return false;
+        }
+        unrecoveredNodes[jurisdiction] = nodes.getFirst();
+        for (SimulatedNode node : nodes) {
+            cluster.environment.trace(Environment.TraceLevel.EVENTS, () -> "FAULT: " + node.machine + " is destroyed");
+            cluster.environment.addCount("nodes_destroyed", 1);
+            cluster.decommissionNode(node);
+            node.listDevices().forEach(this::scheduleRetirement);
+        }
+        pollReplacement(jurisdiction, isReplaced);
+        return true;
     }
 
     /** Takes a snapshot now, and restores it later if the assumptions hold then. */
@@ -74,6 +91,7 @@ final class DiskLossInjector {
         int jurisdiction = node.machine.jurisdiction;
         Device device = node.getDevice();
         SimulatedDisk.Snapshot snapshot = device.disk.takeSnapshot();
+        Topology topology = device.topology;
         int peerStartCount = countPeerStarts(node);
         boolean wasUntrusted = node.isUntrusted();
         events.scheduleMillis(drawLogUniform(random, 200, 6_000), () -> {
@@ -89,16 +107,34 @@ final class DiskLossInjector {
             }
             beginLoss(node, flagged ? "flagged_restore" : "unflagged_restore", downMillis);
             device.disk.restoreSnapshot(snapshot);
+            device.topology = topology;
             cluster.monitor.residency.observeRestore(device);
+            cluster.membershipChecker.observeRestore(device);
             if (flagged || wasUntrusted) {
                 node.markUntrusted();
             }
         });
     }
 
+    private void pollReplacement(int jurisdiction, BooleanSupplier isReplaced) {
+        if (isReplaced.getAsBoolean()) {
+            unrecoveredNodes[jurisdiction] = null;
+        } else {
+            events.scheduleMillis(POLL_MILLIS, () -> pollReplacement(jurisdiction, isReplaced));
+        }
+    }
+
+    private void scheduleRetirement(Device device) {
+        active.addFault(
+                ActiveFaults.NO_JURISDICTION,
+                "missing attestation for " + device,
+                random.nextInt(10_000),
+                () -> retireDevice(device));
+    }
+
     private boolean mayLoseState(SimulatedNode node) {
         SimulatedNode unrecoveredNode = unrecoveredNodes[node.machine.jurisdiction];
-        return unrecoveredNode == null || unrecoveredNode == node;
+        return (unrecoveredNode == null || unrecoveredNode == node) && cluster.nodes.contains(node) && !node.isLeaving;
     }
 
     private boolean isUndisturbed(int jurisdiction) {
@@ -141,7 +177,7 @@ final class DiskLossInjector {
             return;
         }
         List<BooleanSupplier> nextChecks = new ArrayList<>();
-        if (node.getShards().stream()
+        if (cluster.maps.isUpToDate(node) && node.getShards().stream()
                 .flatMap(shard -> shard.getStatus().getGroupsList().stream())
                 .allMatch(group -> group.getCaughtUp() && !group.getRecovering())) {
             for (SimulatedShard shard : node.getShards()) {
@@ -154,25 +190,26 @@ final class DiskLossInjector {
 
     private void retireDevice(Device device) {
         device.retired = true;
-        Holder holder = Holder.newBuilder()
-                .setNodeId(device.machine.id)
+        requestRetirement(Holder.newBuilder()
+                .setNodeId(cluster.getNode(device.machine).nodeId)
                 .setDiskId(device.diskId)
-                .setRetired(true)
-                .build();
-        for (SimulatedNode node : cluster.listNodes(device.machine.jurisdiction)) {
-            for (int index = 0; index < cluster.scenario.topology().shardCount(); index++) {
-                requestRetirement(holder, node, new ShardAddress(node.machine.id, index));
-            }
-        }
+                .build(), device.machine.jurisdiction);
     }
 
-    /** Repeats the request until the shard lists the disk as retired, as an operator would. */
-    private void requestRetirement(Holder holder, SimulatedNode node, ShardAddress address) {
-        SimulatedClient client = Draws.drawElement(random, cluster.listClients(node.machine.jurisdiction));
-        client.submit(Request.newBuilder().setRetireDisk(holder).build(), address, response -> {
-            if (!response.getShardStatus().getHoldersList().contains(holder)) {
-                events.scheduleMillis(RETIRE_RETRY_MILLIS, () -> requestRetirement(holder, node, address));
+    /** Sends the attestation to each shard whenever it lists the disk as a live holder, as an operator would. */
+    private void requestRetirement(Holder holder, int jurisdiction) {
+        events.scheduleMillis(RETIRE_RETRY_MILLIS, () -> requestRetirement(holder, jurisdiction));
+        Request request = Request.newBuilder()
+                .setRetireDisk(holder.toBuilder().setRetired(true))
+                .build();
+        for (SimulatedNode node : cluster.listNodes(jurisdiction)) {
+            for (int index = 0; index < node.getShards().size(); index++) {
+                if (node.findShard(index).getStatus().getHoldersList().contains(holder)) {
+                    SimulatedClient client = cluster.listClients(jurisdiction).getFirst();
+                    client.updateTopology(cluster.maps.getTopology());
+                    client.submit(request, new ShardAddress(node.nodeId, index), response -> {});
+                }
             }
-        });
+        }
     }
 }

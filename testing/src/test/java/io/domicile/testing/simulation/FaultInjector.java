@@ -46,6 +46,13 @@ final class FaultInjector implements PlacementTracker.MoveListener {
         }
     }
 
+    /** Starts the operators of the jurisdictions whose nodes change. */
+    List<MembershipOperator> startOperators() {
+        return scenario.membership().jurisdictions().stream()
+                .map(jurisdiction -> new MembershipOperator(cluster, jurisdiction, active, diskLosses))
+                .toList();
+    }
+
     void healAll() {
         active.healAll();
     }
@@ -76,7 +83,7 @@ final class FaultInjector implements PlacementTracker.MoveListener {
         if (drawChance(random, moveTriggerProbability)) {
             boolean hitsSource = move.destination == TrackedMove.NOWHERE || random.nextBoolean();
             SimulatedNode node = hitsSource && random.nextBoolean()
-                    ? cluster.nodes.get(machine.id)
+                    ? cluster.getNode(machine)
                     : drawElement(random, cluster.listNodes(hitsSource ? move.source : move.destination));
             events.scheduleMillis(drawLogUniform(random, 1, 400) - 1, () -> injectFault(node));
         }
@@ -92,7 +99,7 @@ final class FaultInjector implements PlacementTracker.MoveListener {
     private void injectFault(SimulatedNode node) {
         Machine machine = node.machine;
         int jurisdiction = machine.jurisdiction;
-        if (!active.acceptsFault(jurisdiction)) {
+        if (!active.acceptsFault(jurisdiction) || !cluster.nodes.contains(node)) {
             return;
         }
         FaultKind kind = drawElement(random, scenario.faults());

@@ -13,6 +13,7 @@ final class InvariantViolation extends AssertionError {
         NO_CONTENTS_IN_LOGS,
         ERASURE,
         RECEIPT,
+        MEMBERSHIP,
         PROTOCOL,
         LIVENESS,
         HISTORY

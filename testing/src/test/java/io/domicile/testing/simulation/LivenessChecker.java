@@ -29,10 +29,12 @@ final class LivenessChecker {
     private final Recorder recorder;
     private final Workload workload;
     private final List<Customer> customers;
+    private final List<MembershipOperator> operators;
     private final EventQueue events;
     private final List<Supplier<String>> unmetExpectations = new ArrayList<>();
 
-    LivenessChecker(Cluster cluster, Recorder recorder, Workload workload, List<Customer> customers) {
+    LivenessChecker(Cluster cluster, Recorder recorder, Workload workload, List<Customer> customers, List<MembershipOperator> operators) {
+        this.operators = operators;
         this.cluster = cluster;
         this.recorder = recorder;
         this.workload = workload;
@@ -43,8 +45,15 @@ final class LivenessChecker {
     /** Every call ends, every move finishes, every group is led from its home, and no forbidden copy remains. */
     void awaitSettledCluster() {
         waitUntilResolved(SETTLE_TIMEOUT_MILLIS, () -> {
+            for (MembershipOperator operator : operators) {
+                String change = operator.resolvePendingChange();
+                if (change != null) {
+                    return change;
+                }
+            }
             String obstacle = recorder.getOutstandingCount() > 0 ? "a call has not ended" : findUnfinishedMove();
             obstacle = obstacle != null ? obstacle : findUnsettledShard();
+            obstacle = obstacle != null ? obstacle : findUnfinishedMembershipChange();
             return obstacle != null ? obstacle : cluster.monitor.residency.findForbiddenCopy();
         });
     }
@@ -196,6 +205,11 @@ final class LivenessChecker {
         return null;
     }
 
+    private String findUnfinishedMembershipChange() {
+        String obstacle = cluster.maps.findUnfinishedChange(cluster.nodes);
+        return obstacle != null ? obstacle : cluster.membershipChecker.findStrayCopy();
+    }
+
     private String findUnsettledShard() {
         for (SimulatedNode node : cluster.nodes) {
             if (!node.isRunning()) {
@@ -223,10 +237,8 @@ final class LivenessChecker {
         int partition = topology.getPartition(customer.digest());
         CustomerHeader expected = cluster.monitor.getTracker(customer).getLatestHeader(jurisdiction);
         List<StoredRecord> firstRecords = null;
-        for (int region = 0; region < Topology.REGION_COUNT; region++) {
-            SimulatedNode node = cluster.nodes.get(
-                    topology.getReplica(topology.jurisdictions().get(jurisdiction), partition, region)
-                            .id());
+        for (Topology.Replica replica : cluster.maps.listReplicas(jurisdiction, partition)) {
+            SimulatedNode node = cluster.getNode(replica.nodeId());
             SimulatedShard shard = node.findShard(topology.getShard(partition));
             List<StoredRecord> records = new ArrayList<>();
             boolean[] hasExpectedHeader = {false};

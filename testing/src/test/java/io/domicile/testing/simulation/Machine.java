@@ -18,13 +18,13 @@ final class Machine {
     private final List<Runnable> deferredTimers = new ArrayList<>();
     private int pauseCount;
 
-    /** A node's machine has the node's id. Those of clients follow. */
-    Machine(Environment environment, Scenario scenario, int id, String name, int jurisdiction, int region) {
+    /** {@code id} is the index in the cluster's list of machines. */
+    Machine(Environment environment, Scenario scenario, int id, String name, int jurisdiction, int region, boolean hostsClient) {
         this.id = id;
         this.name = name;
         this.jurisdiction = jurisdiction;
         this.region = region;
-        hostsClient = id >= scenario.topology().listNodes().size();
+        this.hostsClient = hostsClient;
         random = environment.createRandom("machine " + name);
         clock = new SimulatedClock(environment.events, random, scenario.maxClockDrift());
     }

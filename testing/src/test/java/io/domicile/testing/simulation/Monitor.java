@@ -25,6 +25,7 @@ final class Monitor {
 
     final ResidencyChecker residency;
     private final Environment environment;
+    private final List<Customer> customers;
     private final ReceiptChecker receipts;
     private final List<Device> devices = new ArrayList<>();
     private final List<PlacementTracker> trackers = new ArrayList<>();
@@ -34,6 +35,7 @@ final class Monitor {
 
     Monitor(Environment environment, List<Customer> customers) {
         this.environment = environment;
+        this.customers = customers;
         for (Customer customer : customers) {
             trackers.add(new PlacementTracker(environment, customer, moveListeners));
             trackersByDigest.put(customer.digest(), trackers.getLast());
@@ -51,12 +53,18 @@ final class Monitor {
         moveListeners.add(listener);
     }
 
+    MembershipChecker createMembershipChecker(Cluster cluster) {
+        return new MembershipChecker(cluster, customers, devices, receipts);
+    }
+
     void addDevice(Device device) {
         devices.add(device);
     }
 
     void observeHeader(Machine machine, Digest digest, CustomerHeader header) {
-        trackersByDigest.get(digest).observeHeader(machine, header);
+        if (!digest.isCatalog()) {
+            trackersByDigest.get(digest).observeHeader(machine, header);
+        }
     }
 
     void observeDurableWrite(Machine machine, int writeNumber) {

@@ -14,9 +14,11 @@ final class ObservedLog implements WriteAheadLog {
 
     private final WriteAheadLog delegate;
     private final IntConsumer durableWriteObserver;
+    private final Consumer<ByteString> appendObserver;
     private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
 
-    ObservedLog(WriteAheadLog delegate, IntConsumer durableWriteObserver) {
+    ObservedLog(WriteAheadLog delegate, IntConsumer durableWriteObserver, Consumer<ByteString> appendObserver) {
+        this.appendObserver = appendObserver;
         this.delegate = delegate;
         this.durableWriteObserver = durableWriteObserver;
     }
@@ -31,6 +33,7 @@ final class ObservedLog implements WriteAheadLog {
 
     @Override
     public long append(ByteString record) {
+        appendObserver.accept(record);
         long position = delegate.append(record);
         Markers.visitWriteNumbers(
                 record.toString(StandardCharsets.ISO_8859_1),

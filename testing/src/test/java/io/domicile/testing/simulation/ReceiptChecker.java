@@ -35,6 +35,14 @@ final class ReceiptChecker implements PlacementTracker.MoveListener {
         }
     }
 
+    /** Notes that a disk has verifiably erased the customer's whole partition, so receipts may omit it. */
+    void observeRelease(Device device, Customer customer) {
+        device.heldCustomerMask &= ~customer.getMask();
+        holdersByMove.replaceAll((move, holders) -> move.customer == customer
+                ? holders.stream().filter(holder -> holder != device).toList()
+                : holders);
+    }
+
     void checkReceipt(TrackedMove move, Signed signedReceipt) {
         try {
             Receipt receipt = Receipt.parseFrom(signedReceipt.getBody());
@@ -63,7 +71,7 @@ final class ReceiptChecker implements PlacementTracker.MoveListener {
     private List<Device> listHolders(TrackedMove move) {
         return devices.stream()
                 .filter(device -> device.machine.jurisdiction == move.source
-                        && (device.writtenCustomerMask & move.customer.getMask()) != 0)
+                        && (device.heldCustomerMask & move.customer.getMask()) != 0)
                 .toList();
     }
 

@@ -44,6 +44,7 @@ final class ResidencyChecker implements PlacementTracker.MoveListener {
     void checkDiskWrite(Device device, String text) {
         int customerMask = Markers.findCustomers(text, true);
         device.writtenCustomerMask |= customerMask;
+        device.heldCustomerMask |= customerMask & ~device.restoredReplicaMask;
         for (customerMask &= ~device.restoredCustomerMask; customerMask != 0; customerMask &= customerMask - 1) {
             Customer customer = customers.get(Integer.numberOfTrailingZeros(customerMask));
             require(

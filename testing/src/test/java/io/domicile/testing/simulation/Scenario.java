@@ -35,7 +35,8 @@ record Scenario(
         int meanFaultGapMillis,
         int maxFaultMillis,
         boolean endsDegraded,
-        Load load) {
+        Load load,
+        MembershipPlan membership) {
     static final List<String> JURISDICTIONS = List.of("eu", "us", "br");
 
     /** The workload's parameters. */
@@ -51,6 +52,7 @@ record Scenario(
             double eraseProbability) {}
 
     static Scenario drawScenario(RandomGenerator random) {
+        MembershipPlan membership = MembershipPlan.drawPlan(random);
         ShardSettings shardSettings = new ShardSettings(
                 ShardSettings.DEFAULT.supportMillis(),
                 drawLogUniform(random, 2_000, 100_000),
@@ -59,7 +61,7 @@ record Scenario(
                 drawLogUniform(random, 1, 16),
                 drawChance(random, 0.2) ? random.nextInt(2, 8) : 1_000,
                 ShardSettings.DEFAULT.idempotencyRetentionMillis(),
-                ShardSettings.DEFAULT.homeFollowMillis());
+                drawChance(random, 0.3) ? drawLogUniform(random, 20, 1_000) : ShardSettings.DEFAULT.homeFollowMillis());
         int extentBytes = drawLogUniform(random, 256, 8_192);
         SegmentStoreSettings storeSettings = new SegmentStoreSettings(
                 drawElement(random, List.of(4_096, 16_384, 32_768)),
@@ -88,16 +90,17 @@ record Scenario(
                 drawElement(random, List.of(0.0, 0.001, 0.02)),
                 drawElement(random, List.of(0.0, 0.0, 0.002, 0.02)),
                 drawChance(random, 0.3),
-                random.nextInt(6_000, 18_000),
-                drawFaults(random),
+                random.nextInt(6_000, membership.runsAgents() ? 30_000 : 18_000),
+                drawFaults(random, membership),
                 drawLogUniform(random, 150, 2_500),
                 drawLogUniform(random, 800, 8_000),
                 drawChance(random, 0.25),
-                load);
+                load,
+ membership);
     }
 
     /** A run with few kinds of faults reaches states that a mix of all would keep interrupting. */
-    private static List<FaultKind> drawFaults(RandomGenerator random) {
+    private static List<FaultKind> drawFaults(RandomGenerator random, MembershipPlan membership) {
         double share = drawElement(random, List.of(0.15, 0.3, 0.6, 1.0));
         List<FaultKind> faults = new ArrayList<>();
         for (FaultKind kind : FaultKind.values()) {
@@ -108,6 +111,8 @@ record Scenario(
         // A suspended machine notices the lost time by its wall clock, so leases assume that the two do not coincide.
         FaultKind excluded = random.nextBoolean() ? FaultKind.SUSPENSION : FaultKind.WALL_CLOCK_STEP;
         faults.removeIf(kind -> kind == excluded);
+        // A distrusted replica recovers with both peers, so it would wait for ever for one that is destroyed.
+        faults.removeIf(kind -> kind == FaultKind.DIRECTORY_COPY && membership.destroysNodes());
         return faults;
     }
 

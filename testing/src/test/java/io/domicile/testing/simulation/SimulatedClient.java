@@ -33,7 +33,7 @@ final class SimulatedClient implements ClientNetwork {
 
         Connection(ShardAddress address) {
             this.address = address;
-            node = cluster.nodes.get(address.nodeId());
+            node = cluster.getNode(address.nodeId());
         }
 
         void accept() {
@@ -89,19 +89,18 @@ final class SimulatedClient implements ClientNetwork {
     private final Environment environment;
     private final ClientCore core;
     private final Map<ShardAddress, Connection> connections = new HashMap<>();
+    private boolean stopped;
 
-    SimulatedClient(Cluster cluster, Machine machine) {
+    SimulatedClient(Cluster cluster, Machine machine, Topology topology, SplittableRandom random) {
         this.cluster = cluster;
         this.machine = machine;
         environment = cluster.environment;
-        SplittableRandom random = environment.createRandom("client " + machine.name);
         ClientSettings defaults = ClientSettings.DEFAULT;
         ClientSettings settings = new ClientSettings(
                 defaults.requestTimeoutMillis(),
                 defaults.maxOutstandingRequests(),
                 defaults.maxOutstandingBytes(),
                 Draws.drawLogUniform(random, 4, 128));
-        Topology topology = cluster.scenario.topology();
         String region = topology.jurisdictions()
                 .get(machine.jurisdiction)
                 .regions()
@@ -109,6 +108,19 @@ final class SimulatedClient implements ClientNetwork {
                 .name();
         core = new ClientCore(topology, region, settings, machine.clock, random, this);
         environment.events.scheduleMillis(ClientCore.TICK_MILLIS, this::fireTimer);
+    }
+
+    /** Ends the client's process. */
+    void stop() {
+        stopped = true;
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    void updateTopology(Topology topology) {
+        execute(() -> core.updateTopology(topology));
     }
 
     /** Makes a call, for the shard {@code target} or, if that is null, for a customer. */
@@ -156,16 +168,20 @@ final class SimulatedClient implements ClientNetwork {
 
     private void execute(Runnable task) {
         machine.runTask(() -> {
-            task.run();
-            core.flush();
+            if (!stopped) {
+                task.run();
+                core.flush();
+            }
         });
     }
 
     private void fireTimer() {
         machine.runTimer(() -> {
-            environment.events.scheduleMillis(ClientCore.TICK_MILLIS, this::fireTimer);
-            core.tick();
-            core.flush();
+            if (!stopped) {
+                environment.events.scheduleMillis(ClientCore.TICK_MILLIS, this::fireTimer);
+                core.tick();
+                core.flush();
+            }
         });
     }
 }

@@ -22,6 +22,7 @@ final class SimulatedNetwork {
         final long latencyNanos;
         final long[] lastArrivalNanos = new long[LANE_COUNT];
         final List<Runnable> retransmissions = new ArrayList<>();
+        final List<Runnable> connectionRetransmissions = new ArrayList<>();
         int cutCount;
 
         Link(long latencyNanos) {
@@ -84,7 +85,7 @@ final class SimulatedNetwork {
     void sendOnConnection(Machine from, Machine to, Runnable delivery) {
         Link link = links[from.id][to.id];
         if (link.cutCount > 0) {
-            link.retransmissions.add(() -> sendOnConnection(from, to, delivery));
+            link.connectionRetransmissions.add(() -> sendOnConnection(from, to, delivery));
         } else {
             events.scheduleNanos(keepOrder(link, 0, drawDelayNanos(link, findNoise(from, to))), delivery);
         }
@@ -97,10 +98,12 @@ final class SimulatedNetwork {
     void healLink(Machine from, Machine to) {
         Link link = links[from.id][to.id];
         if (--link.cutCount == 0) {
-            if (from.hostsClient || to.hostsClient || random.nextBoolean()) {
+            if (!link.retransmissions.isEmpty() && random.nextBoolean()) {
                 link.retransmissions.forEach(Runnable::run);
             }
             link.retransmissions.clear();
+            link.connectionRetransmissions.forEach(Runnable::run);
+            link.connectionRetransmissions.clear();
         }
     }
 

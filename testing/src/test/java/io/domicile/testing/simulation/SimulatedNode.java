@@ -17,6 +17,10 @@ final class SimulatedNode {
     private static final int MAX_SUPERVISOR_DELAY_MILLIS = 1_000;
 
     final Machine machine;
+    final int nodeId;
+
+    /** The operator may have removed the node, so it gets no restore that nothing would erase. */
+    boolean isLeaving;
 
     private final Cluster cluster;
     private final Environment environment;
@@ -24,6 +28,9 @@ final class SimulatedNode {
     private final List<SimulatedShard> shards = new ArrayList<>();
     private final List<Runnable> connectionResets = new ArrayList<>();
     private final List<Long> retiredDiskIds = new ArrayList<>();
+    private final List<Device> devices = new ArrayList<>();
+    private Topology configuredTopology;
+    private SimulatedAgent agent;
     private Device device;
     private boolean untrusted;
     private int holdCount;
@@ -32,16 +39,30 @@ final class SimulatedNode {
     /** The disk mutations after which the next start crashes, or -1. */
     private int startMutationLimit = -1;
 
-    SimulatedNode(Cluster cluster, Machine machine) {
+    /** Creates a node that {@code topology} lists. Unless {@code isInitial}, it starts on an empty disk. */
+    SimulatedNode(Cluster cluster, Machine machine, int nodeId, Topology topology, boolean isInitial) {
+        this.nodeId = nodeId;
+        configuredTopology = topology;
         this.cluster = cluster;
         this.machine = machine;
         environment = cluster.environment;
         random = environment.createRandom("node " + machine.name);
-        device = formatDevice(ShardIdentity.INITIAL_DISK_ID);
+        device = formatDevice(isInitial ? ShardIdentity.INITIAL_DISK_ID : random.nextLong(2, Long.MAX_VALUE));
+        untrusted = !isInitial;
     }
 
     Device getDevice() {
         return device;
+    }
+
+    /** Lists every disk that the node has had. */
+    List<Device> listDevices() {
+        return devices;
+    }
+
+    /** Returns the agent of the running process, or null. */
+    SimulatedAgent getAgent() {
+        return agent;
     }
 
     int getStartCount() {
@@ -85,6 +106,10 @@ final class SimulatedNode {
         collectCounters();
         shards.forEach(SimulatedShard::stop);
         shards.clear();
+        if (agent != null) {
+            agent.stop();
+            agent = null;
+        }
         if (losesPower) {
             device.disk.crash();
         } else {
@@ -134,6 +159,9 @@ final class SimulatedNode {
             device.retired = true;
             retiredDiskIds.add(device.diskId);
         }
+        if (cluster.scenario.membership().runsAgents() && random.nextBoolean()) {
+            configuredTopology = cluster.maps.getTopology();
+        }
         device = formatDevice(random.nextLong(2, Long.MAX_VALUE));
         untrusted = true;
     }
@@ -148,7 +176,7 @@ final class SimulatedNode {
     private void startProcess() {
         environment.trace(TraceLevel.EVENTS, () -> machine + " starts" + (untrusted ? " untrusted" : ""));
         startCount++;
-        Topology topology = cluster.scenario.topology();
+        Topology topology = device.topology;
         if (startMutationLimit >= 0) {
             device.disk.armCrashPointIncludingForeground(startMutationLimit, () -> crash(true));
             startMutationLimit = -1;
@@ -156,7 +184,7 @@ final class SimulatedNode {
         try {
             for (int index = 0; index < topology.shardCount(); index++) {
                 ShardIdentity identity = new ShardIdentity(
-                        topology, machine.id, index, device.diskId, untrusted, List.copyOf(retiredDiskIds));
+                        topology, nodeId, index, device.diskId, untrusted, List.copyOf(retiredDiskIds));
                 shards.add(new SimulatedShard(cluster, this, identity, random.split()));
             }
         } catch (SimulatedDisk.CrashPoint e) {
@@ -168,6 +196,9 @@ final class SimulatedNode {
             return;
         }
         device.disk.disarmCrashPoint();
+        if (cluster.scenario.membership().runsAgents()) {
+            agent = new SimulatedAgent(cluster, this, random.split());
+        }
         int[] startingCount = {shards.size()};
         for (SimulatedShard shard : List.copyOf(shards)) {
             shard.start(() -> untrusted &= --startingCount[0] > 0);
@@ -182,7 +213,8 @@ final class SimulatedNode {
                     disk.openDirectory(SimulatedShard.getLogDirectory(index), Runnable::run, this::handleFatalError),
                     LogSettings.SIMULATION);
         }
-        Device newDevice = new Device(machine, diskId, disk);
+        Device newDevice = new Device(machine, diskId, disk, configuredTopology);
+        devices.add(newDevice);
         cluster.monitor.addDevice(newDevice);
         return newDevice;
     }

@@ -8,7 +8,9 @@ import io.domicile.core.Shard;
 import io.domicile.core.host.Host;
 import io.domicile.core.host.Network;
 import io.domicile.core.host.ShardIdentity;
+import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ShardStatus;
@@ -21,6 +23,8 @@ import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SegmentedLog;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
@@ -37,6 +41,7 @@ final class SimulatedShard implements Network {
     private final SplittableRandom random;
     private final Shard shard;
     private final Runnable tickEvent = this::fireTimer;
+    private final Set<Integer> knownNodeIds = new HashSet<>();
     private boolean stopped;
     private boolean flushScheduled;
     private int unansweredCount;
@@ -48,10 +53,12 @@ final class SimulatedShard implements Network {
         environment = cluster.environment;
         machine = node.machine;
         index = identity.shardIndex();
+        addKnownNodes(identity.topology());
         Monitor monitor = cluster.monitor;
         log = new ObservedLog(
                 SegmentedLog.open(openDirectory(getLogDirectory(index)), LogSettings.SIMULATION),
-                writeNumber -> monitor.observeDurableWrite(machine, writeNumber));
+                writeNumber -> monitor.observeDurableWrite(machine, writeNumber),
+ record -> cluster.membershipChecker.checkLogRecord(machine, record));
         store = new ObservedStore(
                 SegmentStore.open(openDirectory("store-" + index), cluster.scenario.storeSettings()),
                 (digest, header) -> monitor.observeHeader(machine, digest, header));
@@ -78,6 +85,13 @@ final class SimulatedShard implements Network {
 
     void beginShutdown() {
         execute(shard::beginShutdown);
+    }
+
+    void updateTopology(Topology topology) {
+        execute(() -> {
+            addKnownNodes(topology);
+            shard.updateTopology(topology);
+        });
     }
 
     boolean isLeading() {
@@ -109,14 +123,16 @@ final class SimulatedShard implements Network {
     /** Must be called from a task of {@link #execute}. */
     void receiveRequest(Request request, Consumer<Response> responder) {
         boolean[] answered = {false};
-        unansweredCount++;
+        // The catalog agents never stop, so a count of their requests would rarely be 0 on all nodes at once.
+        int countedRequests = Requests.getDigest(request).isCatalog() ? 0 : 1;
+        unansweredCount += countedRequests;
         shard.receiveRequest(request, Role.ADMIN, response -> {
             require(
                     !answered[0] && response.getCallId() == request.getCallId(),
                     Invariant.PROTOCOL,
                     () -> machine + " answers call " + request.getCallId() + " twice or with another call id");
             answered[0] = true;
-            unansweredCount--;
+            unansweredCount -= countedRequests;
             cluster.monitor.checkResponse(machine, request, response);
             responder.accept(response);
         });
@@ -124,12 +140,12 @@ final class SimulatedShard implements Network {
 
     @Override
     public void sendPeerFrame(int nodeId, Lane lane, ByteString frame) {
-        sendFrame(cluster.nodes.get(nodeId), false, lane.ordinal(), frame);
+        sendFrame(cluster.getNode(nodeId), false, lane.ordinal(), frame);
     }
 
     @Override
     public void sendBorderFrame(int nodeId, ByteString frame) {
-        sendFrame(cluster.nodes.get(nodeId), true, 0, frame);
+        sendFrame(cluster.getNode(nodeId), true, 0, frame);
     }
 
     private void sendFrame(SimulatedNode target, boolean crossesBorder, int lane, ByteString frame) {
@@ -143,7 +159,8 @@ final class SimulatedShard implements Network {
         cluster.monitor.residency.checkMessage(machine, to, text);
         cluster.network.sendFrame(machine, to, lane, () -> {
             SimulatedShard receiver = target.findShard(index);
-            if (receiver == null) {
+            // The host refuses the connection of a node that is not in its topology.
+            if (receiver == null || !receiver.knownNodeIds.contains(node.nodeId)) {
                 return;
             }
             if (crossesBorder) {
@@ -154,12 +171,16 @@ final class SimulatedShard implements Network {
                         TraceLevel.FRAMES,
                         () -> to + " receives from " + machine + " " + TraceText.describeFrame(frame, crossesBorder));
                 if (crossesBorder) {
-                    receiver.shard.receiveBorderFrame(machine.id, frame);
+                    receiver.shard.receiveBorderFrame(node.nodeId, frame);
                 } else {
-                    receiver.shard.receivePeerFrame(machine.id, frame);
+                    receiver.shard.receivePeerFrame(node.nodeId, frame);
                 }
             });
         });
+    }
+
+    private void addKnownNodes(Topology topology) {
+        topology.listNodes().forEach(each -> knownNodeIds.add(each.id()));
     }
 
     private void fireTimer() {

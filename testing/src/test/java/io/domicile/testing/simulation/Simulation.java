@@ -74,7 +74,8 @@ final class Simulation {
         Cluster cluster = new Cluster(environment, scenario, new Monitor(environment, customers));
         Workload workload = new Workload(cluster, recorder, customers);
         FaultInjector faults = new FaultInjector(cluster);
-        LivenessChecker liveness = new LivenessChecker(cluster, recorder, workload, customers);
+        List<MembershipOperator> operators = faults.startOperators();
+        LivenessChecker liveness = new LivenessChecker(cluster, recorder, workload, customers, operators);
 
         cluster.nodes.forEach(SimulatedNode::start);
         workload.start();
@@ -83,6 +84,7 @@ final class Simulation {
 
         environment.trace(TraceLevel.EVENTS, () -> "PHASE: all faults heal");
         workload.stop();
+        operators.forEach(MembershipOperator::stop);
         faults.healAll();
         liveness.awaitSettledCluster();
         if (scenario.endsDegraded()) {

@@ -1,0 +1,121 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.Draws.drawElement;
+
+import io.domicile.core.catalog.CatalogAgent;
+import io.domicile.core.catalog.CatalogHost;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ShardStatus;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * The host of one production catalog agent and its client, from the start of a node's process to the end. It also
+ * exchanges maps with foreign nodes, as border handshakes do.
+ */
+final class SimulatedAgent implements CatalogHost {
+    private static final int MAX_INSTALL_MILLIS = 50;
+
+    private final Cluster cluster;
+    private final SimulatedNode node;
+    private final MembershipPlan plan;
+    private final EventQueue events;
+    private final SplittableRandom random;
+    private final SimulatedClient client;
+    private final CatalogAgent agent;
+    private Topology topology;
+
+    SimulatedAgent(Cluster cluster, SimulatedNode node, SplittableRandom random) {
+        this.cluster = cluster;
+        this.node = node;
+        this.random = random;
+        plan = cluster.scenario.membership();
+        events = cluster.environment.events;
+        topology = node.getDevice().topology;
+        client = new SimulatedClient(cluster, node.machine, topology, random.split());
+        agent = new CatalogAgent(
+                node.nodeId,
+                new SimulatedCatalogStore(cluster.maps, client),
+                this,
+                node.machine.clock,
+                plan.balancerSettings());
+        scheduleTask(random.nextInt(plan.agentTickMillis()), this::runRound);
+        scheduleTask(random.nextInt(plan.maxSpreadMillis()), this::contactForeignNode);
+    }
+
+    void stop() {
+        client.stop();
+    }
+
+    @Override
+    public Topology getTopology() {
+        return topology;
+    }
+
+    @Override
+    public CompletableFuture<List<ShardStatus>> getShardStatuses() {
+        return CompletableFuture.completedFuture(
+                node.getShards().stream().map(SimulatedShard::getStatus).toList());
+    }
+
+    /** The work runs in later events, so that a failed check is not swallowed by the agent's futures. */
+    @Override
+    public CompletableFuture<Void> installMap(Topology.Jurisdiction map) {
+        CompletableFuture<Void> installed = new CompletableFuture<>();
+        scheduleTask(random.nextInt(MAX_INSTALL_MILLIS), () -> {
+            cluster.maps.observeMap(map);
+            Device device = node.getDevice();
+            device.topology = device.topology.withJurisdiction(map);
+            scheduleTask(random.nextInt(MAX_INSTALL_MILLIS), () -> {
+                topology = topology.withJurisdiction(map);
+                client.updateTopology(topology);
+                List.copyOf(node.getShards()).forEach(shard -> shard.updateTopology(topology));
+                installed.complete(null);
+            });
+        });
+        return installed;
+    }
+
+    private void runRound() {
+        scheduleTask(plan.agentTickMillis(), this::runRound);
+        agent.tick();
+    }
+
+    private void contactForeignNode() {
+        scheduleTask(random.nextInt(plan.maxSpreadMillis()), this::contactForeignNode);
+        int jurisdiction = (node.machine.jurisdiction + random.nextInt(1, Scenario.JURISDICTIONS.size()))
+                % Scenario.JURISDICTIONS.size();
+        Topology.Region region =
+                drawElement(random, topology.jurisdictions().get(jurisdiction).regions());
+        SimulatedNode other = cluster.getNode(drawElement(random, region.nodes()).id());
+        sendMap(other, otherAgent -> otherAgent.sendMap(node, unused -> {}));
+    }
+
+    private void sendMap(SimulatedNode receiver, Consumer<SimulatedAgent> onReceipt) {
+        int jurisdiction = node.machine.jurisdiction;
+        Topology.Jurisdiction map = topology.jurisdictions().get(jurisdiction);
+        cluster.network.sendFrame(node.machine, receiver.machine, 0, () -> {
+            SimulatedAgent other = receiver.getAgent();
+            if (other != null) {
+                other.scheduleTask(0, () -> {
+                    if (other.topology.jurisdictions().get(jurisdiction).version() < map.version()) {
+                        other.installMap(map);
+                    }
+                    onReceipt.accept(other);
+                });
+            }
+        });
+    }
+
+    private void scheduleTask(int delayMillis, Runnable task) {
+        events.scheduleMillis(
+                delayMillis,
+                () -> node.machine.runTask(() -> {
+                    if (!client.isStopped()) {
+                        task.run();
+                    }
+                }));
+    }
+}
