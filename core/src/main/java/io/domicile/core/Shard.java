@@ -273,6 +273,11 @@ public final class Shard {
         }
 
         @Override
+        public boolean isMergeRunning(Partition partition) {
+            return catchUp.isMergeRunning(partition);
+        }
+
+        @Override
         public void requestPurge() {
             checkpointer.requestPurge();
         }

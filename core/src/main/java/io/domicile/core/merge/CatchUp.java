@@ -57,8 +57,11 @@ public final class CatchUp {
     }
 
     public boolean isMerging(Partition partition) {
-        return queuedMerges.containsKey(partition)
-                || awaitingCheckpoint.contains(partition)
+        return queuedMerges.containsKey(partition) || isMergeRunning(partition);
+    }
+
+    public boolean isMergeRunning(Partition partition) {
+        return awaitingCheckpoint.contains(partition)
                 || (merge != null && merge.getPartition().equals(partition));
     }
 

@@ -178,6 +178,11 @@ public final class Partition implements StateMachine {
     }
 
     @Override
+    public boolean isMergeRunning() {
+        return listener.isMergeRunning(this);
+    }
+
+    @Override
     public void notifyLeadershipChange(RaftGroup group) {
         waitList.wake(group);
         Leader leader = group.getLeader();

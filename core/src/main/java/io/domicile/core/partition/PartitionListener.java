@@ -12,6 +12,8 @@ public interface PartitionListener {
 
     boolean isMerging(Partition partition);
 
+    boolean isMergeRunning(Partition partition);
+
     /** A tombstone has covered contents that this replica stored. */
     void requestPurge();
 

@@ -182,7 +182,8 @@ public final class Follower {
         AppendReply.Builder reply = AppendReply.newBuilder()
                 .setTerm(group.state.getTerm())
                 .setIndex(append.getPreviousIndex())
-                .setHintIndex(hintIndex);
+                .setHintIndex(hintIndex)
+                .setMerging(group.stateMachine.isMergeRunning());
         from.send(group.createMessage().setAppendReply(reply));
     }
 }

@@ -161,6 +161,13 @@ public final class Leader {
                 : replicator);
     }
 
+    long getRetentionBytes() {
+        return replicators.stream()
+                .mapToLong(Replicator::getRetentionBytes)
+                .max()
+                .orElse(0);
+    }
+
     long getReplicatedIndex() {
         long index = group.log.getLastIndex();
         for (Replicator replicator : replicators) {

@@ -209,8 +209,9 @@ public final class RaftGroup {
         advanceCommitIndex(base.getIndex());
     }
 
-    /** Drops applied entries from memory, except up to {@code retainedBytes} that a peer may still need. */
-    public void compactLog(long retainedBytes) {
+    /** Drops applied entries from memory, except up to {@code shareBytes}, or more for a follower that is catching up. */
+    public void compactLog(long shareBytes) {
+        long retainedBytes = Math.max(shareBytes, leader != null ? leader.getRetentionBytes() : 0);
         long appliedIndex = stateMachine.getAppliedIndex(this);
         long replicatedIndex = leader != null ? leader.getReplicatedIndex() : follower.getReplicatedIndex();
         long index = Math.max(log.getBaseIndex(), Math.min(appliedIndex, replicatedIndex));

@@ -48,7 +48,7 @@ final class Recovery {
         if (group.isRecovering() && !termsKnown && group.context.getNowMillis() >= nextQueryMillis) {
             nextQueryMillis = group.context.getNowMillis() + QUERY_INTERVAL_MILLIS;
             Set<RemoteReplica> targets = new LinkedHashSet<>(group.listRemoteReplicas());
-            listRequiredVoters().forEach(voter -> targets.add(group.replicas.resolve(voter)));
+            listOtherVoters().forEach(voter -> targets.add(group.replicas.resolve(voter)));
             targets.forEach(replica -> replica.send(group.createMessage().setTermQuery(Empty.getDefaultInstance())));
         }
     }
@@ -73,8 +73,7 @@ final class Recovery {
                 giveUpVote();
             }
         }
-        termsKnown = membership.getVersion() > 0
-                && listRequiredVoters().stream().allMatch(voter -> answeredReplicas.get(voter.getReplicaId()));
+        termsKnown = membership.getVersion() > 0 && hasEnoughAnswers();
     }
 
     /** Returns whether this replica may process {@code append}, whose term is its own. */
@@ -103,13 +102,20 @@ final class Recovery {
         group.state.setTermAndVote(group.state.getTerm(), group.getReplicaId());
     }
 
-    /** A learner has never voted, so it need not hear from the replica that it replaces, which may be dead. */
-    private List<Voter> listRequiredVoters() {
-        boolean voter = Quorums.isVoter(membership, group.getReplicaId());
+    /**
+     * A voter must hear from all the others. A learner needs only a quorum, so that one lost region cannot stop it: any
+     * quorum that it helped to form as an incoming voter included two of these voters, and one of them has answered.
+     */
+    private boolean hasEnoughAnswers() {
+        return Quorums.isVoter(membership, group.getReplicaId())
+                ? listOtherVoters().stream().allMatch(voter -> answeredReplicas.get(voter.getReplicaId()))
+                : Quorums.computeQuorumValue(membership, id -> answeredReplicas.get(id) ? 1 : 0) == 1;
+    }
+
+    private List<Voter> listOtherVoters() {
         return Quorums.listVoters(membership).stream()
                 .filter(other ->
                         other.getNodeId() != group.context.getIdentity().nodeId())
-                .filter(other -> voter || other.getRegion() != group.context.getRegion())
                 .toList();
     }
 }

@@ -19,6 +19,11 @@ final class Replicator {
     /** A follower that has acknowledged what the leader held this long ago counts as caught up. */
     private static final long LAG_SAMPLE_MILLIS = 200;
 
+    /** A follower that has made progress within this time gets the entries that it lacks, instead of a merge. */
+    private static final long RETENTION_MILLIS = 1_000;
+
+    private static final long MIN_RETENTION_BYTES = 1 << 20;
+
     private final RaftGroup group;
     private final RemoteReplica replica;
     private long nextIndex;
@@ -40,6 +45,11 @@ final class Replicator {
     private boolean caughtUp;
     private long sampledLastIndex;
     private long nextSampleMillis;
+    private long retainUntilMillis;
+
+    /** The follower is merging, or reading the entries that were appended during its merge. */
+    private boolean merging;
+
     private long readySinceMillis = NOT_READY;
 
     Replicator(RaftGroup group, RemoteReplica replica, boolean probing) {
@@ -68,6 +78,16 @@ final class Replicator {
         return caughtUp;
     }
 
+    /** Returns how many bytes of applied entries this follower justifies, apart from the group's own share. */
+    long getRetentionBytes() {
+        if (group.context.getNowMillis() >= retainUntilMillis) {
+            return 0;
+        }
+        // A merge that outlasts the retained entries must be repeated, and under steady writes it would never end.
+        return Math.max(
+                MIN_RETENTION_BYTES, merging ? group.context.getSettings().retainedLogBytes() : 0);
+    }
+
     /** Returns whether the follower has been able to take over for at least {@code durationMillis}. */
     boolean isReadyFor(long durationMillis) {
         return caughtUp
@@ -89,6 +109,10 @@ final class Replicator {
     }
 
     void receiveAppendReply(AppendReply reply) {
+        if (reply.getMerging() || (reply.getAccepted() && reply.getIndex() > matchIndex)) {
+            retainUntilMillis = group.context.getNowMillis() + RETENTION_MILLIS;
+            merging = reply.getMerging() || (merging && !caughtUp);
+        }
         if (reply.getAccepted()) {
             if (!reply.getRecovering()) {
                 quorumIndex = Math.max(quorumIndex, reply.getIndex());

@@ -21,6 +21,9 @@ public interface StateMachine {
 
     boolean isMerging();
 
+    /** Returns whether a merge has started, as opposed to waiting for that of another partition. */
+    boolean isMergeRunning();
+
     /** The leader changed, or this replica's leadership advanced: it got support or ended a handover. */
     void notifyLeadershipChange(RaftGroup group);
 

@@ -37,7 +37,9 @@ final class Cluster {
         membershipChecker = monitor.createMembershipChecker(this);
         for (Topology.Location location : topology.listRegions()) {
             int jurisdiction = topology.jurisdictions().indexOf(location.jurisdiction());
-            location.getRegion().nodes().forEach(node -> addMachine(node.name(), jurisdiction, location.regionIndex(), false));
+            location.getRegion()
+                    .nodes()
+                    .forEach(node -> addMachine(node.name(), jurisdiction, location.regionIndex(), false));
         }
         SplittableRandom random = environment.createRandom("client regions");
         for (int jurisdiction = 0; jurisdiction < Scenario.JURISDICTIONS.size(); jurisdiction++) {
@@ -47,13 +49,18 @@ final class Cluster {
                 addMachine(
                         Scenario.JURISDICTIONS.get(jurisdiction) + "-" + (region + 1) + "-client",
                         jurisdiction,
-                        region, true);
+                        region,
+                        true);
             }
         }
         for (int jurisdiction : scenario.membership().jurisdictions()) {
             for (int index = 0; index < Topology.REGION_COUNT * MembershipPlan.SPARES_PER_REGION; index++) {
                 int region = index % Topology.REGION_COUNT;
-                String regionName = topology.jurisdictions().get(jurisdiction).regions().get(region).name();
+                String regionName = topology.jurisdictions()
+                        .get(jurisdiction)
+                        .regions()
+                        .get(region)
+                        .name();
                 addMachine(regionName + "-s" + index / Topology.REGION_COUNT, jurisdiction, region, false);
                 spares.add(machines.getLast());
             }
@@ -62,9 +69,11 @@ final class Cluster {
         List<Topology.Node> initialNodes = topology.listNodes();
         for (Machine machine : machines) {
             if (machine.hostsClient) {
-                clients.add(new SimulatedClient(this, machine, topology, environment.createRandom("client " + machine.name)));
+                clients.add(new SimulatedClient(
+                        this, machine, topology, environment.createRandom("client " + machine.name)));
             } else if (machine.id < initialNodes.size()) {
-                addNode(new SimulatedNode(this, machine, initialNodes.get(machine.id).id(), topology, true));
+                addNode(new SimulatedNode(
+                        this, machine, initialNodes.get(machine.id).id(), topology, true));
             }
         }
         maps.addListener(this::followTopology);
@@ -80,7 +89,9 @@ final class Cluster {
     }
 
     List<Machine> listSpares(int jurisdiction) {
-        return spares.stream().filter(spare -> spare.jurisdiction == jurisdiction).toList();
+        return spares.stream()
+                .filter(spare -> spare.jurisdiction == jurisdiction)
+                .toList();
     }
 
     /** Switches a node off for good. */

@@ -177,9 +177,10 @@ final class DiskLossInjector {
             return;
         }
         List<BooleanSupplier> nextChecks = new ArrayList<>();
-        if (cluster.maps.isUpToDate(node) && node.getShards().stream()
-                .flatMap(shard -> shard.getStatus().getGroupsList().stream())
-                .allMatch(group -> group.getCaughtUp() && !group.getRecovering())) {
+        if (cluster.maps.isUpToDate(node)
+                && node.getShards().stream()
+                        .flatMap(shard -> shard.getStatus().getGroupsList().stream())
+                        .allMatch(group -> group.getCaughtUp() && !group.getRecovering())) {
             for (SimulatedShard shard : node.getShards()) {
                 long position = shard.log.getLastPosition();
                 nextChecks.add(() -> !shard.isStopped() && shard.log.getDurablePosition() >= position);
@@ -190,10 +191,12 @@ final class DiskLossInjector {
 
     private void retireDevice(Device device) {
         device.retired = true;
-        requestRetirement(Holder.newBuilder()
-                .setNodeId(cluster.getNode(device.machine).nodeId)
-                .setDiskId(device.diskId)
-                .build(), device.machine.jurisdiction);
+        requestRetirement(
+                Holder.newBuilder()
+                        .setNodeId(cluster.getNode(device.machine).nodeId)
+                        .setDiskId(device.diskId)
+                        .build(),
+                device.machine.jurisdiction);
     }
 
     /** Sends the attestation to each shard whenever it lists the disk as a live holder, as an operator would. */

@@ -33,7 +33,12 @@ final class LivenessChecker {
     private final EventQueue events;
     private final List<Supplier<String>> unmetExpectations = new ArrayList<>();
 
-    LivenessChecker(Cluster cluster, Recorder recorder, Workload workload, List<Customer> customers, List<MembershipOperator> operators) {
+    LivenessChecker(
+            Cluster cluster,
+            Recorder recorder,
+            Workload workload,
+            List<Customer> customers,
+            List<MembershipOperator> operators) {
         this.operators = operators;
         this.cluster = cluster;
         this.recorder = recorder;

@@ -19,7 +19,14 @@ final class Machine {
     private int pauseCount;
 
     /** {@code id} is the index in the cluster's list of machines. */
-    Machine(Environment environment, Scenario scenario, int id, String name, int jurisdiction, int region, boolean hostsClient) {
+    Machine(
+            Environment environment,
+            Scenario scenario,
+            int id,
+            String name,
+            int jurisdiction,
+            int region,
+            boolean hostsClient) {
         this.id = id;
         this.name = name;
         this.jurisdiction = jurisdiction;

@@ -18,7 +18,9 @@ final class MapEditor {
      * @param isOptional the edit is given up if it is refused after {@link #stopOptionalEdits}
      */
     private record Edit(
-            String description, boolean isOptional, BiFunction<Topology, ClusterView, Topology.Jurisdiction> function) {}
+            String description,
+            boolean isOptional,
+            BiFunction<Topology, ClusterView, Topology.Jurisdiction> function) {}
 
     private final Cluster cluster;
     private final int jurisdiction;

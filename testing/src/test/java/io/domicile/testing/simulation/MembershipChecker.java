@@ -42,8 +42,8 @@ final class MembershipChecker {
                 checkVoters(machine, entry.getMembership());
             }
             for (Holder holder : entry.getHoldersList()) {
-                Release release =
-                        new Release(record.getPartition(), holder.getReplicaId(), holder.getNodeId(), holder.getDiskId());
+                Release release = new Release(
+                        record.getPartition(), holder.getReplicaId(), holder.getNodeId(), holder.getDiskId());
                 if (holder.hasRelease() && releases.add(release)) {
                     checkRelease(release);
                 }
@@ -59,7 +59,9 @@ final class MembershipChecker {
         for (Customer customer : customers) {
             int partition = getPartition(customer);
             Set<Integer> leftIds = new HashSet<>(cluster.maps.listReplicaIds(partition, nodeId));
-            cluster.maps.listReplicas(device.machine.jurisdiction, partition).forEach(each -> leftIds.remove(each.id()));
+            cluster.maps
+                    .listReplicas(device.machine.jurisdiction, partition)
+                    .forEach(each -> leftIds.remove(each.id()));
             if (!leftIds.isEmpty()) {
                 device.restoredCustomerMask |= customer.getMask();
                 device.restoredReplicaMask |= customer.getMask();
@@ -70,9 +72,12 @@ final class MembershipChecker {
     /** Describes a copy on a node that has no replica of the customer's partition. Returns null if there is none. */
     String findStrayCopy() {
         for (Device device : devices) {
-            List<Integer> partitions = cluster.maps.getTopology().listPartitions(cluster.getNode(device.machine).nodeId);
+            List<Integer> partitions =
+                    cluster.maps.getTopology().listPartitions(cluster.getNode(device.machine).nodeId);
             for (Customer customer : customers) {
-                if (!device.retired && !partitions.contains(getPartition(customer)) && device.containsMarker(customer)) {
+                if (!device.retired
+                        && !partitions.contains(getPartition(customer))
+                        && device.containsMarker(customer)) {
                     return device + " has no replica of " + customer + ", but a marker in "
                             + device.listFilesWithMarker(customer);
                 }

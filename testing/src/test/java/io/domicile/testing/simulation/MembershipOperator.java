@@ -54,16 +54,32 @@ final class MembershipOperator {
 
     /** Describes a change that is not in the map yet, or returns null. It first gives each region a legal target. */
     String resolvePendingChange() {
-        for (Topology.Region region : cluster.maps.getMap(jurisdiction).regions()) {
-            if (editor.findPendingEdit() == null
-                    && region.nodes().stream().noneMatch(node -> node.state() == NodeState.ACTIVE)) {
-                region.nodes().stream()
+        for (int region = 0; region < Topology.REGION_COUNT && editor.findPendingEdit() == null; region++) {
+            List<Topology.Node> nodes =
+                    cluster.maps.getMap(jurisdiction).regions().get(region).nodes();
+            if (nodes.stream().noneMatch(node -> node.state() == NodeState.ACTIVE) || hasStuckMove(region, nodes)) {
+                int regionIndex = region;
+                nodes.stream()
                         .filter(node -> node.state() == NodeState.DRAINING)
                         .findFirst()
-                        .ifPresent(node -> resumeNode(node.name()));
+                        .ifPresentOrElse(node -> resumeNode(node.name()), () -> addNode(regionIndex));
             }
         }
         return editor.findPendingEdit();
+    }
+
+    /** A move to a node that was removed needs a third node, since a move is never cancelled. */
+    private boolean hasStuckMove(int region, List<Topology.Node> nodes) {
+        Topology topology = cluster.maps.getTopology();
+        return getMap(topology).replicas().stream().anyMatch(replicas -> {
+            List<Integer> listedIds = replicas.stream()
+                    .filter(replica -> replica.region() == region)
+                    .map(Topology.Replica::nodeId)
+                    .toList();
+            return topology.getNode(listedIds.getLast()).state() == NodeState.REMOVED
+                    && nodes.stream()
+                            .noneMatch(node -> node.state() == NodeState.ACTIVE && !listedIds.contains(node.id()));
+        });
     }
 
     private void scheduleNextAction() {
@@ -94,10 +110,14 @@ final class MembershipOperator {
             case RETURN -> {
                 int replicaCount = countReplicas(node);
                 drainNode(node);
-                waitUntil(() -> stopped || countReplicas(node) < replicaCount, () -> scheduleAction(0, () -> {
-                    resumeNode(name);
-                    listRegionNodes(node).stream().filter(other -> other != node).forEach(this::drainNode);
-                }));
+                waitUntil(
+                        () -> stopped || countReplicas(node) < replicaCount,
+                        () -> scheduleAction(0, () -> {
+                            resumeNode(name);
+                            listRegionNodes(node).stream()
+                                    .filter(other -> other != node)
+                                    .forEach(this::drainNode);
+                        }));
             }
             case OUTAGE -> {
                 ensureSecondNode(node);
@@ -119,10 +139,12 @@ final class MembershipOperator {
     private void addNode(int region) {
         if (hasSpare(region)) {
             NodeAddress address = takeSpare(region);
-            editor.addEdit("add " + address.name(), false, (topology, view) -> topology.findNode(address.name())
-                            .isPresent()
-                    ? getMap(topology)
-                    : MapEdits.addNode(topology, getRegionName(topology, region), address));
+            editor.addEdit(
+                    "add " + address.name(),
+                    false,
+                    (topology, view) -> topology.findNode(address.name()).isPresent()
+                            ? getMap(topology)
+                            : MapEdits.addNode(topology, getRegionName(topology, region), address));
         }
     }
 
@@ -188,24 +210,36 @@ final class MembershipOperator {
                 spares.stream().filter(spare -> spare.region == region).toList();
         spares.removeAll(reserved);
         waitUntil(() -> cluster.maps.getTopology().findNode(address.name()).isPresent(), () -> spares.addAll(reserved));
-        editor.addEdit("replace region " + oldName, false, (topology, view) -> topology.findNode(address.name())
-                        .isPresent()
-                ? getMap(topology)
-                : MapEdits.replaceRegion(topology, oldName, oldName + "x", List.of(address), view));
+        editor.addEdit(
+                "replace region " + oldName,
+                false,
+                (topology, view) -> topology.findNode(address.name()).isPresent()
+                        ? getMap(topology)
+                        : MapEdits.replaceRegion(topology, oldName, oldName + "x", List.of(address), view));
     }
 
     private boolean tryDestroy(List<SimulatedNode> nodes) {
-        return diskLosses.tryDestroyNodes(nodes, () -> nodes.stream().allMatch(node -> countReplicas(node) == 0
-                && cluster.maps.getTopology().getNode(node.nodeId).state() == NodeState.REMOVED));
+        return diskLosses.tryDestroyNodes(
+                nodes,
+                () -> nodes.stream()
+                        .allMatch(node -> countReplicas(node) == 0
+                                && cluster.maps
+                                                .getTopology()
+                                                .getNode(node.nodeId)
+                                                .state()
+                                        == NodeState.REMOVED));
     }
 
+    /** The last spare of a region is kept for the end of the run. */
     private boolean hasSpare(int region) {
-        return spares.stream().anyMatch(spare -> spare.region == region);
+        return spares.stream().filter(spare -> spare.region == region).count() > (stopped ? 0 : 1);
     }
 
     private NodeAddress takeSpare(int region) {
-        Machine spare =
-                spares.stream().filter(each -> each.region == region).findFirst().orElseThrow();
+        Machine spare = spares.stream()
+                .filter(each -> each.region == region)
+                .findFirst()
+                .orElseThrow();
         spares.remove(spare);
         return new NodeAddress(spare.name, spare.name, 1, 2, 3);
     }

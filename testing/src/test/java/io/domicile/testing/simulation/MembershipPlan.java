@@ -17,7 +17,7 @@ import java.util.random.RandomGenerator;
  * @param agentTickMillis the interval of the catalog agents and the operator; 0 if the run has neither
  * @param actions the kinds that the operator draws from
  * @param jurisdictions the indexes of those in which the operator acts
- * @param maxSpreadMillis the longest interval at which a node exchanges maps with a foreign one
+ * @param maxSpreadMillis the longest interval at which a node exchanges maps with another one
  */
 record MembershipPlan(
         int agentTickMillis,
@@ -27,7 +27,7 @@ record MembershipPlan(
         int meanActionGapMillis,
         int maxSpreadMillis) {
     static final MembershipPlan FIXED = new MembershipPlan(0, BalancerSettings.DEFAULT, List.of(), List.of(), 0, 0);
-    static final int SPARES_PER_REGION = 3;
+    static final int SPARES_PER_REGION = 4;
 
     /** What happens to a node, or to its region or catalog. */
     enum Action {
@@ -67,7 +67,7 @@ record MembershipPlan(
                 actions.isEmpty() ? List.of(Action.DRAIN) : actions,
                 drawElement(random, List.of(List.of(0), List.of(1), List.of(0, 2), List.of(0, 1, 2))),
                 drawLogUniform(random, 800, 6_000),
-                drawLogUniform(random, 300, 5_000));
+                drawLogUniform(random, 300, 3_000));
     }
 
     boolean runsAgents() {

@@ -96,7 +96,7 @@ record Scenario(
                 drawLogUniform(random, 800, 8_000),
                 drawChance(random, 0.25),
                 load,
- membership);
+                membership);
     }
 
     /** A run with few kinds of faults reaches states that a mix of all would keep interrupting. */

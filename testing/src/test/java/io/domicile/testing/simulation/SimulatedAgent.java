@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 
 /**
  * The host of one production catalog agent and its client, from the start of a node's process to the end. It also
- * exchanges maps with foreign nodes, as border handshakes do.
+ * exchanges maps with random nodes, as the server's handshakes do.
  */
 final class SimulatedAgent implements CatalogHost {
     private static final int MAX_INSTALL_MILLIS = 50;
@@ -42,7 +42,7 @@ final class SimulatedAgent implements CatalogHost {
                 node.machine.clock,
                 plan.balancerSettings());
         scheduleTask(random.nextInt(plan.agentTickMillis()), this::runRound);
-        scheduleTask(random.nextInt(plan.maxSpreadMillis()), this::contactForeignNode);
+        scheduleTask(random.nextInt(plan.maxSpreadMillis()), this::exchangeMaps);
     }
 
     void stop() {
@@ -83,30 +83,32 @@ final class SimulatedAgent implements CatalogHost {
         agent.tick();
     }
 
-    private void contactForeignNode() {
-        scheduleTask(random.nextInt(plan.maxSpreadMillis()), this::contactForeignNode);
-        int jurisdiction = (node.machine.jurisdiction + random.nextInt(1, Scenario.JURISDICTIONS.size()))
-                % Scenario.JURISDICTIONS.size();
-        Topology.Region region =
-                drawElement(random, topology.jurisdictions().get(jurisdiction).regions());
-        SimulatedNode other = cluster.getNode(drawElement(random, region.nodes()).id());
-        sendMap(other, otherAgent -> otherAgent.sendMap(node, unused -> {}));
+    private void exchangeMaps() {
+        scheduleTask(random.nextInt(plan.maxSpreadMillis()), this::exchangeMaps);
+        SimulatedNode other =
+                cluster.getNode(drawElement(random, topology.listNodes()).id());
+        sendMaps(other, otherAgent -> otherAgent.sendMaps(node, unused -> {}));
     }
 
-    private void sendMap(SimulatedNode receiver, Consumer<SimulatedAgent> onReceipt) {
-        int jurisdiction = node.machine.jurisdiction;
-        Topology.Jurisdiction map = topology.jurisdictions().get(jurisdiction);
+    private void sendMaps(SimulatedNode receiver, Consumer<SimulatedAgent> onReceipt) {
+        List<Topology.Jurisdiction> maps = topology.jurisdictions();
         cluster.network.sendFrame(node.machine, receiver.machine, 0, () -> {
             SimulatedAgent other = receiver.getAgent();
             if (other != null) {
                 other.scheduleTask(0, () -> {
-                    if (other.topology.jurisdictions().get(jurisdiction).version() < map.version()) {
-                        other.installMap(map);
-                    }
+                    other.installNewerMaps(maps);
                     onReceipt.accept(other);
                 });
             }
         });
+    }
+
+    private void installNewerMaps(List<Topology.Jurisdiction> maps) {
+        for (int index = 0; index < maps.size(); index++) {
+            if (topology.jurisdictions().get(index).version() < maps.get(index).version()) {
+                installMap(maps.get(index));
+            }
+        }
     }
 
     private void scheduleTask(int delayMillis, Runnable task) {

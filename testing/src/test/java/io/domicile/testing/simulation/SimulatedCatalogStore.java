@@ -45,8 +45,8 @@ record SimulatedCatalogStore(MapTracker maps, SimulatedClient client) implements
                 null,
                 response -> client.machine.runTask(() -> {
                     if (response.hasFailure()) {
-                        future.completeExceptionally(
-                                new RequestException(response.getFailure().getCode().name()));
+                        future.completeExceptionally(new RequestException(
+                                response.getFailure().getCode().name()));
                     } else if (!client.isStopped()) {
                         future.complete(response);
                     }

@@ -58,7 +58,7 @@ final class SimulatedShard implements Network {
         log = new ObservedLog(
                 SegmentedLog.open(openDirectory(getLogDirectory(index)), LogSettings.SIMULATION),
                 writeNumber -> monitor.observeDurableWrite(machine, writeNumber),
- record -> cluster.membershipChecker.checkLogRecord(machine, record));
+                record -> cluster.membershipChecker.checkLogRecord(machine, record));
         store = new ObservedStore(
                 SegmentStore.open(openDirectory("store-" + index), cluster.scenario.storeSettings()),
                 (digest, header) -> monitor.observeHeader(machine, digest, header));
