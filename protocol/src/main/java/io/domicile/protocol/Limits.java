@@ -18,6 +18,9 @@ public final class Limits {
 
     public static final int MAX_LISTED_MOVES = 1000;
 
+    /** A jurisdiction keeps this many finished moves of a customer, with their receipts, and allows as many unfinished. */
+    public static final int MAX_RETAINED_MOVES = 100;
+
     /** Bounds a frame on any connection. The largest entry holds a transaction and its stored result. */
     public static final int MAX_FRAME_BYTES = 24 << 20;
 

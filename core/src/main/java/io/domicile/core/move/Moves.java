@@ -1,5 +1,6 @@
 package io.domicile.core.move;
 
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveState;
@@ -55,6 +56,13 @@ public final class Moves {
         moves.removeIf(other -> other.getAttempt() == move.getAttempt());
         moves.add(move.build());
         moves.sort(Comparator.comparingInt(Move::getAttempt));
+        List<Move> finished = moves.stream().filter(Moves::isFinished).toList();
+        if (finished.size() > Limits.MAX_RETAINED_MOVES) {
+            moves.remove(finished.stream()
+                    .filter(other -> other.getAttempt() != move.getAttempt())
+                    .findFirst()
+                    .orElseThrow());
+        }
         change.getHeaderBuilder()
                 .setPlacement(placement.clearMoves().addAllMoves(moves))
                 .setHasUnfinishedMoves(!moves.stream().allMatch(Moves::isFinished));

@@ -6,6 +6,7 @@ import io.domicile.core.move.Moves;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.FailureCode;
@@ -84,6 +85,15 @@ final class PlacementCommands {
         Move undecided = Moves.findUndecided(placement);
         if (undecided != null) {
             return isSameMove(undecided, command) ? describeMove(customer, undecided) : refuseDuringMove();
+        }
+        if (!destination.isEmpty()
+                && placement.getMovesList().stream()
+                                .filter(other -> !Moves.isFinished(other))
+                                .count()
+                        >= Limits.MAX_RETAINED_MOVES) {
+            return Failures.create(
+                    FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS,
+                    "the customer already has " + Limits.MAX_RETAINED_MOVES + " unfinished moves");
         }
         context.count(Counter.MOVES_STARTED);
         Move.Builder move = Move.newBuilder()
