@@ -58,7 +58,7 @@ final class CustomerHistory {
                 addWrite(List.of(call));
             } else if (isRecordAccess) {
                 callsByIdempotencyKey
-                        .computeIfAbsent(idempotencyKey, unused -> new ArrayList<>())
+                        .computeIfAbsent(idempotencyKey, _ -> new ArrayList<>())
                         .add(call);
             }
         }
@@ -126,7 +126,7 @@ final class CustomerHistory {
         Map<Object, List<Call>> callsByRequest = new LinkedHashMap<>();
         for (Call call : calls) {
             callsByRequest
-                    .computeIfAbsent(call.request().getTransaction(), unused -> new ArrayList<>())
+                    .computeIfAbsent(call.request().getTransaction(), _ -> new ArrayList<>())
                     .add(call);
         }
         callsByRequest.values().forEach(this::addWrite);
@@ -149,7 +149,7 @@ final class CustomerHistory {
                     .map(Operation::getKey)
                     .distinct()
                     .forEach(key -> unknownWritesByKey
-                            .computeIfAbsent(key, unused -> new ArrayList<>())
+                            .computeIfAbsent(key, _ -> new ArrayList<>())
                             .add(step));
             return;
         }
