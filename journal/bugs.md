@@ -10,3 +10,11 @@ Seeds are those of the commit before each fix. Any later change of the product o
 | One lost frame restarted the copy of a customer from its first chunk. | A customer of 200 chunks never finished a merge on a link that lost 2% of its frames. | Simulator, liveness: 3 of 12,000 seeds (2016, 8349, 9025) | The receiver repeats a continuation, and the sender repeats its last reply. |
 | A merge waited in the queue while its peer's disk was replaced. It then started in the new session, with a reachable peer that never answers, and blocked all later merges of the shard. | The only other trusted replica never caught up, so the partition stayed unavailable for good. | Simulator, liveness, once a restore also cut a peer off: 3 of 5,000 seeds (2157, 2922, 4745) | A merge is abandoned after 6 unanswered list requests. |
 | A replica that skipped from one tombstone to a later one requested no purge, since the customer had been absent. Its log still held the stay in between. | Contents that a restore had brought back stayed until the log next grew large. | Simulator, final byte search: 1 of 5,000 seeds (417) | Skipping sequence numbers to a new generation purges too. |
+| The health summary counted the catalog's three groups as serving, but not in the total. | `local start` never returned, and `status` reported "-3 of 24 groups without a leader". | Fault harness, waiting for its cluster to start (seed 3, before any fault) | The count leaves the catalog out. |
+
+## The benchmark's marker search named the wrong customer
+
+One `bank-steady` run reported a `foreign_copy` in a write-ahead log segment. The directory was already deleted, so the
+cause is inferred: a sector header can cut a marker after 11 of its 12 bytes, and the header's first byte is a valid digit
+one time in eight, which yields the marker of a neighbouring customer. Markers now end in two check digits. A whole marker
+is found exactly as before.

@@ -27,6 +27,7 @@ final class Monitor {
     final ResidencyChecker residency;
     final LeaderChecker leaders;
     private final Environment environment;
+    private final List<Customer> customers;
     private final ReceiptChecker receipts;
     private final List<Device> devices = new ArrayList<>();
     private final List<PlacementTracker> trackers = new ArrayList<>();
@@ -37,6 +38,7 @@ final class Monitor {
     Monitor(Environment environment, Topology topology, List<Customer> customers) {
         leaders = new LeaderChecker(topology);
         this.environment = environment;
+        this.customers = customers;
         for (Customer customer : customers) {
             trackers.add(new PlacementTracker(environment, customer, moveListeners));
             trackersByDigest.put(customer.digest(), trackers.getLast());
@@ -54,12 +56,18 @@ final class Monitor {
         moveListeners.add(listener);
     }
 
+    MembershipChecker createMembershipChecker(Cluster cluster) {
+        return new MembershipChecker(cluster, customers, devices, receipts);
+    }
+
     void addDevice(Device device) {
         devices.add(device);
     }
 
     void observeHeader(Machine machine, Digest digest, CustomerHeader header) {
-        trackersByDigest.get(digest).observeHeader(machine, header);
+        if (!digest.isCatalog()) {
+            trackersByDigest.get(digest).observeHeader(machine, header);
+        }
     }
 
     void observeDurableWrite(Machine machine, int writeNumber) {

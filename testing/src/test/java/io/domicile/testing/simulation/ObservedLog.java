@@ -13,11 +13,11 @@ final class ObservedLog implements WriteAheadLog {
     private record PendingWrite(long position, int writeNumber) {}
 
     private final WriteAheadLog delegate;
-    private final Consumer<ByteString> appendObserver;
     private final IntConsumer durableWriteObserver;
+    private final Consumer<ByteString> appendObserver;
     private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
 
-    ObservedLog(WriteAheadLog delegate, Consumer<ByteString> appendObserver, IntConsumer durableWriteObserver) {
+    ObservedLog(WriteAheadLog delegate, IntConsumer durableWriteObserver, Consumer<ByteString> appendObserver) {
         this.appendObserver = appendObserver;
         this.delegate = delegate;
         this.durableWriteObserver = durableWriteObserver;
