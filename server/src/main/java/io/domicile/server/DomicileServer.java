@@ -1,11 +1,12 @@
 package io.domicile.server;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.domicile.client.DomicileClient;
-import io.domicile.core.catalog.BalancerSettings;
-import io.domicile.core.catalog.CatalogAgent;
-import io.domicile.protocol.Clock;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ShardStatus;
+import io.domicile.server.audit.AuditLog;
+import io.domicile.server.audit.RequestAuditor;
 import io.domicile.server.http.HttpApi;
 import io.domicile.server.metrics.Logging;
 import io.domicile.server.metrics.NodeMetrics;
@@ -25,14 +26,11 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
@@ -60,17 +58,19 @@ public final class DomicileServer implements AutoCloseable {
     private final MapGossip gossip;
     private final RemovedNodeFilter removedNodes;
     private final NodeMetrics metrics;
-    private final ScheduledExecutorService timers = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("timers").daemon().factory());
+    private final AuditLog auditLog;
+    private final NodeTimers timers;
     private final EventLoopGroup shardLoops;
     private final EventLoopGroup handshakeLoops = EventLoops.createGroup("handshake", 1);
     private final EventLoopGroup httpLoops;
     private final List<ShardRunner> shards = new ArrayList<>();
     private final CountDownLatch terminated = new CountDownLatch(1);
+    private @Nullable HttpApi httpApi;
     private @Nullable NodeMonitor monitor;
     private @Nullable DomicileClient gatewayClient;
 
-    private DomicileServer(NodeSetup setup, DataDirectory directory, TopologyHolder holder) {
+    private DomicileServer(NodeSetup setup, DataDirectory directory, TopologyHolder holder, AuditLog auditLog) {
+        this.auditLog = auditLog;
         this.setup = setup;
         this.directory = directory;
         this.holder = holder;
@@ -80,6 +80,8 @@ public final class DomicileServer implements AutoCloseable {
         this.httpLoops = EventLoops.createGroup("http", Math.ceilDiv(setup.topology.shardCount(), 2));
         this.gossip = new MapGossip(handshakeLoops.next(), holder, setup::applyDialOverrides, tls);
         this.removedNodes = new RemovedNodeFilter(holder);
+        this.timers = new NodeTimers(setup, metrics);
+        metrics.registerAuditFailures(auditLog::getFailureCount);
     }
 
     /**
@@ -98,13 +100,18 @@ public final class DomicileServer implements AutoCloseable {
                 setup.topology.shardCount());
         DataDirectory directory = DataDirectory.open(config.dataDirectory(), stamp, restored);
         TopologyHolder holder;
+        AuditLog auditLog;
         try {
             holder = new TopologyHolder(config.dataDirectory(), setup.topology, setup.node.id());
+            auditLog = new AuditLog(
+                    requireNonNullElse(
+                            config.auditDirectory(), config.dataDirectory().resolve("audit")),
+                    setup.node.name());
         } catch (IOException | RuntimeException e) {
             directory.close();
             throw e;
         }
-        DomicileServer server = new DomicileServer(setup, directory, holder);
+        DomicileServer server = new DomicileServer(setup, directory, holder, auditLog);
         try {
             server.startShards();
             server.startServices();
@@ -133,7 +140,7 @@ public final class DomicileServer implements AutoCloseable {
         TopologyHolder.requireNotRemoved(holder.getTopology(), setup.node.id());
     }
 
-    /** Hands the leaderships over, waiting at most 2 s, and stops the node. */
+    /** Hands the leaderships over, waiting at most 2 s, finishes the HTTP requests, and stops the node. */
     @Override
     public synchronized void close() {
         if (terminated.getCount() == 0) {
@@ -144,10 +151,16 @@ public final class DomicileServer implements AutoCloseable {
             monitor.markStopping();
         }
         shards.forEach(ShardRunner::beginShutdown);
+        if (httpApi != null) {
+            httpApi.beginDrain();
+        }
         if (!awaitHandover()) {
             LOG.warn("Some groups found no other leader within {} ms", HANDOVER_TIMEOUT_MILLIS);
         }
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(DRAIN_MILLIS));
+        if (httpApi != null) {
+            httpApi.finishDrain();
+        }
         releaseResources();
         LOG.info("Stopped");
         terminated.countDown();
@@ -163,11 +176,13 @@ public final class DomicileServer implements AutoCloseable {
         if (directory.isUntrusted()) {
             LOG.warn("The disk is new or may be an old copy: the node recovers from both peers before it serves");
         }
+        RequestAuditor auditor = new RequestAuditor(auditLog, holder);
         List<CompletableFuture<ShardRunner>> opening = new ArrayList<>();
         for (int index = 0; index < setup.topology.shardCount(); index++) {
             LinkContext links = new LinkContext(shardLoops.next(), index, tls, gossip::requestExchange);
             opening.add(CompletableFuture.supplyAsync(
-                    () -> new ShardRunner(setup, directory, holder.getTopology(), links, metrics), links.loop()));
+                    () -> new ShardRunner(setup, directory, holder.getTopology(), links, auditor, metrics),
+                    links.loop()));
         }
         CompletionException failure = null;
         for (CompletableFuture<ShardRunner> shard : opening) {
@@ -206,38 +221,17 @@ public final class DomicileServer implements AutoCloseable {
         gatewayClient = client;
         holder.addListener(topology -> client.updateTopology(setup.applyDialOverrides(topology)));
         metrics.setMapVersions(holder.getTopology());
-        checkCertificates();
 
         bindShardPort("port", setup.node.port(), tls.local(), ShardConnections::acceptLocalConnection);
         TlsContexts borderTls = tls.border();
         if (borderTls != null) {
             bindShardPort("border_port", setup.node.borderPort(), borderTls, ShardConnections::acceptBorderConnection);
         }
-        HttpApi api = new HttpApi(tls.local(), removedNodes, client, setup.clusterSecret, monitor, metrics);
+        HttpApi api = new HttpApi(tls.local(), removedNodes, client, setup.clusterSecret, auditLog, monitor, metrics);
+        httpApi = api;
         bindPort("http_port", setup.node.httpPort(), address -> api.bind(httpLoops, address));
         gossip.start();
-        startTimers(client, monitor);
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored") // Neither task throws, and both end with the executor.
-    private void startTimers(DomicileClient client, NodeMonitor nodeMonitor) {
-        Integer delaySeconds = setup.config.deadNodeDelaySeconds();
-        CatalogAgent agent = new CatalogAgent(
-                setup.node.id(),
-                new ClientCatalogStore(client),
-                new NodeCatalogHost(holder, nodeMonitor),
-                Clock.SYSTEM,
-                delaySeconds == null
-                        ? BalancerSettings.DEFAULT
-                        : BalancerSettings.DEFAULT.withDeadNodeDelayMillis(TimeUnit.SECONDS.toMillis(delaySeconds)));
-        timers.scheduleWithFixedDelay(agent::tick, 0, CatalogAgent.TICK_MILLIS, TimeUnit.MILLISECONDS);
-        timers.scheduleWithFixedDelay(this::checkCertificates, 1, 1, TimeUnit.SECONDS);
-    }
-
-    private void checkCertificates() {
-        setup.certificates.reloadChangedFiles();
-        setup.certificates.warnBeforeExpiry(Instant.now());
-        metrics.setCertificateState(setup.certificates.getExpiries(), setup.certificates.hasRejectedFiles());
+        timers.start(new ClientCatalogStore(client), new NodeCatalogHost(holder, monitor));
     }
 
     private void handleTopologyChange(Topology topology) {
@@ -298,7 +292,7 @@ public final class DomicileServer implements AutoCloseable {
     }
 
     private void releaseResources() {
-        timers.shutdownNow();
+        timers.close();
         stopLoops(handshakeLoops, 0);
         holder.close();
         if (gatewayClient != null) {
@@ -308,6 +302,7 @@ public final class DomicileServer implements AutoCloseable {
         shards.forEach(ShardRunner::close);
         // A shard that is stuck on its disk may still write, so it keeps the directory's lock until the process exits.
         if (stopLoops(shardLoops, 0)) {
+            auditLog.close();
             directory.close();
         }
     }

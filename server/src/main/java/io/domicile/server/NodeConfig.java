@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param listen where to bind, if that differs from the node's address in the topology
  * @param dialOverrides where to connect to other nodes, by node name, if that differs from the topology
  * @param deadNodeDelaySeconds how long a node must be silent before its replicas are rebuilt elsewhere; null for 300
- * @param auditLogFile null for {@code audit.log} in the data directory
+ * @param auditDirectory null for {@code audit} in the data directory
  */
 public record NodeConfig(
         int formatVersion,
@@ -40,7 +40,7 @@ public record NodeConfig(
         @Nullable AddressOverride listen,
         @Nullable Map<String, AddressOverride> dialOverrides,
         @Nullable Integer deadNodeDelaySeconds,
-        @Nullable Path auditLogFile) {
+        @Nullable Path auditDirectory) {
     public static final int FORMAT_VERSION = 1;
     public static final List<String> LOG_LEVELS = List.of("error", "warn", "info", "debug", "trace");
     public static final int MIN_MEMORY_MIB = 16;
@@ -118,6 +118,6 @@ public record NodeConfig(
                 listen,
                 dialOverrides,
                 deadNodeDelaySeconds,
-                auditLogFile == null ? null : file.resolveSibling(auditLogFile));
+                auditDirectory == null ? null : file.resolveSibling(auditDirectory));
     }
 }

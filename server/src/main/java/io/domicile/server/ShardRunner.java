@@ -12,6 +12,7 @@ import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.ShardStatus;
+import io.domicile.server.audit.RequestAuditor;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.server.net.LinkContext;
 import io.domicile.server.net.ShardConnections;
@@ -45,11 +46,17 @@ final class ShardRunner implements ShardInput {
     private boolean closed;
 
     /** Opens the shard's files and replays its log. It must be called on {@code loop}. */
-    ShardRunner(NodeSetup setup, DataDirectory directory, Topology topology, LinkContext links, NodeMetrics metrics) {
+    ShardRunner(
+            NodeSetup setup,
+            DataDirectory directory,
+            Topology topology,
+            LinkContext links,
+            RequestAuditor auditor,
+            NodeMetrics metrics) {
         this.metrics = metrics;
         shardIndex = links.shardIndex();
         loop = links.loop();
-        connections = new ShardConnections(links, setup.applyDialOverrides(topology), metrics, this);
+        connections = new ShardConnections(links, setup.applyDialOverrides(topology), auditor, metrics, this);
         long memoryBytes = ((long) setup.config.memoryMib() << 20) / setup.topology.shardCount();
         storage = ShardStorage.open(directory, shardIndex, memoryBytes, this::postEvent);
         try {
@@ -126,6 +133,8 @@ final class ShardRunner implements ShardInput {
     /** Stops delivering events, and closes the files without making anything durable. */
     void close() {
         postEvent(() -> {
+            // Closing the files can take long, and no request may wait for it.
+            connections.closeClientConnections();
             closed = true;
             storage.close();
         });

@@ -1,33 +1,24 @@
 package io.domicile.server;
 
+import static io.domicile.server.RunningCluster.HOST;
+import static io.domicile.server.RunningCluster.parseBody;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.domicile.protocol.Json;
-import io.domicile.protocol.Topology;
-import io.domicile.server.NodeConfig.AddressOverride;
+import io.domicile.client.DomicileClient;
+import io.domicile.client.Operation;
+import io.domicile.client.ShardReport;
 import io.domicile.server.json.StrictJson;
 import io.domicile.server.pki.PemFiles;
 import io.domicile.server.pki.Receipts;
-import io.domicile.storage.DataDirectory;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,71 +28,52 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs whole nodes in this process, on loopback. */
 @Timeout(120)
 class DomicileServerTest {
-    private static final String HOST = "127.0.0.1";
     private static final String CUSTOMER = "/v1/customers/eu:SECRET";
     private static final String PAYMENT = """
             {"operations": [{"op": "add", "key": "SECRET/balance", "amount": -300, "min": 0}]}""";
 
-    private final Map<String, AddressOverride> addresses = new HashMap<>();
-    private final Map<Integer, ServerSocket> reservedPorts = new HashMap<>();
-    private final Map<String, HttpClient> clients = new HashMap<>();
-    private final List<DomicileServer> servers = new ArrayList<>();
     private TestCluster cluster;
+    private RunningCluster nodes;
 
     @BeforeEach
     void createCluster(@TempDir Path directory) throws IOException {
         cluster = new TestCluster(directory);
-        for (Topology.Node node : cluster.getTopology().listNodes()) {
-            addresses.put(node.name(), new AddressOverride(HOST, reservePort(), reservePort(), reservePort()));
-        }
+        nodes = new RunningCluster(cluster);
     }
 
     @AfterEach
     void stopCluster() throws IOException, InterruptedException {
-        clients.values().forEach(HttpClient::shutdownNow);
-        for (Thread thread : servers.stream()
-                .map(server -> Thread.ofPlatform().start(server::close))
-                .toList()) {
-            thread.join();
-        }
-        for (ServerSocket socket : reservedPorts.values()) {
-            socket.close();
-        }
+        nodes.stopAll();
     }
 
     @Test
     void refusesTheDataDirectoryOfAnotherNodeBeforeBinding() {
-        formatDirectory("eu-1-0", "eu-2-0");
+        nodes.formatDirectory("eu-1-0", "eu-2-0");
 
         // The ports are still reserved, so binding first would yield another error.
-        assertThatThrownBy(() -> DomicileServer.start(createConfig("eu-1-0"), false))
+        assertThatThrownBy(() -> DomicileServer.start(nodes.createConfig("eu-1-0"), false))
                 .hasMessageContaining("eu-2-0");
     }
 
     @Test
     void namesThePortThatIsInUseAndReleasesTheDirectory() throws IOException {
-        formatDirectory("eu-1-0", "eu-1-0");
+        nodes.formatDirectory("eu-1-0", "eu-1-0");
 
-        assertThatThrownBy(() -> DomicileServer.start(createConfig("eu-1-0"), false))
+        assertThatThrownBy(() -> DomicileServer.start(nodes.createConfig("eu-1-0"), false))
                 .hasMessageContaining("cannot listen on " + HOST + ":"
-                        + addresses.get("eu-1-0").port());
-        startNode("eu-1-0");
+                        + nodes.getAddress("eu-1-0").port());
+        nodes.startNode("eu-1-0");
     }
 
     @Test
     void servesACustomerFromCreationToMoveWithoutLoggingContents() throws IOException, InterruptedException {
-        for (String node : addresses.keySet()) {
-            formatDirectory(node, node);
-            startNode(node);
-        }
-        pollUntil("eu-app", "/readyz", response -> response.statusCode() == 200);
-        pollUntil("us-app", "/readyz", response -> response.statusCode() == 200);
+        nodes.startJurisdictions("eu", "us");
 
-        assertThat(parseBody(201, sendRequest("eu-app", "PUT", CUSTOMER, "{\"home\": \"eu-2\"}"))
+        assertThat(parseBody(201, nodes.sendRequest("eu-app", "PUT", CUSTOMER, "{\"home\": \"eu-2\"}"))
                         .get("home")
                         .asText())
                 .isEqualTo("eu-2");
-        assertThat(sendRequest("eu-app", "PUT", CUSTOMER + "/records/SECRET/balance", "500")
+        assertThat(nodes.sendRequest("eu-app", "PUT", CUSTOMER + "/records/SECRET/balance", "500")
                         .headers()
                         .firstValue("ETag"))
                 .contains("\"1\"");
@@ -109,20 +81,20 @@ class DomicileServerTest {
         assertThat(parseBody(200, sendPayment("eu-app", "SECRET-1"))).isEqualTo(firstResult);
         assertThat(parseBody(412, sendPayment("eu-app", "SECRET-2")).get("operation_index"))
                 .hasToString("0");
-        assertThat(parseBody(200, sendRequest("eu-app", "GET", CUSTOMER + "/records", ""))
+        assertThat(parseBody(200, nodes.sendRequest("eu-app", "GET", CUSTOMER + "/records", ""))
                         .at("/records/0/value_base64")
                         .asText())
                 .isEqualTo("MjAw");
-        parseBody(403, sendRequest("eu-app", "POST", CUSTOMER + "/moves", "{\"home\": \"us-1\"}"));
+        parseBody(403, nodes.sendRequest("eu-app", "POST", CUSTOMER + "/moves", "{\"home\": \"us-1\"}"));
 
         String movePath = "/moves/"
-                + parseBody(202, sendRequest("eu-admin", "POST", CUSTOMER + "/moves", "{\"home\": \"us-1\"}"))
+                + parseBody(202, nodes.sendRequest("eu-admin", "POST", CUSTOMER + "/moves", "{\"home\": \"us-1\"}"))
                         .get("move_id")
                         .asText();
-        parseBody(400, sendRequest("eu-admin", "POST", CUSTOMER + "-other" + movePath + "/abort", ""));
+        parseBody(400, nodes.sendRequest("eu-admin", "POST", CUSTOMER + "-other" + movePath + "/abort", ""));
         JsonNode move = parseBody(
                 200,
-                pollUntil(
+                nodes.pollUntil(
                         "eu-admin",
                         CUSTOMER + movePath,
                         response -> response.body().contains("\"done\"")));
@@ -136,7 +108,11 @@ class DomicileServerTest {
         assertThat(parseBody(200, sendPayment("us-app", "SECRET-1")).get("results"))
                 .isEqualTo(firstResult.get("results"));
 
-        assertThat(sendRequest("eu-app", "GET", "/metrics", "").body())
+        assertThat(nodes.readAuditLines("eu-1-0"))
+                .anyMatch(line -> line.matches(".*\"user\":\"admin\".*\"protocol\":\"http\".*\"move\".*\"us-1\".*"))
+                .anyMatch(line -> line.contains("\"accepted\",\"move_id\":" + move.get("move_id")))
+                .noneMatch(line -> line.contains("SECRET"));
+        assertThat(nodes.sendRequest("eu-app", "GET", "/metrics", "").body())
                 .contains("endpoint=\"transact\"")
                 .doesNotContain("SECRET");
         assertThat(Files.readString(cluster.getFile("server.log")))
@@ -144,89 +120,76 @@ class DomicileServerTest {
                 .doesNotContain("SECRET");
     }
 
-    private void formatDirectory(String node, String stampedNode) {
-        DataDirectory.format(
-                cluster.getFile(node), new DataDirectory.Stamp("test", node.substring(0, 2), stampedNode, 1));
+    @Test
+    void auditsOrdersOfBothProtocolsAndRefusesThoseThatItCannotRecord() throws IOException, InterruptedException {
+        nodes.startJurisdictions("eu");
+        DomicileClient admin = nodes.openClient("eu-admin");
+        admin.createCustomer("eu:SECRET", "eu-1").join();
+        admin.createCustomer("eu:kept", "eu-1").join();
+
+        // Jurisdiction us is down, so the move stays undecided.
+        String moveId = admin.startMove("eu:SECRET", "us-1").join().moveId();
+        parseBody(202, nodes.sendRequest("eu-admin", "POST", CUSTOMER + "/moves/" + moveId + "/abort", ""));
+        parseBody(400, nodes.sendRequest("eu-admin", "POST", CUSTOMER + "/moves", "{\"home\": \"SECRET\"}"));
+        admin.eraseCustomer("eu:SECRET-missing").exceptionally(notFound -> null).join();
+        admin.retireDisk(2, 0xABC).join();
+
+        String order = ".*\"user\":\"admin\",\"role\":\"admin\".*\"protocol\":\"%s\".*\"action\":\"%s\".*";
+        assertThat(nodes.readAuditLines("eu-1-0", "eu-2-0", "eu-3-0"))
+                .anyMatch(line -> line.matches(order.formatted("client", "move")) && line.contains("us-1"))
+                .anyMatch(line -> line.matches(order.formatted("http", "abort")) && line.contains(moveId))
+                .anyMatch(line -> line.matches(order.formatted("client", "erase")))
+                .anyMatch(line -> line.matches(order.formatted("client", "retire_disk")) && line.contains("0abc"))
+                .noneMatch(line -> line.contains("SECRET"));
+
+        Files.move(cluster.getFile("eu-1-0/audit"), cluster.getFile("moved-audit"));
+        assertThat(parseBody(503, nodes.sendRequest("eu-admin", "DELETE", "/v1/customers/eu:kept", ""))
+                        .get("detail")
+                        .asText())
+                .contains("audit log");
+        assertThat(admin.retireDisk(2, 0xDEF).join())
+                .filteredOn(report -> report.error().isPresent())
+                .extracting(ShardReport::nodeName)
+                .containsExactly("eu-1-0");
+        parseBody(200, nodes.sendRequest("eu-app", "PUT", "/v1/customers/eu:kept/records/key", "value"));
     }
 
-    private void startNode(String node) throws IOException {
-        AddressOverride address = addresses.get(node);
-        for (int port : List.of(address.port(), address.borderPort(), address.httpPort())) {
-            reservedPorts.get(port).close();
+    @Test
+    void failsNoRequestDuringARollingRestart() throws IOException, InterruptedException {
+        nodes.startJurisdictions("eu");
+        DomicileClient client = nodes.openClient("eu-admin");
+        List<String> customerIds = List.of("eu:1", "eu:2", "eu:3");
+        customerIds.forEach(
+                id -> client.createCustomer(id, id.replace(':', '-')).join());
+        AtomicBoolean isFinished = new AtomicBoolean();
+        CompletableFuture<Long> roundCount = CompletableFuture.supplyAsync(
+                () -> {
+                    long count = 0;
+                    for (; !isFinished.get(); count++) {
+                        customerIds.forEach(id -> client.transact(id, List.of(Operation.add("count", 1)))
+                                .join());
+                    }
+                    return count;
+                },
+                task -> Thread.ofPlatform().daemon().start(task));
+
+        for (String node : List.of("eu-1-0", "eu-2-0", "eu-3-0")) {
+            nodes.stopNode(node);
+            nodes.startNode(node);
+            nodes.pollUntil("eu-app@" + node, "/readyz", response -> response.statusCode() == 200);
         }
-        servers.add(DomicileServer.start(createConfig(node), false));
-    }
+        isFinished.set(true);
 
-    private NodeConfig createConfig(String node) {
-        String jurisdiction = node.substring(0, 2);
-        String other = jurisdiction.equals("eu") ? "us" : "eu";
-        return new NodeConfig(
-                NodeConfig.FORMAT_VERSION,
-                node,
-                cluster.getFile("topology.json"),
-                cluster.getFile("cluster.secret"),
-                cluster.getFile(node),
-                cluster.getFile("server.log"),
-                "trace",
-                cluster.getFile(jurisdiction + "-ca.pem"),
-                cluster.getFile(node + ".pem"),
-                cluster.getFile(node + ".key"),
-                Map.of(other, cluster.getFile(other + "-ca.pem")),
-                32,
-                addresses.get(node),
-                addresses,
-                null,
-                null);
-    }
-
-    private int reservePort() throws IOException {
-        ServerSocket socket = new ServerSocket(0, 0, InetAddress.getByName(HOST));
-        reservedPorts.put(socket.getLocalPort(), socket);
-        return socket.getLocalPort();
-    }
-
-    private HttpResponse<String> pollUntil(String user, String path, Predicate<HttpResponse<String>> condition)
-            throws IOException, InterruptedException {
-        while (true) {
-            HttpResponse<String> response = sendRequest(user, "GET", path, "");
-            if (condition.test(response)) {
-                return response;
-            }
-            // Limits the polling rate, so that the log queue drops nothing.
-            Thread.sleep(20);
-        }
+        String expectedCount = roundCount.join().toString();
+        assertThat(customerIds)
+                .allSatisfy(
+                        id -> assertThat(client.get(id, "count").join().value().decodeUtf8())
+                                .isEqualTo(expectedCount));
+        assertThat(Files.readString(cluster.getFile("server.log"))).doesNotContain("found no other leader");
     }
 
     private HttpResponse<String> sendPayment(String user, String idempotencyKey)
             throws IOException, InterruptedException {
-        return sendRequest(user, "POST", CUSTOMER + "/transactions", PAYMENT, "Idempotency-Key", idempotencyKey);
-    }
-
-    /** Sends a request to the first node of the user's jurisdiction. */
-    private HttpResponse<String> sendRequest(String user, String method, String path, String body, String... headers)
-            throws IOException, InterruptedException {
-        String jurisdiction = user.substring(0, 2);
-        if (!clients.containsKey(user)) {
-            JdkSslContext tls = (JdkSslContext) SslContextBuilder.forClient()
-                    .sslProvider(SslProvider.JDK)
-                    .trustManager(cluster.getFile(jurisdiction + "-ca.pem").toFile())
-                    .keyManager(
-                            cluster.getFile(user + ".pem").toFile(),
-                            cluster.getFile(user + ".key").toFile())
-                    .build();
-            clients.put(user, HttpClient.newBuilder().sslContext(tls.context()).build());
-        }
-        int port = addresses.get(jurisdiction + "-1-0").httpPort();
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create("https://" + HOST + ":" + port + path))
-                .method(method, HttpRequest.BodyPublishers.ofString(body));
-        if (headers.length > 0) {
-            request.headers(headers);
-        }
-        return clients.get(user).send(request.build(), HttpResponse.BodyHandlers.ofString());
-    }
-
-    private static JsonNode parseBody(int expectedStatus, HttpResponse<String> response) throws IOException {
-        assertThat(response.statusCode()).as(response.body()).isEqualTo(expectedStatus);
-        return Json.createMapper().readTree(response.body());
+        return nodes.sendRequest(user, "POST", CUSTOMER + "/transactions", PAYMENT, "Idempotency-Key", idempotencyKey);
     }
 }

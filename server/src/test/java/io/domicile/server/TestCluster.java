@@ -10,14 +10,18 @@ import io.domicile.transport.TlsContexts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** The files of a cluster with jurisdictions eu (node ids 0 to 2) and us (3 to 5), and an app and an admin in each. */
 public final class TestCluster {
     private final Path directory;
     private final Topology topology;
+    private final Map<String, CertificateAuthority> authorities = new HashMap<>();
 
     public TestCluster(Path directory) throws IOException {
         this.directory = directory;
@@ -25,6 +29,7 @@ public final class TestCluster {
         int nodeId = 0;
         for (String name : List.of("eu", "us")) {
             CertificateAuthority authority = CertificateAuthority.create("test", name);
+            authorities.put(name, authority);
             authority.write(getFile(name + "-ca.pem"), getFile(name + "-ca.key"));
             authority
                     .issueUserCredential(name + "-1", Role.APP, "app", CertificateAuthority.DEFAULT_VALIDITY)
@@ -36,9 +41,7 @@ public final class TestCluster {
             for (int index = 1; index <= Topology.REGION_COUNT; index++) {
                 String region = name + "-" + index;
                 String node = region + "-0";
-                authority
-                        .issueNodeCredential(region, node, List.of("127.0.0.1"), CertificateAuthority.DEFAULT_VALIDITY)
-                        .write(getFile(node + ".pem"), getFile(node + ".key"));
+                issueNodeCertificate(node, CertificateAuthority.DEFAULT_VALIDITY);
                 // Port 0 cannot be dialled. Tests that connect substitute the port of their own listener.
                 regions.add(
                         new Topology.Region(region, List.of(new Topology.Node(nodeId++, node, "127.0.0.1", 0, 0, 0))));
@@ -52,6 +55,48 @@ public final class TestCluster {
 
     public Topology getTopology() {
         return topology;
+    }
+
+    /** Writes a new key and certificate for a node whose name starts with its region, such as {@code eu-1-7}. */
+    public void issueNodeCertificate(String node, Duration validity) throws IOException {
+        authorities
+                .get(node.substring(0, 2))
+                .issueNodeCredential(node.substring(0, 4), node, List.of("127.0.0.1"), validity)
+                .write(getFile(node + ".pem"), getFile(node + ".key"));
+    }
+
+    /** Returns the next version of the map of {@code node}'s jurisdiction, in which the node is added or replaced. */
+    public static Topology.Jurisdiction putNode(Topology topology, Topology.Node node) {
+        Topology.Location location =
+                topology.findRegion(node.name().substring(0, 4)).orElseThrow();
+        Topology.Jurisdiction map = location.jurisdiction();
+        List<Topology.Node> nodes = new ArrayList<>(location.getRegion().nodes());
+        nodes.removeIf(listed -> listed.id() == node.id());
+        nodes.add(node);
+        List<Topology.Region> regions = new ArrayList<>(map.regions());
+        regions.set(
+                location.regionIndex(), new Topology.Region(location.getRegion().name(), nodes));
+        return new Topology.Jurisdiction(
+                map.name(),
+                regions,
+                map.version() + 1,
+                IntStream.rangeClosed(0, topology.partitionCount())
+                        .mapToObj(partition -> topology.listReplicas(map, partition))
+                        .toList());
+    }
+
+    public static Topology.Jurisdiction removeNode(Topology topology, String name) {
+        Topology.Node node = topology.findNode(name).orElseThrow();
+        return putNode(
+                topology,
+                new Topology.Node(
+                        node.id(),
+                        name,
+                        node.host(),
+                        node.port(),
+                        node.borderPort(),
+                        node.httpPort(),
+                        Topology.NodeState.REMOVED));
     }
 
     public Path getFile(String name) {

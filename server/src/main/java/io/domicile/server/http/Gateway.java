@@ -16,7 +16,11 @@ import io.domicile.client.ErrorCode;
 import io.domicile.client.GetResult;
 import io.domicile.client.Move;
 import io.domicile.client.ScanQuery;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.Digester;
+import io.domicile.protocol.MoveId;
+import io.domicile.server.audit.AuditLog;
+import io.domicile.server.audit.Order;
 import io.domicile.server.json.MoveJson;
 import io.domicile.server.json.PlacementJson;
 import io.domicile.server.json.ScanPageJson;
@@ -25,17 +29,25 @@ import io.domicile.server.json.TransactionJson;
 import io.domicile.server.json.TransactionResultJson;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.server.metrics.NodeMonitor;
+import io.domicile.transport.Identity;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Maps each endpoint to a call of the Java client, which does the routing, retries and residence checks. */
 final class Gateway implements RequestExecutor {
+    /** With {@link HttpApi#REQUEST_TIMEOUT}, it stays below 5 s. */
+    private static final long AUDIT_TIMEOUT_MILLIS = 600;
+
     private final DomicileClient client;
     private final byte[] clusterSecret;
+    private final AuditLog auditLog;
     private final NodeMonitor monitor;
     private final NodeMetrics metrics;
 
@@ -43,15 +55,16 @@ final class Gateway implements RequestExecutor {
 
     record RehomeJson(String home, @Nullable Boolean pinned) {}
 
-    Gateway(DomicileClient client, byte[] clusterSecret, NodeMonitor monitor, NodeMetrics metrics) {
+    Gateway(DomicileClient client, byte[] clusterSecret, AuditLog auditLog, NodeMonitor monitor, NodeMetrics metrics) {
         this.client = client;
         this.clusterSecret = clusterSecret;
+        this.auditLog = auditLog;
         this.monitor = monitor;
         this.metrics = metrics;
     }
 
     @Override
-    public CompletableFuture<FullHttpResponse> executeRequest(RequestHead head, byte[] body) {
+    public CompletableFuture<FullHttpResponse> executeRequest(Identity caller, RequestHead head, byte[] body) {
         String customerId = head.getCustomerId();
         return switch (head.getEndpoint()) {
             case CREATE_CUSTOMER ->
@@ -60,7 +73,8 @@ final class Gateway implements RequestExecutor {
             case GET_CUSTOMER ->
                 client.locate(customerId, head.getOptions())
                         .thenApply(placement -> createJsonResponse(OK, PlacementJson.of(placement)));
-            case ERASE_CUSTOMER -> client.eraseCustomer(customerId).thenApply(Gateway::createAcceptedResponse);
+            case ERASE_CUSTOMER ->
+                runOrder(caller, Order.describeErasure(computeDigest(head)), () -> client.eraseCustomer(customerId));
             case PUT_RECORD -> putRecord(head, body);
             case GET_RECORD ->
                 client.get(customerId, head.getResourceName(), head.getOptions())
@@ -71,10 +85,11 @@ final class Gateway implements RequestExecutor {
             case SCAN -> scanRecords(head);
             case TRANSACT -> runTransaction(head, body);
             case REHOME -> rehomeCustomer(head, body);
-            case START_MOVE -> client.startMove(customerId, parseHome(body)).thenApply(Gateway::createAcceptedResponse);
+            case START_MOVE -> startMove(caller, head, parseHome(body));
             case GET_MOVE ->
-                client.getMove(getMoveId(head)).thenApply(move -> createJsonResponse(OK, MoveJson.of(move)));
-            case ABORT_MOVE -> client.abortMove(getMoveId(head)).thenApply(Gateway::createAcceptedResponse);
+                client.getMove(getMoveId(head).toString()).thenApply(move -> createJsonResponse(OK, MoveJson.of(move)));
+            case ABORT_MOVE ->
+                runOrder(caller, Order.describeAbort(getMoveId(head)), () -> client.abortMove(head.getResourceName()));
             case GET_HEALTH -> monitor.checkHealth().thenApply(Gateway::createProbeResponse);
             case GET_READINESS -> monitor.checkReadiness().thenApply(Gateway::createProbeResponse);
             case GET_METRICS ->
@@ -109,21 +124,53 @@ final class Gateway implements RequestExecutor {
                 .thenApply(placement -> createJsonResponse(OK, PlacementJson.of(placement)));
     }
 
+    private CompletableFuture<FullHttpResponse> startMove(Identity caller, RequestHead head, String home) {
+        Order order =
+                Order.describeMove(computeDigest(head), client.getTopology().findRegion(home));
+        return runOrder(caller, order, () -> client.startMove(head.getCustomerId(), home));
+    }
+
+    /** The shard sees only this node's certificate, so the caller is recorded here. */
+    private CompletableFuture<FullHttpResponse> runOrder(
+            Identity caller, Order order, Supplier<CompletableFuture<Move>> action) {
+        return auditLog.recordOrder(caller, AuditLog.Protocol.HTTP, order)
+                .orTimeout(AUDIT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .exceptionally(error -> {
+                    throw new DomicileException(ErrorCode.UNAVAILABLE, AuditLog.FAILURE_DETAIL);
+                })
+                .thenCompose(recorded -> action.get().whenComplete((move, error) -> {
+                    if (error == null) {
+                        recorded.recordResult("accepted", move.moveId());
+                    } else {
+                        recorded.recordResult(getErrorCode(error).getCodeName(), null);
+                    }
+                }))
+                .thenApply(move -> createJsonResponse(ACCEPTED, MoveJson.of(move)));
+    }
+
+    private static ErrorCode getErrorCode(Throwable error) {
+        Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+        return cause instanceof DomicileException failure ? failure.getCode() : ErrorCode.OUTCOME_UNKNOWN;
+    }
+
+    private Digest computeDigest(RequestHead head) {
+        return new Digester(clusterSecret).computeDigest(head.getCustomerId());
+    }
+
     /** The client addresses a move by its id alone, so a mismatched path would act on another customer. */
-    private String getMoveId(RequestHead head) {
-        String prefix = new Digester(clusterSecret).computeDigest(head.getCustomerId()) + "-";
-        if (!head.getResourceName().startsWith(prefix)) {
+    private MoveId getMoveId(RequestHead head) {
+        if (!head.getResourceName().startsWith(computeDigest(head) + "-")) {
             throw new DomicileException(ErrorCode.INVALID_ARGUMENT, "the move id does not belong to this customer");
         }
-        return head.getResourceName();
+        try {
+            return MoveId.parse(head.getResourceName());
+        } catch (IllegalArgumentException e) {
+            throw new DomicileException(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+        }
     }
 
     private static String parseHome(byte[] body) {
         return StrictJson.parse(body, HomeJson.class).home();
-    }
-
-    private static FullHttpResponse createAcceptedResponse(Move move) {
-        return createJsonResponse(ACCEPTED, MoveJson.of(move));
     }
 
     private static FullHttpResponse createRecordResponse(GetResult result) {

@@ -1,6 +1,8 @@
 package io.domicile.server.http;
 
 import io.domicile.client.DomicileClient;
+import io.domicile.server.audit.AuditLog;
+import io.domicile.server.http.HttpConnection.Drain;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.server.metrics.NodeMonitor;
 import io.domicile.server.net.RemovedNodeFilter;
@@ -16,8 +18,11 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -30,6 +35,7 @@ public final class HttpApi {
     /** The timeout for the gateway's client. It leaves time to respond within 5 s. */
     public static final Duration REQUEST_TIMEOUT = Duration.ofMillis(4_300);
 
+    private static final long DRAIN_TIMEOUT_MILLIS = 5_000;
     private static final int MAX_CONNECTIONS = 10_000;
     private static final int MAX_BUFFERED_BODY_BYTES =
             Math.clamp(Runtime.getRuntime().maxMemory() / 16, 2 * Endpoint.MAX_TRANSACTION_BODY_BYTES, 1 << 30);
@@ -39,6 +45,8 @@ public final class HttpApi {
     private final RemovedNodeFilter removedNodes;
     private final Gateway gateway;
     private final NodeMetrics metrics;
+    private final ChannelGroup listeners = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+    private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final Semaphore connectionBudget = new Semaphore(MAX_CONNECTIONS);
     private final Semaphore bodyByteBudget = new Semaphore(MAX_BUFFERED_BODY_BYTES);
 
@@ -48,17 +56,18 @@ public final class HttpApi {
             RemovedNodeFilter removedNodes,
             DomicileClient client,
             byte[] clusterSecret,
+            AuditLog auditLog,
             NodeMonitor monitor,
             NodeMetrics metrics) {
         this.tls = tls;
         this.removedNodes = removedNodes;
-        this.gateway = new Gateway(client, clusterSecret, monitor, metrics);
+        this.gateway = new Gateway(client, clusterSecret, auditLog, monitor, metrics);
         this.metrics = metrics;
     }
 
     /** Listens on {@code address} until {@code group} shuts down. */
     public ChannelFuture bind(EventLoopGroup group, InetSocketAddress address) {
-        return new ServerBootstrap()
+        ChannelFuture binding = new ServerBootstrap()
                 .group(group)
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
@@ -70,6 +79,20 @@ public final class HttpApi {
                     }
                 })
                 .bind(address);
+        listeners.add(binding.channel());
+        return binding;
+    }
+
+    /** Refuses new connections, and ends each open one with its next response. */
+    public void beginDrain() {
+        listeners.close().awaitUninterruptibly(DRAIN_TIMEOUT_MILLIS);
+        connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(Drain.CLOSE_AFTER_RESPONSE));
+    }
+
+    /** Closes the idle connections, and waits at most 5 s for the responses of the others. */
+    public void finishDrain() {
+        connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(Drain.CLOSE_IF_IDLE));
+        connections.newCloseFuture().awaitUninterruptibly(DRAIN_TIMEOUT_MILLIS);
     }
 
     private void acceptChannel(Channel channel) {
@@ -78,6 +101,7 @@ public final class HttpApi {
             channel.close();
             return;
         }
+        connections.add(channel);
         channel.closeFuture().addListener(closed -> connectionBudget.release());
         channel.pipeline().addLast(tls.getServerContext().newHandler(channel.alloc()), new Authenticator());
     }
@@ -91,8 +115,10 @@ public final class HttpApi {
                 if (!removedNodes.admitChannel(context.channel(), caller)) {
                     throw new HandshakeException("node " + caller.name() + " was removed from the cluster");
                 }
-                new HttpConnection(caller.role(), gateway, bodyByteBudget, metrics).addToPipeline(context.pipeline());
+                new HttpConnection(caller, gateway, bodyByteBudget, metrics).addToPipeline(context.pipeline());
                 context.pipeline().remove(this);
+            } else if (event == Drain.CLOSE_IF_IDLE) {
+                context.close();
             }
         }
 

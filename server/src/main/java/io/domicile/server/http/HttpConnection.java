@@ -4,6 +4,7 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.protocol.Role;
 import io.domicile.server.metrics.NodeMetrics;
+import io.domicile.transport.Identity;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
@@ -45,7 +46,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final int MAX_HEADER_BYTES = 16 << 10;
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
-    private final Role role;
+    private final Identity caller;
     private final RequestExecutor executor;
     private final Semaphore bodyByteBudget;
     private final NodeMetrics metrics;
@@ -55,6 +56,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     /** A refusal has been sent, and further input is discarded. */
     private boolean closing;
+
+    private boolean isExecuting;
+    private boolean isDraining;
+
+    /** The pipeline events of a stopping node. */
+    enum Drain {
+        /** The next response ends the connection, which the caller learns from its headers. */
+        CLOSE_AFTER_RESPONSE,
+        /** Also, a connection without a request closes now. */
+        CLOSE_IF_IDLE
+    }
 
     /** One request and its response. */
     private static final class Exchange {
@@ -79,8 +91,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    HttpConnection(Role role, RequestExecutor executor, Semaphore bodyByteBudget, NodeMetrics metrics) {
-        this.role = role;
+    HttpConnection(Identity caller, RequestExecutor executor, Semaphore bodyByteBudget, NodeMetrics metrics) {
+        this.caller = caller;
         this.executor = executor;
         this.bodyByteBudget = bodyByteBudget;
         this.metrics = metrics;
@@ -117,7 +129,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent idle) {
+        if (event instanceof Drain drain) {
+            isDraining = true;
+            if (drain == Drain.CLOSE_IF_IDLE && receiving == null && !isExecuting) {
+                context.close();
+            }
+        } else if (event instanceof IdleStateEvent idle) {
             if (idle.state() == IdleState.ALL_IDLE) {
                 context.close();
             } else if (receiving != null) {
@@ -155,7 +172,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         try {
             RequestHead head = RequestHead.parse(request);
             exchange.label = head.getEndpoint().getLabel();
-            if (head.getEndpoint().needsAdmin() && role == Role.APP) {
+            if (head.getEndpoint().needsAdmin() && caller.role() == Role.APP) {
                 throw new DomicileException(ErrorCode.PERMISSION_DENIED, exchange.label + " needs role admin, not app");
             }
             exchange.body = new RequestBody(head.getEndpoint().getMaxBodyBytes(), bodyByteBudget);
@@ -181,6 +198,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
         if (content instanceof LastHttpContent) {
             receiving = null;
+            isExecuting = true;
             context.channel().config().setAutoRead(false);
             executeRequest(exchange)
                     .exceptionally(Responses::createErrorResponse)
@@ -193,15 +211,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             return CompletableFuture.failedFuture(Objects.requireNonNull(exchange.refusal));
         }
         try {
-            return executor.executeRequest(exchange.head, exchange.body.copyBytes());
+            return executor.executeRequest(caller, exchange.head, exchange.body.copyBytes());
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }
     }
 
     private void finishExchange(ChannelHandlerContext context, Exchange exchange, FullHttpResponse response) {
+        exchange.keepAlive &= !isDraining;
         writeResponse(context, exchange, response).addListener(write -> {
-            if (write.isSuccess() && exchange.keepAlive) {
+            isExecuting = false;
+            if (write.isSuccess() && exchange.keepAlive && !isDraining) {
                 context.channel().config().setAutoRead(true);
             } else {
                 context.close();

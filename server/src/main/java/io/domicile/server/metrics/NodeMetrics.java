@@ -5,6 +5,7 @@ import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.ShardStatus;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -18,6 +19,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** The Prometheus metrics of one node. Labels never hold contents. Thread-safe. */
@@ -63,6 +65,14 @@ public final class NodeMetrics {
     public void setCertificateState(Map<String, Instant> expiries, boolean hasRejectedFiles) {
         expiries.forEach((name, expiry) -> certificateExpiry.labelValues(name).set((double) expiry.getEpochSecond()));
         certificateRejection.set(hasRejectedFiles ? 1 : 0);
+    }
+
+    public void registerAuditFailures(LongSupplier failureCount) {
+        CounterWithCallback.builder()
+                .name("domicile_audit_write_failures_total")
+                .help("Lines that the audit log could not write")
+                .callback(callback -> callback.call((double) failureCount.getAsLong()))
+                .register(registry);
     }
 
     public void setMapVersions(Topology topology) {

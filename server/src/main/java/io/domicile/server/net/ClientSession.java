@@ -103,8 +103,7 @@ final class ClientSession implements ConnectionListener {
         for (int count = 0; count < maxCount && !waitingRequests.isEmpty() && connection.isWritable(); count++) {
             Request request = waitingRequests.remove();
             boolean isWrite = Requests.isWrite(request);
-            sessions.submitRequest(
-                    request, connection.getPeer().role(), isWrite, isWrite ? writeResponder : readResponder);
+            sessions.submitRequest(request, connection.getPeer(), isWrite, isWrite ? writeResponder : readResponder);
         }
         if (!waitingRequests.isEmpty() && connection.isWritable()) {
             queueToRun();
@@ -130,10 +129,15 @@ final class ClientSession implements ConnectionListener {
         connection.getChannel().config().setAutoRead(waitingRequests.isEmpty());
     }
 
+    /** Closes in an orderly way, which a client does not report as a failure. */
     @SuppressWarnings("FutureReturnValueIgnored") // handleClose follows.
+    void close() {
+        connection.getChannel().close();
+    }
+
     void tick() {
         if (++idleTicks == MAX_IDLE_TICKS) {
-            connection.getChannel().close();
+            close();
         }
         if (!closed && !connection.isWritable() && ++unwritableTicks == MAX_UNWRITABLE_TICKS) {
             LOG.warn(

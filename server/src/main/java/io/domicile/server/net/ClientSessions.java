@@ -3,9 +3,11 @@ package io.domicile.server.net;
 import io.domicile.core.host.Responder;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.wire.Request;
+import io.domicile.server.audit.RequestAuditor;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
+import io.domicile.transport.Identity;
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.model.snapshots.Unit;
@@ -28,16 +30,19 @@ final class ClientSessions {
 
     private final EventLoop loop;
     private final ShardInput shard;
+    private final RequestAuditor auditor;
     private final DistributionDataPoint readLatency;
     private final DistributionDataPoint writeLatency;
     private final List<ClientSession> sessions = new ArrayList<>();
     private final ArrayDeque<ClientSession> runQueue = new ArrayDeque<>();
     private final ArrayDeque<ClientSession> flushQueue = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> auditedOrders = new ArrayDeque<>();
     private boolean awaitsPoll;
     private long requestCount;
     private long exhaustedSliceCount;
 
-    ClientSessions(EventLoop loop, ShardInput shard, NodeMetrics metrics, int shardIndex) {
+    ClientSessions(EventLoop loop, ShardInput shard, RequestAuditor auditor, NodeMetrics metrics, int shardIndex) {
+        this.auditor = auditor;
         this.loop = loop;
         this.shard = shard;
         this.readLatency = metrics.getRequestLatency(shardIndex, false);
@@ -53,6 +58,9 @@ final class ClientSessions {
     /** Runs waiting requests for one time slice. */
     @SuppressWarnings("FutureReturnValueIgnored") // The scheduled task cannot fail.
     void runRequests() {
+        while (!auditedOrders.isEmpty()) {
+            auditedOrders.remove().run();
+        }
         long deadlineNanos = System.nanoTime() + TIME_SLICE_NANOS;
         while (!awaitsPoll && !runQueue.isEmpty()) {
             runQueue.remove().runRequests(REQUESTS_PER_TURN);
@@ -81,6 +89,12 @@ final class ClientSessions {
         return sessions.size();
     }
 
+    /** Sends the finished responses and closes every connection, so that the clients retry elsewhere at once. */
+    void closeSessions() {
+        flush();
+        sessions.forEach(ClientSession::close);
+    }
+
     void addCounters(Map<String, Long> counters) {
         counters.put("client_requests", requestCount);
         counters.put("client_time_slices_exhausted", exhaustedSliceCount);
@@ -96,7 +110,14 @@ final class ClientSessions {
         shard.requestFlush();
     }
 
-    void submitRequest(Request request, Role role, boolean isWrite, Responder responder) {
+    void submitRequest(Request request, Identity user, boolean isWrite, Responder responder) {
+        Role role = user.role();
+        if (RequestAuditor.needsAudit(request, user)) {
+            requestCount++;
+            auditor.auditRequest(
+                    request, user, responder, this::postOrder, audited -> shard.receiveRequest(request, role, audited));
+            return;
+        }
         if (requestCount++ % LATENCY_SAMPLE_INTERVAL != 0) {
             shard.receiveRequest(request, role, responder);
             return;
@@ -105,6 +126,14 @@ final class ClientSessions {
         shard.receiveRequest(request, role, response -> {
             (isWrite ? writeLatency : readLatency).observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
             responder.respond(response);
+        });
+    }
+
+    /** Any thread may call it. */
+    private void postOrder(Runnable order) {
+        loop.execute(() -> {
+            auditedOrders.add(order);
+            shard.requestFlush();
         });
     }
 

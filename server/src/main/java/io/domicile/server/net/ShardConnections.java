@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.domicile.core.host.Network;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ConnectionKind;
+import io.domicile.server.audit.RequestAuditor;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
@@ -20,10 +21,11 @@ public final class ShardConnections implements Network {
     private final @Nullable BorderLinks border;
 
     /** Creates the connections of a shard, which dial the addresses in {@code topology}. */
-    public ShardConnections(LinkContext context, Topology topology, NodeMetrics metrics, ShardInput shard) {
+    public ShardConnections(
+            LinkContext context, Topology topology, RequestAuditor auditor, NodeMetrics metrics, ShardInput shard) {
         TlsContexts borderTls = context.tls().border();
         this.shard = shard;
-        this.clients = new ClientSessions(context.loop(), shard, metrics, context.shardIndex());
+        this.clients = new ClientSessions(context.loop(), shard, auditor, metrics, context.shardIndex());
         this.peers = new PeerLinks(context, topology);
         this.border = borderTls == null ? null : new BorderLinks(context, topology, borderTls);
     }
@@ -56,6 +58,10 @@ public final class ShardConnections implements Network {
     /** Accepts a connection to the border port. */
     public ConnectionListener acceptBorderConnection(Connection connection) {
         return getBorder().acceptBorder(connection, shard);
+    }
+
+    public void closeClientConnections() {
+        clients.closeSessions();
     }
 
     /** Passes waiting client requests to the shard, for a bounded time. */

@@ -8,6 +8,7 @@ import io.domicile.client.ErrorCode;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Role;
 import io.domicile.server.metrics.NodeMetrics;
+import io.domicile.transport.Identity;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -38,11 +39,12 @@ class HttpConnectionTest {
     @BeforeEach
     void openConnection() {
         channel.freezeTime();
-        RequestExecutor executor = (head, body) -> {
+        RequestExecutor executor = (caller, head, body) -> {
             calls.add(new Call(head.getEndpoint(), new String(body, ISO_8859_1), new CompletableFuture<>()));
             return calls.getLast().result();
         };
-        new HttpConnection(Role.APP, executor, budget, new NodeMetrics(0)).addToPipeline(channel.pipeline());
+        new HttpConnection(new Identity("test", "eu", "eu-1", Role.APP, "app"), executor, budget, new NodeMetrics(0))
+                .addToPipeline(channel.pipeline());
     }
 
     @AfterEach
@@ -60,6 +62,25 @@ class HttpConnectionTest {
         assertThat(calls).extracting(Call::endpoint).containsExactly(Endpoint.PUT_RECORD, Endpoint.GET_RECORD);
         assertThat(completeLastCall()).startsWith("HTTP/1.1 204");
         assertThat(channel.isOpen()).isTrue();
+    }
+
+    @Test
+    void finishesARunningRequestBeforeADrainClosesTheConnection() {
+        sendText(GET);
+        channel.pipeline().fireUserEventTriggered(HttpConnection.Drain.CLOSE_IF_IDLE);
+        assertThat(channel.isOpen()).isTrue();
+
+        assertThat(completeLastCall()).startsWith("HTTP/1.1 204").contains("Connection: close");
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void keepsAnIdleConnectionUntilTheEndOfADrain() {
+        channel.pipeline().fireUserEventTriggered(HttpConnection.Drain.CLOSE_AFTER_RESPONSE);
+        assertThat(channel.isOpen()).isTrue();
+
+        channel.pipeline().fireUserEventTriggered(HttpConnection.Drain.CLOSE_IF_IDLE);
+        assertThat(channel.isOpen()).isFalse();
     }
 
     @Test

@@ -16,6 +16,7 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -69,6 +70,50 @@ class LinkTest implements Clock {
                 .hasMessage("a peer frame must not be sent to node us-1-0");
         assertThatThrownBy(() -> sender.connections.sendBorderFrame(0, ByteString.EMPTY))
                 .hasMessage("a border frame must not be sent to node eu-1-0");
+    }
+
+    @Test
+    void dropsFramesToUnknownAndRemovedNodesAndClosesTheirLinks() throws InterruptedException {
+        sender.runOnLoop(() -> sender.connections.sendPeerFrame(0, Lane.BULK, ByteString.copyFromUtf8("a")));
+        assertThat(receiver.takeFrame()).isEqualTo("peer 1 a");
+
+        sender.runOnLoop(() -> {
+            sender.connections.updateTopology(topology.withJurisdiction(TestCluster.removeNode(topology, "eu-1-0")));
+            sender.connections.sendPeerFrame(0, Lane.BULK, ByteString.EMPTY);
+            sender.connections.sendPeerFrame(77, Lane.BULK, ByteString.EMPTY);
+        });
+
+        assertThat(sender.getCounter("peer_link_dropped_frames")).isEqualTo(2);
+        assertThat(sender.callOnLoop(sender.connections::countConnections)).containsEntry("peer", 0);
+    }
+
+    @Test
+    void closesIdleLinksAndRedialsOnDemand() throws InterruptedException {
+        sender.runOnLoop(() -> sender.connections.sendPeerFrame(0, Lane.BULK, ByteString.copyFromUtf8("a")));
+        assertThat(receiver.takeFrame()).isEqualTo("peer 1 a");
+
+        List<Integer> connectionCounts = sender.callOnLoop(() -> {
+            List<Integer> counts = new ArrayList<>();
+            for (int tick = 0; tick < LinkSet.MAX_IDLE_TICKS; tick++) {
+                sender.connections.tick();
+                counts.add(sender.connections.countConnections().get("peer"));
+            }
+            sender.connections.sendPeerFrame(0, Lane.BULK, ByteString.copyFromUtf8("b"));
+            return counts;
+        });
+
+        assertThat(connectionCounts).startsWith(1).endsWith(0);
+        assertThat(receiver.takeFrame()).isEqualTo("peer 1 b");
+    }
+
+    @Test
+    void reportsANodeThatDoesNotKnowTheSender() throws IOException, InterruptedException {
+        cluster.issueNodeCertificate("eu-2-1", Duration.ofDays(1));
+        try (TestNode unknown = new TestNode(topology, cluster.createTls("eu-2-1"))) {
+            unknown.runOnLoop(() -> unknown.connections.sendPeerFrame(0, Lane.BULK, ByteString.EMPTY));
+
+            assertThat(unknown.refusingNodeIds.take()).isZero();
+        }
     }
 
     @Test

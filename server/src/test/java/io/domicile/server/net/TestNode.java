@@ -35,8 +35,9 @@ final class TestNode implements ShardInput, AutoCloseable {
     TestNode(Topology topology, NodeTls tls) {
         this.topology = topology;
         this.tls = tls;
+        // No test sends an order, so there is no auditor.
         connections = new ShardConnections(
-                new LinkContext(loop, 0, tls, refusingNodeIds::add), topology, new NodeMetrics(0), this);
+                new LinkContext(loop, 0, tls, refusingNodeIds::add), topology, null, new NodeMetrics(0), this);
     }
 
     /** Listens on a free port, and returns it. */

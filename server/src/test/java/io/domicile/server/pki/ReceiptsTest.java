@@ -79,6 +79,16 @@ class ReceiptsTest {
     }
 
     @Test
+    void acceptsMoreHoldersThanRegionsAfterReplicasHaveMoved() {
+        Receipt.Builder receipt = createReceipt();
+        receipt.addHolders(receipt.getHolders(0));
+        receipt.addHolders(
+                ReceiptHolder.newBuilder().setNode("eu-2-1").setDiskId(7).setRetired(true));
+
+        assertThatCode(() -> verifySigned(signReceipt(receipt))).doesNotThrowAnyException();
+    }
+
+    @Test
     void rejectsAMissingOrRepeatedHolder() {
         assertRejected(signReceipt(createReceipt().removeHolders(2)), "a holder is missing");
 

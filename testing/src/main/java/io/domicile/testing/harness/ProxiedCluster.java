@@ -91,6 +91,6 @@ record ProxiedCluster(LocalCluster processes, FaultProxy proxy) implements AutoC
                 listen,
                 config.dialOverrides(),
                 config.deadNodeDelaySeconds(),
-                config.auditLogFile());
+                config.auditDirectory());
     }
 }

@@ -1,0 +1,63 @@
+package io.domicile.server.audit;
+
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.MoveId;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.Request;
+import java.util.HexFormat;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operation that is audited. No field repeats text from the request, which could be contents.
+ *
+ * @param destination null unless the topology has the region
+ */
+public record Order(
+        String action,
+        @Nullable String customerDigest,
+        @Nullable String moveId,
+        @Nullable String destination,
+        @Nullable Integer diskNodeId,
+        @Nullable String diskId) {
+    public static boolean isOrder(Request request) {
+        return request.hasStartMove() || request.hasAbortMove() || request.hasRetireDisk();
+    }
+
+    /** Describes a request for which {@link #isOrder} holds. */
+    public static Order describeRequest(Request request, Topology topology) {
+        Digest digest = Requests.getDigest(request);
+        if (request.hasRetireDisk()) {
+            String diskId = HexFormat.of().toHexDigits(request.getRetireDisk().getDiskId());
+            return new Order(
+                    "retire_disk", null, null, null, request.getRetireDisk().getNodeId(), diskId);
+        } else if (request.hasAbortMove()) {
+            return describeAbort(new MoveId(digest, request.getAbortMove().getAttempt()));
+        } else if (request.getStartMove().getDestinationJurisdiction().isEmpty()) {
+            return describeErasure(digest);
+        }
+        return describeMove(
+                digest,
+                topology.listRegions().stream()
+                        .filter(location ->
+                                location.regionIndex() == request.getStartMove().getDestinationHome()
+                                        && location.jurisdiction()
+                                                .name()
+                                                .equals(request.getStartMove().getDestinationJurisdiction()))
+                        .findFirst());
+    }
+
+    public static Order describeMove(Digest digest, Optional<Topology.Location> destination) {
+        String region = destination.map(location -> location.getRegion().name()).orElse(null);
+        return new Order("move", digest.toString(), null, region, null, null);
+    }
+
+    public static Order describeErasure(Digest digest) {
+        return new Order("erase", digest.toString(), null, null, null, null);
+    }
+
+    public static Order describeAbort(MoveId moveId) {
+        return new Order("abort", moveId.digest().toString(), moveId.toString(), null, null, null);
+    }
+}

@@ -1,0 +1,106 @@
+package io.domicile.server;
+
+import static io.domicile.server.RunningCluster.HOST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.domicile.core.catalog.Catalog;
+import io.domicile.protocol.Topology;
+import io.domicile.server.NodeConfig.AddressOverride;
+import io.domicile.server.pki.CertificateAuthority;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Adds and removes node eu-1-1 among whole nodes. */
+@Timeout(120)
+class MembershipTest {
+    private static final String NEW_NODE = "eu-1-1";
+
+    private TestCluster cluster;
+    private RunningCluster nodes;
+    private Topology.Node newNode;
+
+    @BeforeEach
+    void createCluster(@TempDir Path directory) throws IOException {
+        cluster = new TestCluster(directory);
+        nodes = new RunningCluster(cluster);
+        cluster.issueNodeCertificate(NEW_NODE, CertificateAuthority.DEFAULT_VALIDITY);
+        AddressOverride address = nodes.reserveAddress(NEW_NODE);
+        // A draining node receives no replica, so the balancer leaves the map alone.
+        newNode = new Topology.Node(
+                1_000_000,
+                NEW_NODE,
+                HOST,
+                address.port(),
+                address.borderPort(),
+                address.httpPort(),
+                Topology.NodeState.DRAINING);
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException, InterruptedException {
+        nodes.stopAll();
+    }
+
+    @Test
+    void spreadsTheMapOfANewNodeAtHomeAndAbroadWithoutACatalog() throws IOException, InterruptedException {
+        // One region of three has no quorum.
+        for (String node : new String[] {"eu-1-0", "us-1-0"}) {
+            nodes.formatDirectory(node, node);
+            nodes.startNode(node);
+        }
+        Topology grown = nodes.getTopology().withJurisdiction(TestCluster.putNode(nodes.getTopology(), newNode));
+        nodes.writeTopologyFile(NEW_NODE, grown);
+
+        nodes.startNode(NEW_NODE);
+
+        awaitMapVersion("eu-app@eu-1-0", 1);
+        awaitMapVersion("us-app@us-1-0", 1);
+        assertThat(TopologyHolder.readStoredTopology(cluster.getFile("us-1-0"))).contains(grown);
+        assertThat(nodes.openClient("eu-app").getTopology()).isEqualTo(grown);
+    }
+
+    @Test
+    void refusesAndStopsANodeThatTheCatalogRemoves() throws IOException, InterruptedException {
+        nodes.startJurisdictions("eu");
+        Catalog catalog = new Catalog(new ClientCatalogStore(nodes.openClient("eu-admin")));
+        Topology grown = editMap(catalog, topology -> TestCluster.putNode(topology, newNode));
+        nodes.writeTopologyFile(NEW_NODE, grown);
+        DomicileServer running = nodes.startNode(NEW_NODE);
+        assertThat(nodes.sendRequest(NEW_NODE + "@eu-2-0", "GET", "/healthz", "")
+                        .statusCode())
+                .isEqualTo(200);
+
+        editMap(catalog, topology -> TestCluster.removeNode(topology, NEW_NODE));
+
+        assertThatThrownBy(running::awaitTermination).hasMessageContaining("eu-1-1 was removed");
+        assertThatThrownBy(() -> nodes.startNode(NEW_NODE)).hasMessageContaining("eu-1-1 was removed");
+        awaitMapVersion("eu-app@eu-1-0", 2);
+        awaitMapVersion("eu-app@eu-2-0", 2);
+        assertThatThrownBy(() -> nodes.sendRequest(NEW_NODE + "@eu-2-0", "GET", "/healthz", ""))
+                .isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> nodes.openClient(NEW_NODE)).hasMessageContaining("eu-1-1 was removed");
+
+        // With an empty disk and its old topology file, the node learns of its removal from a peer.
+        Files.move(cluster.getFile(NEW_NODE), cluster.getFile("old-disk"));
+        assertThatThrownBy(nodes.startNode(NEW_NODE)::awaitTermination).hasMessageContaining("eu-1-1 was removed");
+    }
+
+    private Topology editMap(Catalog catalog, Function<Topology, Topology.Jurisdiction> edit) {
+        return catalog.updateMap(nodes.getTopology(), "eu", edit).join();
+    }
+
+    private void awaitMapVersion(String target, int version) throws IOException, InterruptedException {
+        nodes.pollUntil(
+                target,
+                "/metrics",
+                response -> response.body().contains("domicile_map_version{map=\"eu\"} " + version + ".0"));
+    }
+}

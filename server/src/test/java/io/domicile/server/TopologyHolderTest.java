@@ -1,0 +1,98 @@
+package io.domicile.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.domicile.protocol.Topology;
+import io.domicile.server.NodeConfig.AddressOverride;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TopologyHolderTest {
+    private static Topology initial;
+    private static Topology.Jurisdiction grownMap;
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void createTopology(@TempDir Path files) throws IOException {
+        initial = new TestCluster(files).getTopology();
+        grownMap = TestCluster.putNode(initial, new Topology.Node(9, "eu-1-1", "127.0.0.1", 0, 0, 0));
+    }
+
+    @Test
+    void mergesTheStoredMapsWithTheConfiguredOnesByVersion() throws IOException {
+        try (TopologyHolder holder = openHolder(initial)) {
+            holder.installMap(grownMap).join();
+        }
+        Topology configured = initial.withJurisdiction(TestCluster.removeNode(initial, "us-1-0"));
+
+        assertThat(openHolder(configured).getTopology()).isEqualTo(configured.withJurisdiction(grownMap));
+        assertThat(TopologyHolder.readStoredTopology(directory)).contains(configured.withJurisdiction(grownMap));
+    }
+
+    @Test
+    void notifiesOncePerNewerMapWithPreparersFirst() throws IOException {
+        List<String> events = new ArrayList<>();
+        try (TopologyHolder holder = openHolder(initial)) {
+            holder.addListener(
+                    topology -> events.add("listener " + holder.getTopology().equals(topology)));
+            holder.addPreparer(
+                    topology -> events.add("preparer " + holder.getTopology().equals(topology)));
+
+            holder.offerMaps(List.of(grownMap, grownMap, initial.jurisdictions().getFirst()));
+        }
+
+        assertThat(events).containsExactly("preparer false", "listener true");
+    }
+
+    @Test
+    void keepsItsTopologyIfAMapConflictsOrCannotBeWritten() throws IOException {
+        try (TopologyHolder holder = openHolder(initial)) {
+            Topology.Node reusedId = new Topology.Node(0, "us-1-1", "127.0.0.1", 0, 0, 0);
+            assertThatThrownBy(holder.installMap(TestCluster.putNode(initial, reusedId))::join)
+                    .hasMessageContaining("reused");
+            Files.createDirectory(directory.resolve("topology.json.tmp"));
+            assertThatThrownBy(holder.installMap(grownMap)::join).hasCauseInstanceOf(IOException.class);
+
+            assertThat(holder.getTopology()).isEqualTo(initial);
+        }
+    }
+
+    @Test
+    void acceptsEditedAddressesButNoEditedPlacement() throws IOException {
+        openHolder(initial);
+        Topology readdressed =
+                Addresses.applyOverrides(initial, Map.of("eu-2-0", new AddressOverride("localhost", 7, 8, 9)));
+        assertThat(openHolder(readdressed).getTopology()).isEqualTo(readdressed);
+
+        List<Topology.Jurisdiction> edited = List.of(
+                new Topology.Jurisdiction("eu", grownMap.regions()),
+                initial.jurisdictions().getLast());
+        assertThatThrownBy(() -> openHolder(new Topology("test", 1, 1, edited, List.of())))
+                .hasMessageContaining("list different nodes or replicas");
+        assertThatThrownBy(() -> openHolder(new Topology("test", 2, 1, initial.jurisdictions(), List.of())))
+                .hasMessageContaining("partition_count 2");
+    }
+
+    @Test
+    void refusesAnotherFormatVersionAndADamagedFile() throws IOException {
+        Files.writeString(directory.resolve("topology.json"), "{\"format_version\": 2, \"maps\": []}");
+        assertThatThrownBy(() -> openHolder(initial)).hasMessageContaining("has format_version 2");
+
+        Files.writeString(directory.resolve("topology.json"), "{\"format_ver");
+        assertThatThrownBy(() -> openHolder(initial)).hasMessageContaining("is damaged");
+    }
+
+    private TopologyHolder openHolder(Topology configured) throws IOException {
+        return new TopologyHolder(directory, configured, 0);
+    }
+}
