@@ -1,0 +1,630 @@
+openapi: 3.1.0
+info:
+  title: Domicile HTTP API
+  version: "1"
+  description: >-
+    Every node serves this API for any customer of its jurisdiction, and responds within 5 s.
+    JSON is strict: an unknown or duplicate field is invalid_argument, as is an unknown query parameter.
+servers:
+  - url: https://{host}:{port}
+    variables:
+      host: {default: 127.0.0.1}
+      port: {default: "7101"}
+security:
+  - certificate: []
+paths:
+  /v1/customers/{id}:
+    parameters:
+      - $ref: "#/components/parameters/CustomerId"
+    put:
+      operationId: create_customer
+      summary: Create a customer in its issuing jurisdiction
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Home"}
+      responses:
+        "201": {$ref: "#/components/responses/Placement"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "409": {$ref: "#/components/responses/Error409"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "422": {$ref: "#/components/responses/Error422"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "503": {$ref: "#/components/responses/Error503"}
+        "504": {$ref: "#/components/responses/Error504"}
+    get:
+      operationId: get_customer
+      summary: Find where a customer resides
+      description: The only request that looks abroad. If it cannot, the 503 carries the local hint.
+      parameters:
+        - $ref: "#/components/parameters/Consistency"
+      responses:
+        "200": {$ref: "#/components/responses/Placement"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "404": {$ref: "#/components/responses/Error404"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "503": {$ref: "#/components/responses/Error503"}
+        "504": {$ref: "#/components/responses/Error504"}
+    delete:
+      operationId: erase_customer
+      summary: Erase a customer
+      description: A move without a destination. The id is never reused.
+      x-role: admin
+      responses:
+        "202": {$ref: "#/components/responses/Move"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
+        "404": {$ref: "#/components/responses/Error404"}
+        "409": {$ref: "#/components/responses/Error409"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "421": {$ref: "#/components/responses/Error421"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "503": {$ref: "#/components/responses/Error503"}
+        "504": {$ref: "#/components/responses/Error504"}
+  /v1/customers/{id}/records:
+    parameters:
+      - $ref: "#/components/parameters/CustomerId"
+    get:
+      operationId: scan
+      summary: Read one page of records in key order
+      parameters:
+        - $ref: "#/components/parameters/Prefix"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Reverse"
+        - $ref: "#/components/parameters/KeysOnly"
+        - $ref: "#/components/parameters/Cursor"
+        - $ref: "#/components/parameters/Consistency"
+      responses:
+        "200": {$ref: "#/components/responses/ScanPage"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "404": {$ref: "#/components/responses/Error404"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "421": {$ref: "#/components/responses/Error421"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "503": {$ref: "#/components/responses/Error503"}
+        "504": {$ref: "#/components/responses/Error504"}
+  /v1/customers/{id}/records/{key}:
+    parameters:
+      - $ref: "#/components/parameters/CustomerId"
+      - $ref: "#/components/parameters/RecordKey"
+    put:
+      operationId: put_record
+      summary: Write a record
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+      requestBody:
+        required: true
+        description: The value, at most 4 MiB.
+        content:
+          application/octet-stream: {}
+      responses:
+        "200": {$ref: "#/components/responses/Version"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "404": {$ref: "#/components/responses/Error404"}
+        "412": {$ref: "#/components/responses/Error412"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "421": {$ref: "#/components/responses/Error421"}
+        "422": {$ref: "#/components/responses/Error422"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "503": {$ref: "#/components/responses/Error503"}
+        "504": {$ref: "#/components/responses/Error504"}
+    get:
+      operationId: get_record
+      summary: Read a record
+      parameters:
+        - $ref: "#/components/parameters/Consistency"
+      responses:
+        "200": {$ref: "#/components/responses/Value"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "404": {$ref: "#/components/responses/Error404"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "421": {$ref: "#/components/responses/Error421"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "503": {$ref: "#/components/responses/Error503"}
+        "504": {$ref: "#/components/responses/Error504"}
+    delete:
+      operationId: delete_record
+      summary: Delete a record
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+      responses:
+        "204": {$ref: "#/components/responses/Deleted"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "404": {$ref: "#/components/responses/Error404"}
+        "412": {$ref: "#/components/responses/Error412"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "421": {$ref: "#/components/responses/Error421"}
+        "422": {$ref: "#/components/responses/Error422"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "503": {$ref: "#/components/responses/Error503"}
+        "504": {$ref: "#/components/responses/Error504"}
+  /v1/customers/{id}/transactions:
+    parameters:
+      - $ref: "#/components/parameters/CustomerId"
+    post:
+      operationId: transact
+      summary: Apply all operations or none
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Consistency"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Transaction"}
+      responses:
+        "200": {$ref: "#/components/responses/TransactionResult"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "404": {$ref: "#/components/responses/Error404"}
+        "412": {$ref: "#/components/responses/Error412"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "421": {$ref: "#/components/responses/Error421"}
+        "422": {$ref: "#/components/responses/Error422"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "503": {$ref: "#/components/responses/Error503"}
+        "504": {$ref: "#/components/responses/Error504"}
+  /v1/customers/{id}/rehome:
+    parameters:
+      - $ref: "#/components/parameters/CustomerId"
+    post:
+      operationId: rehome
+      summary: Change the home region inside the jurisdiction
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Rehome"}
+      responses:
+        "200": {$ref: "#/components/responses/Placement"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "404": {$ref: "#/components/responses/Error404"}
+        "409": {$ref: "#/components/responses/Error409"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "421": {$ref: "#/components/responses/Error421"}
+        "422": {$ref: "#/components/responses/Error422"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "503": {$ref: "#/components/responses/Error503"}
+        "504": {$ref: "#/components/responses/Error504"}
+  /v1/customers/{id}/moves:
+    parameters:
+      - $ref: "#/components/parameters/CustomerId"
+    post:
+      operationId: start_move
+      summary: Move a customer to another jurisdiction
+      description: Repeating the request, even after the cutover, returns the same move.
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Home"}
+      responses:
+        "202": {$ref: "#/components/responses/Move"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
+        "404": {$ref: "#/components/responses/Error404"}
+        "409": {$ref: "#/components/responses/Error409"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "421": {$ref: "#/components/responses/Error421"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "503": {$ref: "#/components/responses/Error503"}
+        "504": {$ref: "#/components/responses/Error504"}
+  /v1/customers/{id}/moves/{move_id}:
+    parameters:
+      - $ref: "#/components/parameters/CustomerId"
+      - $ref: "#/components/parameters/MoveId"
+    get:
+      operationId: get_move
+      summary: Read a move at its source
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/Consistency"
+      responses:
+        "200": {$ref: "#/components/responses/Move"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
+        "404": {$ref: "#/components/responses/Error404"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "503": {$ref: "#/components/responses/Error503"}
+        "504": {$ref: "#/components/responses/Error504"}
+  /v1/customers/{id}/moves/{move_id}/abort:
+    parameters:
+      - $ref: "#/components/parameters/CustomerId"
+      - $ref: "#/components/parameters/MoveId"
+    post:
+      operationId: abort_move
+      summary: Abort a move before it commits
+      x-role: admin
+      responses:
+        "202": {$ref: "#/components/responses/Move"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
+        "404": {$ref: "#/components/responses/Error404"}
+        "412": {$ref: "#/components/responses/Error412"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "503": {$ref: "#/components/responses/Error503"}
+        "504": {$ref: "#/components/responses/Error504"}
+  /healthz:
+    get:
+      operationId: get_health
+      summary: Check that every shard responds
+      responses:
+        "200": {$ref: "#/components/responses/Probe"}
+        "503": {$ref: "#/components/responses/Error503"}
+  /readyz:
+    get:
+      operationId: get_readiness
+      summary: Check that every replica is caught up and knows a leader
+      responses:
+        "200": {$ref: "#/components/responses/Probe"}
+        "503": {$ref: "#/components/responses/Error503"}
+  /metrics:
+    get:
+      operationId: get_metrics
+      summary: Read the metrics of the node
+      responses:
+        "200": {$ref: "#/components/responses/Metrics"}
+components:
+  securitySchemes:
+    certificate:
+      type: mutualTLS
+      description: A certificate of the node's jurisdiction. Operations with x-role admin refuse role app.
+  parameters:
+    CustomerId:
+      name: id
+      in: path
+      required: true
+      description: At most 128 bytes, starting with the issuing jurisdiction and a colon.
+      schema: {type: string, examples: ["eu:12345"]}
+    RecordKey:
+      name: key
+      in: path
+      required: true
+      description: At most 512 bytes of UTF-8. A slash may be sent as it is or as %2F.
+      schema: {type: string}
+    MoveId:
+      name: move_id
+      in: path
+      required: true
+      schema: {type: string}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: At most 255 bytes. Repeating a successful write within 24 h returns its first result.
+      schema: {type: string, minLength: 1}
+    IfMatch:
+      name: If-Match
+      in: header
+      description: The record must exist, and unless this is *, have this version.
+      schema: {type: string, examples: ['"7"']}
+    IfNoneMatch:
+      name: If-None-Match
+      in: header
+      description: The record must not exist.
+      schema: {type: string, enum: ["*"]}
+    Consistency:
+      name: consistency
+      in: query
+      description: With quorum, the leader confirms its leadership by a round trip instead of its clock.
+      schema: {type: string, enum: [lease, quorum], default: lease}
+    Prefix:
+      name: prefix
+      in: query
+      schema: {type: string}
+    Limit:
+      name: limit
+      in: query
+      description: A page also ends once it reaches 1 MiB.
+      schema: {type: integer, minimum: 1, maximum: 10000, default: 100}
+    Reverse:
+      name: reverse
+      in: query
+      schema: {type: boolean, default: false}
+    KeysOnly:
+      name: keys_only
+      in: query
+      schema: {type: boolean, default: false}
+    Cursor:
+      name: cursor
+      in: query
+      description: From the previous page. Keep prefix and reverse the same.
+      schema: {type: string}
+  headers:
+    ETag:
+      description: The record's version, in double quotes.
+      schema: {type: string}
+  responses:
+    Placement:
+      description: Where the customer resides.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Placement"}
+    Move:
+      description: The state of the move or erasure.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Move"}
+    ScanPage:
+      description: One consistent read.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/ScanPage"}
+    TransactionResult:
+      description: One result per operation.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/TransactionResult"}
+    Version:
+      description: The write is durable in two regions.
+      headers:
+        ETag: {$ref: "#/components/headers/ETag"}
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [version]
+            properties:
+              version: {type: integer, format: int64}
+    Probe:
+      description: The check passed.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [status]
+            properties:
+              status: {type: string, enum: [ok]}
+    Value:
+      description: The value of the record.
+      headers:
+        ETag: {$ref: "#/components/headers/ETag"}
+        Domicile-Jurisdiction:
+          description: The jurisdiction that served the read.
+          schema: {type: string}
+      content:
+        application/octet-stream: {}
+    Deleted:
+      description: The record does not exist any more, or never did.
+    Metrics:
+      description: The Prometheus text format.
+      content:
+        text/plain:
+          schema: {type: string}
+    Error400:
+      description: The request is malformed.
+      x-codes: [invalid_argument]
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Error403:
+      description: The request needs role admin.
+      x-codes: [permission_denied]
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Error404:
+      description: Only the issuer, or the jurisdiction that erased a customer, says customer_not_found.
+      x-codes: [record_not_found, customer_not_found, path_not_found]
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Error405:
+      description: The Allow header lists the methods of the path.
+      x-codes: [method_not_allowed]
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Error409:
+      description: The request conflicts with the state of the customer.
+      x-codes: [customer_exists, move_in_progress]
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Error412:
+      description: A condition does not hold. In a transaction, operation_index names the operation.
+      x-codes: [condition_failed]
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Error413:
+      description: The request is past a limit.
+      x-codes: [too_large]
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Error421:
+      description: Send the request again from the hinted jurisdiction, with the same idempotency key.
+      x-codes: [wrong_jurisdiction]
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Error422:
+      description: The idempotency key was used with a different request.
+      x-codes: [idempotency_mismatch]
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Error429:
+      description: Retry later. This attempt had no effect.
+      x-codes: [overloaded]
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Error503:
+      description: Retry. This attempt had no effect.
+      x-codes: [moving, unavailable]
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Error504:
+      description: The write may take effect. Retry with the same idempotency key.
+      x-codes: [outcome_unknown]
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+  schemas:
+    Home:
+      type: object
+      additionalProperties: false
+      required: [home]
+      properties:
+        home: {type: string, description: The name of a region.}
+    Rehome:
+      type: object
+      additionalProperties: false
+      required: [home]
+      properties:
+        home: {type: string, description: The name of a region.}
+        pinned: {type: boolean, description: A pinned home does not follow traffic. Absent keeps the setting.}
+    Placement:
+      type: object
+      required: [jurisdiction, home, epoch, pinned]
+      properties:
+        jurisdiction: {type: string}
+        home: {type: string}
+        epoch: {type: integer, format: int64, description: Rises with every re-home and move.}
+        pinned: {type: boolean}
+    Transaction:
+      type: object
+      additionalProperties: false
+      required: [operations]
+      properties:
+        operations:
+          type: array
+          minItems: 1
+          maxItems: 128
+          items: {$ref: "#/components/schemas/Operation"}
+    Operation:
+      type: object
+      additionalProperties: false
+      required: [op, key]
+      properties:
+        op: {type: string, enum: [get, check, put, delete, add]}
+        key: {type: string}
+        value: {type: string, description: UTF-8 text. A put needs this or value_base64.}
+        value_base64: {type: string, contentEncoding: base64}
+        amount: {type: integer, format: int64, description: Required for add.}
+        min: {type: integer, format: int64, description: An add fails if its sum is lower.}
+        if_version: {type: integer, format: int64, minimum: 0}
+        if_absent: {type: boolean}
+        if_present: {type: boolean}
+    TransactionResult:
+      type: object
+      required: [version, results, jurisdiction]
+      properties:
+        version: {type: integer, format: int64}
+        results:
+          type: array
+          items: {$ref: "#/components/schemas/OperationResult"}
+        jurisdiction: {type: string}
+    OperationResult:
+      type: object
+      required: [version]
+      properties:
+        version: {type: integer, format: int64, description: 0 if the record does not exist.}
+        value: {type: string, description: Present if value_base64 holds printable UTF-8 text.}
+        value_base64: {type: string, contentEncoding: base64, description: "For add, and for get of an existing record."}
+    ScanPage:
+      type: object
+      required: [records, cursor, jurisdiction]
+      properties:
+        records:
+          type: array
+          items: {$ref: "#/components/schemas/Record"}
+        cursor: {type: [string, "null"], description: Null on the last page. It encodes a record key.}
+        jurisdiction: {type: string}
+    Record:
+      type: object
+      required: [key, version]
+      properties:
+        key: {type: string}
+        version: {type: integer, format: int64}
+        value_base64: {type: string, contentEncoding: base64, description: Absent with keys_only.}
+    Move:
+      type: object
+      required: [move_id, state, waiting_for, receipt]
+      properties:
+        move_id: {type: string}
+        state: {type: string, enum: [copying, cutting_over, erasing, done, aborting, aborted]}
+        destination_jurisdiction: {type: string, description: Absent for an erasure.}
+        destination_home: {type: string, description: Absent for an erasure.}
+        waiting_for:
+          type: array
+          description: Nodes, jurisdictions or earlier moves.
+          items: {type: string}
+        started_at: {type: string, format: date-time}
+        finished_at: {type: string, format: date-time}
+        receipt:
+          description: Null until the state is done.
+          oneOf:
+            - $ref: "#/components/schemas/Receipt"
+            - type: "null"
+    Receipt:
+      type: object
+      required: [format_version, cluster_id, move_id, source_jurisdiction, signed_by, holders, signed]
+      properties:
+        format_version: {type: integer}
+        cluster_id: {type: string}
+        move_id: {type: string}
+        source_jurisdiction: {type: string}
+        destination_jurisdiction: {type: string, description: Absent for an erasure.}
+        signed_by: {type: string, description: The node that drove the move.}
+        holders:
+          type: array
+          items: {$ref: "#/components/schemas/Holder"}
+        signed: {$ref: "#/components/schemas/Signed"}
+    Holder:
+      type: object
+      required: [node, disk_id, retired]
+      properties:
+        node: {type: string}
+        disk_id: {type: string}
+        retired: {type: boolean, description: An operator attested that the disk was destroyed.}
+        erased_at: {type: string, format: date-time, description: Absent if the disk is retired.}
+    Signed:
+      type: object
+      required: [body_base64, signature_base64, certificate_base64]
+      properties:
+        body_base64: {type: string, contentEncoding: base64}
+        signature_base64: {type: string, contentEncoding: base64}
+        certificate_base64: {type: string, contentEncoding: base64}
+    Problem:
+      type: object
+      required: [code, detail, retryable]
+      properties:
+        code:
+          type: string
+          enum:
+            - invalid_argument
+            - permission_denied
+            - record_not_found
+            - customer_not_found
+            - path_not_found
+            - method_not_allowed
+            - customer_exists
+            - move_in_progress
+            - condition_failed
+            - too_large
+            - wrong_jurisdiction
+            - idempotency_mismatch
+            - overloaded
+            - moving
+            - unavailable
+            - outcome_unknown
+        detail: {type: string}
+        retryable: {type: boolean}
+        operation_index: {type: integer}
+        jurisdiction: {type: string, description: "With epoch, a hint of where the customer resides."}
+        epoch: {type: integer, format: int64}

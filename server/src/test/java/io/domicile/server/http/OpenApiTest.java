@@ -1,0 +1,161 @@
+package io.domicile.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
+import io.domicile.client.Move;
+import io.domicile.protocol.Json;
+import io.domicile.server.json.MoveJson;
+import io.domicile.server.json.OperationJson;
+import io.domicile.server.json.PlacementJson;
+import io.domicile.server.json.ProblemJson;
+import io.domicile.server.json.ScanPageJson;
+import io.domicile.server.json.TransactionJson;
+import io.domicile.server.json.TransactionResultJson;
+import io.domicile.server.pki.ReceiptJson;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.File;
+import java.io.IOException;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Compares docs/openapi.yaml with the server's router, error mapping and JSON types. */
+class OpenApiTest {
+    private static JsonNode document;
+
+    @BeforeAll
+    static void readDocument() throws IOException {
+        document = new YAMLMapper().readTree(new File("../docs/openapi.yaml"));
+    }
+
+    @Test
+    void describesEveryEndpointWithItsQueryParametersAndRole() {
+        List<Endpoint> described = new ArrayList<>();
+        document.get("paths")
+                .forEachEntry((path, item) -> item.forEachEntry((method, operation) -> {
+                    if (method.equals("parameters")) {
+                        return;
+                    }
+                    Endpoint endpoint = RequestHead.parse(new DefaultHttpRequest(
+                                    HttpVersion.HTTP_1_1,
+                                    HttpMethod.valueOf(method.toUpperCase(Locale.ROOT)),
+                                    path.replaceAll("\\{\\w+}", "eu:1")))
+                            .getEndpoint();
+                    described.add(endpoint);
+                    assertThat(operation.get("operationId").asText()).isEqualTo(endpoint.getLabel());
+                    assertThat(operation.has("x-role")).as(path).isEqualTo(endpoint.needsAdmin());
+                    assertThat(operation.get("responses").has("403")).as(path).isEqualTo(endpoint.needsAdmin());
+                    assertThat(operation
+                                    .path("parameters")
+                                    .valueStream()
+                                    .map(OpenApiTest::resolveReference)
+                                    .filter(parameter ->
+                                            parameter.get("in").asText().equals("query"))
+                                    .map(parameter -> parameter.get("name").asText()))
+                            .containsExactlyInAnyOrderElementsOf(endpoint.listQueryParameters());
+                }));
+
+        assertThat(described).containsExactlyInAnyOrder(Endpoint.values());
+    }
+
+    @Test
+    void describesEveryErrorCodeUnderItsStatus() throws IOException {
+        List<Exception> errors =
+                new ArrayList<>(List.of(new RouteException(List.of()), new RouteException(List.of("GET"))));
+        Stream.of(ErrorCode.values()).forEach(code -> errors.add(new DomicileException(code, "detail")));
+        Map<String, String> expected = new HashMap<>();
+        for (Exception error : errors) {
+            FullHttpResponse response = Responses.createErrorResponse(error);
+            JsonNode problem = Json.createMapper().readTree(ByteBufUtil.getBytes(response.content()));
+            expected.put(
+                    problem.get("code").asText(), "Error" + response.status().code());
+        }
+
+        Map<String, String> described = new HashMap<>();
+        document.at("/components/responses")
+                .forEachEntry((name, response) ->
+                        listTexts(response.path("x-codes")).forEach(code -> described.put(code, name)));
+        assertThat(described).isEqualTo(expected);
+        assertThat(listTexts(document.at("/components/schemas/Problem/properties/code/enum")))
+                .containsExactlyInAnyOrderElementsOf(expected.keySet());
+    }
+
+    @Test
+    void describesTheFieldsOfEveryJsonType() {
+        Map<String, Class<?>> types = Map.ofEntries(
+                Map.entry("Home", Gateway.HomeJson.class),
+                Map.entry("Rehome", Gateway.RehomeJson.class),
+                Map.entry("Placement", PlacementJson.class),
+                Map.entry("Transaction", TransactionJson.class),
+                Map.entry("Operation", OperationJson.class),
+                Map.entry("TransactionResult", TransactionResultJson.class),
+                Map.entry("OperationResult", TransactionResultJson.ResultJson.class),
+                Map.entry("ScanPage", ScanPageJson.class),
+                Map.entry("Record", ScanPageJson.RecordJson.class),
+                Map.entry("Move", MoveJson.class),
+                Map.entry("Receipt", ReceiptJson.class),
+                Map.entry("Holder", ReceiptJson.HolderJson.class),
+                Map.entry("Signed", ReceiptJson.SignedJson.class),
+                Map.entry("Problem", ProblemJson.class));
+        JsonNode schemas = document.at("/components/schemas");
+
+        assertThat(schemas.fieldNames()).toIterable().containsExactlyInAnyOrderElementsOf(types.keySet());
+        types.forEach((name, type) -> {
+            List<RecordComponent> fields = List.of(type.getRecordComponents());
+            assertThat(schemas.get(name).get("properties").fieldNames())
+                    .toIterable()
+                    .containsExactlyElementsOf(
+                            fields.stream().map(OpenApiTest::getJsonName).toList());
+            assertThat(listTexts(schemas.get(name).get("required")))
+                    .containsExactlyElementsOf(fields.stream()
+                            .filter(OpenApiTest::isAlwaysPresent)
+                            .map(OpenApiTest::getJsonName)
+                            .toList());
+        });
+        assertThat(listTexts(schemas.at("/Move/properties/state/enum")))
+                .containsExactlyElementsOf(Stream.of(Move.State.values())
+                        .map(Move.State::getStateName)
+                        .toList());
+    }
+
+    @Test
+    void resolvesEveryReference() {
+        assertThat(document.findParents("$ref"))
+                .isNotEmpty()
+                .noneMatch(reference -> resolveReference(reference).isMissingNode());
+    }
+
+    private static JsonNode resolveReference(JsonNode reference) {
+        return document.at(reference.get("$ref").asText().substring(1));
+    }
+
+    private static List<String> listTexts(JsonNode array) {
+        return array.valueStream().map(JsonNode::asText).toList();
+    }
+
+    private static String getJsonName(RecordComponent field) {
+        return new PropertyNamingStrategies.SnakeCaseStrategy().translate(field.getName());
+    }
+
+    private static boolean isAlwaysPresent(RecordComponent field) {
+        return !field.getAnnotatedType().isAnnotationPresent(Nullable.class)
+                || field.getAccessor().isAnnotationPresent(JsonInclude.class);
+    }
+}
