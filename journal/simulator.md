@@ -44,3 +44,11 @@ is now per replica, which is stricter for every other change: a change that keep
 The lasting fault of the degraded phase first hit a random node. In seeds 14125 and 21008 the final scan then read an
 old flipped bit on another node, and the jurisdiction rightly refused service with two replicas out. The lasting fault
 now goes to the corrupted node if there is one.
+
+## What the planted bugs showed
+
+After 40,000 seeds had found nothing new in the product, 6 of 23 planted bugs survived 300 seeds each: four in leases, an
+undetected old disk, and a late chunk. A stale read shows in a history only if the new leader has already changed the same
+record, so reads are now checked against elections, and every election triggers reads. An old disk does harm only if the
+third replica lags, so a restore now cuts a peer off. Chunks rarely overtook an abort until borders got noise of their own.
+The stronger faults then found two more real bugs within 5,000 seeds.
