@@ -17,6 +17,7 @@ final class Cluster {
     final SimulatedNetwork network;
     final List<Machine> machines = new ArrayList<>();
 
+    final TrafficMeter traffic = new TrafficMeter();
     final MapTracker maps;
     final MembershipChecker membershipChecker;
 

@@ -64,6 +64,12 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--repeat", description = "Run each seed twice, and fail if the runs differ.")
     private boolean repeats;
 
+    @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description = "Instead of seeds, run N nodes through a region loss and print their idle traffic.")
+    private Integer nodeCount;
+
     private final Map<String, Long> totals = new TreeMap<>();
     private final Map<String, Long> seedCounts = new TreeMap<>();
     private long finishedCount;
@@ -77,6 +83,9 @@ public final class SimulateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
+        if (nodeCount != null) {
+            return runScaleSimulation();
+        }
         Matcher range = SEED_RANGE.matcher(seeds);
         requireOption(range.matches(), "--seeds must be a number or a range such as 1..1000, not " + seeds);
         long firstSeed = Long.parseLong(range.group(1));
@@ -95,6 +104,29 @@ public final class SimulateCommand implements Callable<Integer> {
                 "%d seeds passed and %d failed in %.1f s%n",
                 finishedCount - failureCount, failureCount, (System.nanoTime() - startNanos) / 1e9);
         return failureCount == 0 ? 0 : 1;
+    }
+
+    private int runScaleSimulation() {
+        requireOption(
+                nodeCount > 0 && nodeCount <= 999 && nodeCount % 9 == 0,
+                "--nodes must be a multiple of 9 up to 999, not " + nodeCount);
+        ScaleSimulation.Report report = ScaleSimulation.runCluster(nodeCount / 9);
+        System.out.printf(
+                "%d nodes passed, with %d transactions and %d finished moves%n",
+                nodeCount, report.counters().get("call.transaction"), report.counters().get("shard.moves_done"));
+        printTraffic("between shards", report.shardTraffic());
+        printTraffic("with the catalog", report.catalogTraffic());
+        return 0;
+    }
+
+    private static void printTraffic(String kind, ScaleSimulation.Traffic traffic) {
+        System.out.printf(
+                "per idle node, %s: %.1f peers (at most %d), %.1f messages sent per second (at most %d)%n",
+                kind,
+                traffic.meanPeerCount(),
+                traffic.maxPeerCount(),
+                traffic.meanMessagesPerSecond(),
+                traffic.maxMessagesPerSecond());
     }
 
     private int explainSeed(long seed) throws IOException {

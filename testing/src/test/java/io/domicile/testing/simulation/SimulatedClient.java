@@ -163,6 +163,7 @@ final class SimulatedClient implements ClientNetwork {
                 TraceLevel.REQUESTS, () -> from + " sends to " + to + " " + TraceText.describeMessage(message));
         String text = message.toByteString().toString(ISO_8859_1);
         environment.hashEvent(text.hashCode() + to.id);
+        cluster.traffic.recordMessage(TrafficMeter.Kind.CLIENT_MESSAGES, from, to);
         cluster.monitor.residency.checkMessage(from, to, text);
     }
 

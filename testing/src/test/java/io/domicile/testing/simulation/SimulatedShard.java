@@ -157,6 +157,7 @@ final class SimulatedShard implements Network {
         String text = frame.toString(ISO_8859_1);
         environment.hashEvent(text.hashCode() + to.id);
         cluster.monitor.residency.checkMessage(machine, to, text);
+        cluster.traffic.recordMessage(TrafficMeter.Kind.SHARD_FRAMES, machine, to);
         cluster.network.sendFrame(machine, to, lane, () -> {
             SimulatedShard receiver = target.findShard(index);
             // The host refuses the connection of a node that is not in its topology.

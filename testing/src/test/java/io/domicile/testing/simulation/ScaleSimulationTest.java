@@ -1,0 +1,20 @@
+package io.domicile.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ScaleSimulationTest {
+    @ParameterizedTest
+    @ValueSource(ints = {9, 99})
+    void survivesARegionLossWithBoundedIdleTraffic(int nodeCount) {
+        ScaleSimulation.Report report = ScaleSimulation.runCluster(nodeCount / 9);
+
+        assertThat(report.counters().get("shard.moves_done")).isPositive();
+        assertThat(report.shardTraffic().maxPeerCount()).isEqualTo(2);
+        // Each peer gets 20 heartbeats and 20 replies per second. The catalog's replicas also exchange its entries.
+        assertThat(report.shardTraffic().meanMessagesPerSecond()).isBetween(70.0, 100.0);
+        assertThat(report.catalogTraffic().meanMessagesPerSecond()).isBetween(0.5, 4.0);
+    }
+}

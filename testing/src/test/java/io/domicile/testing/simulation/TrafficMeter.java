@@ -1,0 +1,58 @@
+package io.domicile.testing.simulation;
+
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToIntFunction;
+
+/** Counts, between {@link #start} and the query, what each machine sends and with whom it exchanges messages. */
+final class TrafficMeter {
+    enum Kind {
+        /** Frames between shards, inside a jurisdiction and across borders. */
+        SHARD_FRAMES,
+        /** Requests and responses on client connections. In an idle cluster, those of the catalog agents. */
+        CLIENT_MESSAGES
+    }
+
+    private static final class Usage {
+        final Set<Machine> peers = new HashSet<>();
+        int sentCount;
+    }
+
+    private final Map<Kind, Map<Machine, Usage>> usages = new EnumMap<>(Kind.class);
+    private boolean started;
+
+    void start() {
+        started = true;
+    }
+
+    void recordMessage(Kind kind, Machine from, Machine to) {
+        if (started && from != to) {
+            getUsage(kind, from).sentCount++;
+            getUsage(kind, from).peers.add(to);
+            getUsage(kind, to).peers.add(from);
+        }
+    }
+
+    IntSummaryStatistics countPeers(Kind kind, List<SimulatedNode> nodes) {
+        return summarize(kind, nodes, usage -> usage.peers.size());
+    }
+
+    IntSummaryStatistics countSentMessages(Kind kind, List<SimulatedNode> nodes) {
+        return summarize(kind, nodes, usage -> usage.sentCount);
+    }
+
+    private IntSummaryStatistics summarize(Kind kind, List<SimulatedNode> nodes, ToIntFunction<Usage> figure) {
+        return nodes.stream()
+                .mapToInt(node -> figure.applyAsInt(getUsage(kind, node.machine)))
+                .summaryStatistics();
+    }
+
+    private Usage getUsage(Kind kind, Machine machine) {
+        return usages.computeIfAbsent(kind, _ -> new HashMap<>()).computeIfAbsent(machine, _ -> new Usage());
+    }
+}
