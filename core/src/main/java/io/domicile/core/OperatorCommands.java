@@ -40,6 +40,9 @@ final class OperatorCommands {
 
     Response.Builder execute(Request request) {
         if (request.hasGetTopology()) {
+            if (context.getJurisdiction().version() < request.getGetTopology().getMinVersion()) {
+                return Response.newBuilder().setTopologyJson("");
+            }
             return Response.newBuilder()
                     .setTopologyJson(MAPPER.valueToTree(context.getTopology()).toString());
         }

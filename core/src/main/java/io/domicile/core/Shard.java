@@ -310,6 +310,11 @@ public final class Shard {
         }
 
         @Override
+        public boolean isEarlierDisk(int nodeId, long diskId, long otherDiskId) {
+            return holders.isEarlierDisk(nodeId, diskId, otherDiskId);
+        }
+
+        @Override
         public void attestRetirement(int nodeId, long diskId) {
             holders.attestRetirement(nodeId, diskId);
         }

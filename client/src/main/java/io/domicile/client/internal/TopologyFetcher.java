@@ -6,12 +6,13 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectReader;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Topology;
-import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.TopologyQuery;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.random.RandomGenerator;
@@ -19,19 +20,24 @@ import java.util.random.RandomGenerator;
 /** Asks nodes for a newer topology, one request at a time. */
 final class TopologyFetcher {
     private static final ObjectReader READER = Json.createMapper().readerFor(Topology.class);
-    private static final Request REQUEST =
-            Request.newBuilder().setGetTopology(Empty.getDefaultInstance()).build();
 
     private static final long MIN_SEARCH_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
     private static final long MAX_SEARCH_INTERVAL_NANOS = MILLISECONDS.toNanos(4_000);
 
     /** Without it, an idle client would not notice that all nodes in its map are being replaced. */
-    private static final long REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(60_000);
+    private static final long REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(4_000);
+
+    /** A fetch transfers the topology only if the own map is newer, except that this often it renews the foreign ones. */
+    private static final long FULL_FETCH_INTERVAL_NANOS = MILLISECONDS.toNanos(60_000);
 
     /** One attempt on one link. A link that cannot deliver it gives it to the router, which calls {@link #reject}. */
     final class Fetch extends Call {
-        private Fetch(ShardAddress target) {
-            super(REQUEST, target);
+        private Fetch(ShardAddress target, long minVersion) {
+            super(
+                    Request.newBuilder()
+                            .setGetTopology(TopologyQuery.newBuilder().setMinVersion(minVersion))
+                            .build(),
+                    target);
         }
 
         @Override
@@ -39,7 +45,9 @@ final class TopologyFetcher {
             isFetching = false;
             if (response.hasTopologyJson()) {
                 candidates.clear();
-                mergeJson(response.getTopologyJson());
+                if (!response.getTopologyJson().isEmpty()) {
+                    mergeJson(response.getTopologyJson());
+                }
             }
         }
     }
@@ -55,12 +63,14 @@ final class TopologyFetcher {
     private long searchIntervalNanos = MIN_SEARCH_INTERVAL_NANOS;
     private long nextSearchNanos;
     private long nextRefreshNanos;
+    private long nextFullFetchNanos;
 
     TopologyFetcher(SharedTopology sharedTopology, LinkTable links, RandomGenerator random, long nowNanos) {
         this.sharedTopology = sharedTopology;
         this.links = links;
         this.random = random;
         nextSearchNanos = nowNanos;
+        nextFullFetchNanos = nowNanos + FULL_FETCH_INTERVAL_NANOS;
         nextRefreshNanos = nowNanos + REFRESH_INTERVAL_NANOS;
     }
 
@@ -83,6 +93,12 @@ final class TopologyFetcher {
         }
         nextSearchNanos = nowNanos + searchIntervalNanos;
         searchIntervalNanos = Math.min(MAX_SEARCH_INTERVAL_NANOS, 2 * searchIntervalNanos);
+        selectCandidates(excludedLinks);
+        askNextCandidate(nowNanos);
+    }
+
+    /** Queues all other nodes in random order, the connected ones first. */
+    private void selectCandidates(Link[] excludedLinks) {
         List<Integer> nodeIds = new ArrayList<>(links.listNodeIds());
         for (Link link : excludedLinks) {
             nodeIds.remove(Integer.valueOf(link.address.nodeId()));
@@ -90,13 +106,14 @@ final class TopologyFetcher {
         Collections.shuffle(nodeIds, new Random(random.nextLong()));
         List<Link> connectedLinks = new ArrayList<>(links.getLinks());
         Collections.shuffle(connectedLinks, new Random(random.nextLong()));
+        // Asking a link keeps it open, so those that are open anyway come first.
+        connectedLinks.sort(Comparator.comparing(link -> !link.isReplica));
         for (Link link : connectedLinks) {
             if (link.isConnected() && nodeIds.remove(Integer.valueOf(link.address.nodeId()))) {
                 candidates.add(link.address);
             }
         }
         nodeIds.forEach(nodeId -> candidates.add(new ShardAddress(nodeId, 0)));
-        askNextCandidate(nowNanos);
     }
 
     /** Notes that the map has changed, so the next search need not wait. */
@@ -106,9 +123,9 @@ final class TopologyFetcher {
     }
 
     void tick(long nowNanos) {
-        if (nowNanos - nextRefreshNanos >= 0) {
+        if (nowNanos - nextRefreshNanos >= 0 && !isBusy()) {
             nextRefreshNanos = nowNanos + REFRESH_INTERVAL_NANOS;
-            searchNodes(new Link[0], nowNanos);
+            selectCandidates(new Link[0]);
         }
         askNextCandidate(nowNanos);
     }
@@ -124,7 +141,11 @@ final class TopologyFetcher {
 
     private void startFetch(Link link, long nowNanos) {
         isFetching = true;
-        link.enqueueCall(new Fetch(link.address), nowNanos);
+        boolean isFull = nowNanos - nextFullFetchNanos >= 0;
+        if (isFull) {
+            nextFullFetchNanos = nowNanos + FULL_FETCH_INTERVAL_NANOS;
+        }
+        link.enqueueCall(new Fetch(link.address, isFull ? 0 : links.getMapVersion() + 1), nowNanos);
     }
 
     private void mergeJson(String json) {

@@ -81,6 +81,10 @@ final class ScriptedCluster implements ClientNetwork, Clock {
     /** Returns the response to an attempt, or null for none. */
     Function<Attempt, Response.@Nullable Builder> script = attempt -> serve(attempt, 0);
 
+    Function<Attempt, Response.@Nullable Builder> topologyScript =
+            attempt -> Response.newBuilder().setTopologyJson("");
+    final List<Attempt> topologyFetches = new ArrayList<>();
+
     boolean isWritable = true;
     long nowMillis;
     private final ArrayDeque<Runnable> events = new ArrayDeque<>();
@@ -225,8 +229,9 @@ final class ScriptedCluster implements ClientNetwork, Clock {
         ResponseFrame.Builder responses = ResponseFrame.newBuilder();
         for (Request request : frame.getRequestsList()) {
             Attempt attempt = new Attempt(address.nodeId(), request, nowMillis);
-            attempts.add(attempt);
-            Response.Builder response = isUp ? script.apply(attempt) : null;
+            boolean isFetch = request.hasGetTopology();
+            (isFetch ? topologyFetches : attempts).add(attempt);
+            Response.Builder response = isUp ? (isFetch ? topologyScript : script).apply(attempt) : null;
             if (response != null) {
                 responses.addResponses(response.setCallId(request.getCallId()));
             }

@@ -47,7 +47,7 @@ class TopologyChangeTest {
         cluster.deliverEvents();
 
         assertThat(calls).allMatch(RecordedCall::hasSucceeded);
-        assertThat(countFetches()).isEqualTo(1);
+        assertThat(cluster.topologyFetches).hasSize(1);
         assertThat(cluster.connectedNodeIds).contains(6);
     }
 
@@ -69,7 +69,7 @@ class TopologyChangeTest {
         cluster.script = attempt -> attempt.nodeId() == 0 ? reportNotHosted(0) : serve(attempt, 0);
 
         assertThat(cluster.runCall(createWrite(1)).hasSucceeded()).isTrue();
-        assertThat(countFetches()).isZero();
+        assertThat(cluster.topologyFetches).isEmpty();
     }
 
     @Test
@@ -94,13 +94,13 @@ class TopologyChangeTest {
             cluster.advanceMillis(400);
             assertThat(call.getFailureCode()).isEqualTo(FailureCode.FAILURE_CODE_UNAVAILABLE);
         }
-        assertThat(countFetches()).isBetween(3L, 7L);
+        assertThat(cluster.topologyFetches).hasSizeBetween(3, 9);
     }
 
     @Test
     void refreshesTheMapWhileIdle() {
         simulateNodes(createTopology(7, 9, 6, 7, 8), 6);
-        cluster.advanceMillis(60_000);
+        cluster.advanceMillis(4_000);
         Arrays.fill(cluster.nodeStates, 0, 6, NodeState.REFUSING);
 
         assertThat(cluster.runCall(createWrite(1)).hasSucceeded()).isTrue();
@@ -118,8 +118,8 @@ class TopologyChangeTest {
                 .isThrownBy(() -> cluster.core.updateTopology(other))
                 .withMessageContaining("cluster_id");
 
-        cluster.script = attempt ->
-                attempt.request().hasGetTopology() ? Response.newBuilder().setTopologyJson("{") : reportNotHosted(2);
+        cluster.topologyScript = attempt -> Response.newBuilder().setTopologyJson("{");
+        cluster.script = attempt -> reportNotHosted(2);
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> cluster.runCall(createRead(1)))
                 .withMessageContaining("topology_json");
@@ -143,10 +143,9 @@ class TopologyChangeTest {
     private void simulateNodes(Topology topology, int leaderNodeId) {
         long version = topology.jurisdictions().get(0).version();
         String json = Json.createMapper().valueToTree(topology).toString();
+        cluster.topologyScript = attempt -> Response.newBuilder()
+                .setTopologyJson(version >= attempt.request().getGetTopology().getMinVersion() ? json : "");
         cluster.script = attempt -> {
-            if (attempt.request().hasGetTopology()) {
-                return Response.newBuilder().setTopologyJson(json);
-            }
             if (!topology.listPartitions(attempt.nodeId()).contains(0)) {
                 return reportNotHosted(version);
             }
@@ -159,12 +158,6 @@ class TopologyChangeTest {
             response.getRedirectBuilder().setTopologyVersion(version);
             return response;
         };
-    }
-
-    private long countFetches() {
-        return cluster.attempts.stream()
-                .filter(attempt -> attempt.request().hasGetTopology())
-                .count();
     }
 
     private static Response.Builder reportNotHosted(long version) {

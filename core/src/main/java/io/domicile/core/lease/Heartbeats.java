@@ -38,6 +38,9 @@ public final class Heartbeats {
 
         boolean isRetired(int nodeId, long diskId);
 
+        /** Returns whether the holder sets show that a node had {@code diskId} before {@code otherDiskId}. */
+        boolean isEarlierDisk(int nodeId, long diskId, long otherDiskId);
+
         void attestRetirement(int nodeId, long diskId);
     }
 
@@ -185,13 +188,19 @@ public final class Heartbeats {
         groups.getGroups().forEach(group -> group.resetPeer(peer));
         if (listener.isRetired(peer.getNodeId(), reply.getDiskId())) {
             LOG.debug("{}: ignores node id {}, which runs on a retired disk", context, peer.getNodeId());
-        } else if (peer.isStale(newSession, reply)) {
+        } else if (peer.isStale(newSession, reply) && !hasLaterDisk(peer, reply)) {
             LOG.warn("{}: node id {} started from an old disk state and must recover", context, peer.getNodeId());
             context.count(Counter.STALE_DISKS_DETECTED);
             link.staleSession = newSession;
         } else {
             peer.establishSession(newSession, reply);
         }
+    }
+
+    /** A replacement disk recovers with the voters alone, so a learner or a replaced voter can first meet it trusted. */
+    private boolean hasLaterDisk(Peer peer, HeartbeatReply reply) {
+        return reply.getDiskId() != peer.getDiskId()
+                && !listener.isEarlierDisk(peer.getNodeId(), reply.getDiskId(), peer.getDiskId());
     }
 
     private void sendHeartbeat(Peer peer, Link link, long nowMillis) {

@@ -3,6 +3,7 @@ package io.domicile.core.merge;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
@@ -51,9 +52,11 @@ final class Merge {
         return partition;
     }
 
-    /** Returns whether the peer is gone or has restarted, and so may no longer have what it listed. */
+    /** Returns whether the peer is gone, has restarted or has left the partition, and so may no longer have what it listed. */
     boolean isAbandoned() {
-        return peer.getSession() != session || !peer.isReachable();
+        return peer.getSession() != session
+                || !peer.isReachable()
+                || ReplicaSet.hasLeft(partition.getReplicas().getListed(), peer.id());
     }
 
     boolean isCopied() {

@@ -71,6 +71,16 @@ public final class HolderRegistry {
                         holder -> holder.getRetired() && holder.getNodeId() == nodeId && holder.getDiskId() == diskId);
     }
 
+    /** Returns whether a holder set has the node's {@code diskId} before {@code otherDiskId}, or without it. */
+    public boolean isEarlierDisk(int nodeId, long diskId, long otherDiskId) {
+        return partitions.getGroups().stream()
+                .anyMatch(group -> group.getState().getHolders().getHolders().stream()
+                        .filter(holder -> holder.getNodeId() == nodeId)
+                        .map(Holder::getDiskId)
+                        .takeWhile(id -> id != otherDiskId)
+                        .anyMatch(id -> id == diskId));
+    }
+
     /** Lists the disks of the local holder sets that are not released. One is retired once it is in all of them. */
     public List<Holder> listHolders() {
         Map<Disk, Holder> holders = new LinkedHashMap<>();

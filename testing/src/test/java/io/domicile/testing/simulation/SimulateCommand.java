@@ -113,7 +113,9 @@ public final class SimulateCommand implements Callable<Integer> {
         ScaleSimulation.Report report = ScaleSimulation.runCluster(nodeCount / 9);
         System.out.printf(
                 "%d nodes passed, with %d transactions and %d finished moves%n",
-                nodeCount, report.counters().get("call.transaction"), report.counters().get("shard.moves_done"));
+                nodeCount,
+                report.counters().get("call.transaction"),
+                report.counters().get("shard.moves_done"));
         printTraffic("between shards", report.shardTraffic());
         printTraffic("with the catalog", report.catalogTraffic());
         return 0;
