@@ -1,5 +1,6 @@
 package io.domicile.cli;
 
+import io.domicile.cli.audit.AuditCommand;
 import io.domicile.cli.bench.BenchCommand;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
@@ -115,6 +116,7 @@ public final class Main {
                 new DiskCommand(console),
                 new MoveCommand(console),
                 new ReceiptCommand(console),
+                new AuditCommand(console),
                 new BenchCommand(console));
     }
 

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /** The current topology of the process. A newer map is durable before anything uses it. Thread-safe. */
 public final class TopologyHolder implements TopologySource, AutoCloseable {
-    static final String FILE_NAME = "topology.json";
+    public static final String FILE_NAME = "topology.json";
     private static final int FORMAT_VERSION = 1;
 
     /** The catalog agent and other nodes offer a dropped map again. */

@@ -40,8 +40,8 @@ public final class DataDirectory implements AutoCloseable {
     /** The id of a disk that was formatted with its cluster. */
     public static final long INITIAL_DISK_ID = 1;
 
-    private static final String LABEL_NAME = "label";
-    private static final String LOCK_NAME = "lock";
+    static final String LABEL_NAME = "label";
+    static final String LOCK_NAME = "lock";
 
     /** An empty store is valid for a new node, so only this file's absence shows that a store was deleted. */
     private static final String STORE_MARKER_NAME = "present";
@@ -52,7 +52,7 @@ public final class DataDirectory implements AutoCloseable {
     private static final Set<String> IGNORED_NAMES = Set.of("lost+found", LOCK_NAME, LABEL_NAME + TEMPORARY_SUFFIX);
 
     /** Closing any descriptor of a file drops the process's POSIX lock, so a second open must not even try. */
-    private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
+    static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
     /** The node to which a directory belongs. */
     public record Stamp(String clusterId, String jurisdiction, String node, int shardCount) {
@@ -72,7 +72,7 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
-    private interface FileOperation<T> {
+    interface FileOperation<T> {
         T run() throws IOException;
     }
 
@@ -219,7 +219,7 @@ public final class DataDirectory implements AutoCloseable {
         return getLogDirectory(lock.directory, shardIndex);
     }
 
-    private static Path getLogDirectory(Path directory, int shardIndex) {
+    static Path getLogDirectory(Path directory, int shardIndex) {
         return directory.resolve("shard-" + shardIndex, "log");
     }
 
@@ -227,7 +227,7 @@ public final class DataDirectory implements AutoCloseable {
         return getStoreDirectory(lock.directory, shardIndex);
     }
 
-    private static Path getStoreDirectory(Path directory, int shardIndex) {
+    static Path getStoreDirectory(Path directory, int shardIndex) {
         return directory.resolve("shard-" + shardIndex, "store");
     }
 
@@ -317,7 +317,7 @@ public final class DataDirectory implements AutoCloseable {
         return new SecureRandom().nextLong(INITIAL_DISK_ID + 1, Long.MAX_VALUE);
     }
 
-    private static <T> T runOperation(Path path, FileOperation<T> operation) {
+    static <T> T runOperation(Path path, FileOperation<T> operation) {
         try {
             return operation.run();
         } catch (IOException | UncheckedIOException e) {

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * copied over a newer directory matches nothing either. A block-level rollback keeps all three and is not detected.
  */
 final class TrustMarker {
-    private static final String MARKER_NAME = "trusted";
+    static final String MARKER_NAME = "trusted";
     private static final String ANCHOR_PREFIX = "anchor-";
 
     private final Path directory;

@@ -23,6 +23,7 @@ public final class FileDisk implements Disk {
 
     private final Path directory;
     private final FileStore fileStore;
+    private final boolean readOnly;
     private final Executor completionExecutor;
     private final Consumer<Throwable> fatalErrorHandler;
 
@@ -33,6 +34,12 @@ public final class FileDisk implements Disk {
      * @param fatalErrorHandler called on a background thread when a task fails; it must stop the process
      */
     public FileDisk(Path directory, Executor completionExecutor, Consumer<Throwable> fatalErrorHandler) {
+        this(directory, completionExecutor, fatalErrorHandler, false);
+    }
+
+    private FileDisk(
+            Path directory, Executor completionExecutor, Consumer<Throwable> fatalErrorHandler, boolean readOnly) {
+        this.readOnly = readOnly;
         this.directory = directory.toAbsolutePath();
         this.completionExecutor = completionExecutor;
         this.fatalErrorHandler = fatalErrorHandler;
@@ -41,6 +48,11 @@ public final class FileDisk implements Disk {
         } catch (IOException e) {
             throw describeFailure("open", directory, e);
         }
+    }
+
+    /** Opens a directory for a scanner: {@link #openFile} needs no write permission. The caller opens no queue. */
+    public static Disk openReadOnly(Path directory) {
+        return new FileDisk(directory, Runnable::run, _ -> {}, true);
     }
 
     /** Makes the entries of {@code directory} durable. */
@@ -64,7 +76,10 @@ public final class FileDisk implements Disk {
     @Override
     public List<String> listFiles() {
         try (Stream<Path> paths = Files.list(directory)) {
-            return paths.map(path -> path.getFileName().toString()).sorted().toList();
+            return paths.filter(path -> !Files.isDirectory(path))
+                    .map(path -> path.getFileName().toString())
+                    .sorted()
+                    .toList();
         } catch (IOException e) {
             throw describeFailure("list", directory, e);
         }
@@ -104,7 +119,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public DiskFile openFile(String name) {
-        return openChannel(name, READ, WRITE);
+        return readOnly ? openChannel(name, READ) : openChannel(name, READ, WRITE);
     }
 
     @Override

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +91,17 @@ final class ManifestFiles {
         }
         disk.syncDirectory();
         return true;
+    }
+
+    /** Returns the newest valid manifest, and changes nothing. */
+    @Nullable
+    Manifest readManifest(List<String> fileNames) {
+        return NAMES.stream()
+                .filter(fileNames::contains)
+                .map(this::readCopy)
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingLong(Manifest::commitNumber))
+                .orElse(null);
     }
 
     private @Nullable Manifest readCopy(String name) {

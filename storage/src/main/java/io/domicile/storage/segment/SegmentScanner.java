@@ -1,15 +1,19 @@
 package io.domicile.storage.segment;
 
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 
 /**
  * Accounts for every byte of every file in a store's directory, dead space included. It recognizes structures by their
@@ -32,11 +36,14 @@ public final class SegmentScanner {
      * The result of a scan.
      *
      * @param findings ordered by digest and generation
+     * @param headers the newest header of each customer, from the segments that the manifest lists. So a file that was
+     *     copied into the directory cannot justify its own data.
      * @param unattributedRanges the first {@link #MAX_LISTED_RANGES}
      * @param unattributedBytes the size of all unattributed ranges, listed or not
      */
     public record Report(
             List<Finding> findings,
+            Map<Digest, CustomerHeader> headers,
             List<UnattributedRange> unattributedRanges,
             long unattributedBytes,
             long scannedBytes) {}
@@ -46,7 +53,12 @@ public final class SegmentScanner {
     private static final Comparator<Finding> FINDING_ORDER =
             Comparator.comparing(Finding::digest).thenComparing(Finding::generation, Integer::compareUnsigned);
 
+    private static final Comparator<CustomerHeader> HEADER_ORDER =
+            Comparator.comparingLong(CustomerHeader::getSequence);
+
     private final Map<Finding, Finding> findings = new TreeMap<>(FINDING_ORDER);
+    private final Map<Digest, CustomerHeader> headers = new HashMap<>();
+    private final Map<String, Long> committedSegmentIds = new HashMap<>();
     private final List<UnattributedRange> ranges = new ArrayList<>();
     private long unattributedBytes;
     private long scannedBytes;
@@ -68,6 +80,10 @@ public final class SegmentScanner {
 
     public static Report scanDirectory(Disk disk) {
         SegmentScanner scanner = new SegmentScanner();
+        Manifest manifest = new ManifestFiles(disk).readManifest(disk.listFiles());
+        for (Segment segment : manifest == null ? List.<Segment>of() : manifest.segments()) {
+            scanner.committedSegmentIds.put(SegmentFiles.getFileName(segment.slot), segment.id);
+        }
         for (String fileName : disk.listFiles()) {
             try (DiskFile file = disk.openFile(fileName)) {
                 scanner.scanFile(fileName, file);
@@ -75,6 +91,7 @@ public final class SegmentScanner {
         }
         return new Report(
                 List.copyOf(scanner.findings.values()),
+                Collections.unmodifiableMap(scanner.headers),
                 List.copyOf(scanner.ranges),
                 scanner.unattributedBytes,
                 scanner.scannedBytes);
@@ -94,6 +111,7 @@ public final class SegmentScanner {
         byte[] bytes = window.bytes;
         long segmentId = Segment.parseId(bytes);
         Manifest manifest = Manifest.decode(bytes);
+        boolean committed = committedSegmentIds.getOrDefault(window.fileName, -1L) == segmentId;
         int offset = segmentId != 0 ? Segment.HEADER_BYTES : 0;
         if (manifest != null) {
             offset = Manifest.computeSizeBytes(manifest.segments().size());
@@ -102,6 +120,9 @@ public final class SegmentScanner {
             FooterEntry entry = FooterEntry.parseAt(bytes, offset, segmentId);
             if (entry != null) {
                 addFinding(new Finding(entry.getDigest(), entry.getGeneration(), false));
+                if (committed && entry.getKind() == FooterEntry.KIND_DESCRIPTOR) {
+                    addHeader(Descriptor.decode(entry));
+                }
                 offset += entry.getLengthBytes();
             } else if (Extent.hasValidMetadata(bytes, offset)) {
                 offset = scanExtent(window, offset);
@@ -137,6 +158,13 @@ public final class SegmentScanner {
             addRange(new UnattributedRange(window.fileName, window.fileOffset + offset, endOffset - offset));
         }
         return endOffset;
+    }
+
+    private void addHeader(Descriptor descriptor) {
+        CustomerHeader header = descriptor.header();
+        if (header != null) {
+            headers.merge(descriptor.digest(), header, BinaryOperator.maxBy(HEADER_ORDER));
+        }
     }
 
     private void addFinding(Finding finding) {

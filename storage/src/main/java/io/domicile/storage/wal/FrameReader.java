@@ -68,6 +68,26 @@ final class FrameReader {
         return new Frame(firstPosition, records, payloadBytes, frameEndOffset);
     }
 
+    /** Returns the intact frame that starts at {@code offset}, whatever its position, or null. */
+    @Nullable
+    Frame readFrameAt(long offset) {
+        nextOffset = offset;
+        ByteBuffer header = readFrameBytes(Frame.HEADER_BYTES);
+        if (header == null) {
+            return null;
+        }
+        nextPosition = header.getLong();
+        return readFrame();
+    }
+
+    boolean isValidSector(long offset) {
+        return sectors.isValid(buffer, loadSector(offset), offset);
+    }
+
+    boolean isZeroSector(long offset) {
+        return sectors.isZero(buffer, loadSector(offset));
+    }
+
     /** Examines the rest of the log, after {@link #readFrame} has returned null. */
     Tail scanTail() {
         long nonzeroEndOffset = nextOffset;

@@ -51,6 +51,11 @@ final class ManifestFiles {
         return newestManifest;
     }
 
+    /** Returns whether the file is a copy of the manifest whose checksum covers all its bytes. */
+    boolean isIntactCopy(String name, long sizeBytes) {
+        return FILE_NAMES.contains(name) && sizeBytes <= MAX_FILE_BYTES && readCopy(name) != null;
+    }
+
     /** Creates the files that are missing or short, then writes {@code manifest}. */
     void initializeManifest(Manifest manifest) {
         for (String name : FILE_NAMES) {

@@ -60,6 +60,11 @@ final class SegmentFiles implements AutoCloseable {
         return true;
     }
 
+    /** Opens an existing segment for a scan. */
+    void openSegment(long segmentOffset) {
+        openFiles.put(segmentOffset, disk.openFile(getFileName(segmentOffset)));
+    }
+
     /** Moves an erased segment to another offset. */
     void recycleSegment(long oldOffset, long newOffset) {
         disk.renameFile(getFileName(oldOffset), getFileName(newOffset));
@@ -139,7 +144,7 @@ final class SegmentFiles implements AutoCloseable {
         return slice;
     }
 
-    private static String getFileName(long segmentOffset) {
+    static String getFileName(long segmentOffset) {
         return NAME_PREFIX + HexFormat.of().toHexDigits(segmentOffset);
     }
 }

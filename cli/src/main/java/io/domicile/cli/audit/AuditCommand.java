@@ -1,0 +1,78 @@
+package io.domicile.cli.audit;
+
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.Console;
+import io.domicile.cli.deploy.ClusterDirectory;
+import io.domicile.server.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+/** The {@code audit} command. */
+@Command(name = "audit", description = "Scan the raw bytes of stopped nodes for data that may not be there.")
+public final class AuditCommand implements Callable<Integer> {
+    private final Console console;
+
+    @Option(names = "--config", paramLabel = "FILE", description = "The node.json of the node to audit.")
+    private @Nullable Path configFile;
+
+    @Option(
+            names = "--data-dir",
+            paramLabel = "DIR",
+            description = "With --config: a data directory other than the configured one, such as a mounted snapshot.")
+    private @Nullable Path dataDirectory;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            defaultValue = "${env:DOMICILE_DIR}",
+            description = "Without --config: a local cluster, all of whose nodes are audited. [DOMICILE_DIR]")
+    private @Nullable Path root;
+
+    public AuditCommand(Console console) {
+        this.console = console;
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        List<AuditReport.NodeReport> nodes = new ArrayList<>();
+        for (Path file : listConfigFiles()) {
+            NodeConfig config = NodeConfig.read(file);
+            if (!console.isJson()) {
+                console.printProgress("scanning node " + config.node());
+            }
+            nodes.add(NodeAudit.auditDirectory(
+                    config, Objects.requireNonNullElse(dataDirectory, config.dataDirectory())));
+        }
+        AuditReport report = AuditReport.summarize(nodes);
+        console.printResult(report, report::renderText);
+        if (!report.passed()) {
+            throw new CommandException(
+                    CommandException.CHECK_FAILED,
+                    "the audit did not pass (finding_count %d)".formatted(report.findingCount()));
+        }
+        return ExitCode.OK;
+    }
+
+    private List<Path> listConfigFiles() {
+        if (configFile != null) {
+            return List.of(configFile);
+        }
+        CommandException.requireArgument(
+                dataDirectory == null, "--data-dir needs --config, which says whose it should be");
+        if (root == null) {
+            throw CommandException.createInvalidArgument("name what to audit, with --config FILE or --dir DIR");
+        }
+        ClusterDirectory cluster = ClusterDirectory.open(root);
+        return cluster.topology().listNodes().stream()
+                .map(cluster::getConfigFile)
+                .toList();
+    }
+}

@@ -1,0 +1,96 @@
+package io.domicile.cli.audit;
+
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.CommandFiles;
+import io.domicile.cli.deploy.FirstStart;
+import io.domicile.protocol.Topology;
+import io.domicile.server.NodeConfig;
+import io.domicile.server.TopologyHolder;
+import io.domicile.storage.DataDirectory;
+import io.domicile.storage.ReadOnlyDataDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Audits one data directory against the configuration of the node that should own it. */
+final class NodeAudit {
+    private NodeAudit() {}
+
+    static AuditReport.NodeReport auditDirectory(NodeConfig config, Path dataDirectory) throws IOException {
+        Topology configured = CommandFiles.readJson(config.topologyFile(), Topology.class);
+        Topology.Node node = configured
+                .findNode(config.node())
+                .orElseThrow(() -> CommandException.createInvalidArgument(
+                        "node " + config.node() + " is not in " + config.topologyFile()));
+        try (ReadOnlyDataDirectory directory = ReadOnlyDataDirectory.open(dataDirectory)) {
+            List<Finding> findings = new ArrayList<>(findUnexpectedFiles(directory));
+            DataDirectory.Stamp expectedStamp = FirstStart.createStamp(configured, node);
+            boolean isOwnDirectory = directory.getStamp().equals(expectedStamp);
+            if (!isOwnDirectory) {
+                findings.add(new Finding(
+                        Finding.Kind.FOREIGN_DIRECTORY,
+                        ".",
+                        null,
+                        "it belongs to " + directory.getStamp() + ", not to " + expectedStamp));
+            }
+            Set<Integer> partitions = isOwnDirectory
+                    ? Set.copyOf(readTopology(configured, directory).listPartitions(node.id()))
+                    : Set.of();
+            long scannedBytes = 0;
+            long customerCount = 0;
+            for (int index = 0; index < directory.getStamp().shardCount(); index++) {
+                int shardIndex = index;
+                ShardAudit.Result shard = ShardAudit.auditShard(directory, shardIndex, digest -> {
+                    int partition = configured.getPartition(digest);
+                    return partitions.contains(partition) && configured.getShard(partition) == shardIndex;
+                });
+                scannedBytes += shard.scannedBytes();
+                customerCount += shard.customerCount();
+                findings.addAll(shard.findings());
+            }
+            String diskId = HexFormat.of().toHexDigits(directory.getDiskId());
+            return new AuditReport.NodeReport(
+                    node.name(), directory.getPath(), diskId, scannedBytes, customerCount, findings);
+        }
+    }
+
+    /** Returns the newest replica map that the node knows. */
+    private static Topology readTopology(Topology configured, ReadOnlyDataDirectory directory) throws IOException {
+        Topology topology = configured;
+        for (Topology.Jurisdiction stored : TopologyHolder.readStoredTopology(directory.getPath())
+                .orElse(configured)
+                .jurisdictions()) {
+            topology = topology.withJurisdiction(stored);
+        }
+        return topology;
+    }
+
+    /** Reports what the scanners of the shards do not read. */
+    private static List<Finding> findUnexpectedFiles(ReadOnlyDataDirectory directory) throws IOException {
+        Set<Path> scannedDirectories = new HashSet<>();
+        for (int shardIndex = 0; shardIndex < directory.getStamp().shardCount(); shardIndex++) {
+            scannedDirectories.add(directory.getLogDirectory(shardIndex));
+            scannedDirectories.add(directory.getStoreDirectory(shardIndex));
+        }
+        Set<Path> metadataFiles = new HashSet<>(directory.listMetadataFiles());
+        metadataFiles.add(directory.getPath().resolve(TopologyHolder.FILE_NAME));
+        try (Stream<Path> files = Files.find(directory.getPath(), Integer.MAX_VALUE, (path, attributes) -> {
+            boolean isExpected = metadataFiles.contains(path) || scannedDirectories.contains(path.getParent());
+            return attributes.isRegularFile() ? !isExpected && attributes.size() > 0 : !attributes.isDirectory();
+        })) {
+            return files.sorted()
+                    .map(file -> new Finding(
+                            Finding.Kind.UNEXPECTED_FILE,
+                            directory.getPath().relativize(file).toString(),
+                            null,
+                            "no node writes this file"))
+                    .toList();
+        }
+    }
+}
