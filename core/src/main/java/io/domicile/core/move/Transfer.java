@@ -25,8 +25,8 @@ final class Transfer {
     private static final long THAW_MILLIS = 1_000;
     private static final long POLL_MILLIS = 100;
 
-    /** After this many delta chunks the writer is faster than the copy, and freezes throttle it. */
-    private static final int MAX_DELTA_CHUNKS = 16;
+    /** If this many delta chunks barely shrink the delta, the writer is too fast for the copy, and freezes throttle it. */
+    private static final int DELTA_ROUND_CHUNKS = 16;
 
     private static final int DELTA_CHUNK_FACTOR = 4;
 
@@ -37,6 +37,8 @@ final class Transfer {
     private final Export export;
     private long nextIndex;
     private int deltaChunkCount;
+    private long roundStartChangedBytes;
+    private boolean throttlesWriter;
     private @Nullable MoveChunk unacknowledged;
     private int sendCount;
     private long resendMillis;
@@ -109,13 +111,24 @@ final class Transfer {
 
     private boolean isNearlyCopied() {
         return export.isScanned()
-                && (export.getChangedBytes() <= context.getSettings().chunkBytes()
-                        || deltaChunkCount >= MAX_DELTA_CHUNKS);
+                && (export.getChangedBytes() <= context.getSettings().chunkBytes() || throttlesWriter);
+    }
+
+    /** Each round that does not end in throttling shrinks the delta by a fixed amount, so the rounds end. */
+    private void countDeltaChunk(long chunkBytes) {
+        if (deltaChunkCount % DELTA_ROUND_CHUNKS == 0) {
+            long shrinkageBytes = roundStartChangedBytes - export.getChangedBytes();
+            throttlesWriter |= deltaChunkCount > 0 && shrinkageBytes < DELTA_ROUND_CHUNKS * chunkBytes;
+            roundStartChangedBytes = export.getChangedBytes();
+        }
+        deltaChunkCount++;
     }
 
     private MoveChunk readChunk(CustomerHeader header, boolean frozen) {
-        deltaChunkCount += export.isScanned() ? 1 : 0;
         long chunkBytes = context.getSettings().chunkBytes();
+        if (export.isScanned()) {
+            countDeltaChunk(chunkBytes);
+        }
         MoveChunk.Builder chunk = MoveChunk.newBuilder()
                 .setStream(stream)
                 .setIndex(nextIndex++)
