@@ -11,7 +11,8 @@ import java.util.Arrays;
 /**
  * Derives all contents of a run from its seed, so that a check needs no stored copy.
  *
- * <p>A customer's <i>marker</i> is 6 characters that name the run, then the customer's index in 6 base-32 digits. It is
+ * <p>A customer's <i>marker</i> is its index in 6 base-32 digits, between the halves of 6 characters that name the run.
+ * With a digit at its end, a marker that a sector header splits would often read as that of another customer. It is
  * part of the customer's id, idempotency keys, ledger keys and values. A value is the marker, a 4-byte write id, and
  * pseudorandom bytes that depend on the customer, the record and the write id.
  */
@@ -22,6 +23,8 @@ public final class ContentGenerator {
     public static final int INVALID = -1;
 
     private static final int RUN_ID_BYTES = 6;
+    private static final int INDEX_START = RUN_ID_BYTES / 2;
+    private static final int INDEX_END = MARKER_BYTES - INDEX_START;
     private static final String RUN_ID_ALPHABET = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
     private static final int INDEX_RADIX = 32;
     private static final long GOLDEN_GAMMA = 0x9E37_79B9_7F4A_7C15L;
@@ -52,11 +55,13 @@ public final class ContentGenerator {
 
     /** Returns the index of the customer whose marker starts at {@code offset}, or {@link #INVALID}. */
     public int parseMarker(byte[] bytes, int offset) {
-        if (bytes[offset] != runId[0] || !Arrays.equals(bytes, offset, offset + RUN_ID_BYTES, runId, 0, RUN_ID_BYTES)) {
+        if (bytes[offset] != runId[0]
+                || !Arrays.equals(bytes, offset, offset + INDEX_START, runId, 0, INDEX_START)
+                || !Arrays.equals(bytes, offset + INDEX_END, offset + MARKER_BYTES, runId, INDEX_START, RUN_ID_BYTES)) {
             return INVALID;
         }
         int customerIndex = 0;
-        for (int position = RUN_ID_BYTES; position < MARKER_BYTES; position++) {
+        for (int position = INDEX_START; position < INDEX_END; position++) {
             int character = bytes[offset + position];
             int digit = Character.digit(character, INDEX_RADIX);
             if (digit < 0 || Character.forDigit(digit, INDEX_RADIX) != character) {
@@ -101,9 +106,10 @@ public final class ContentGenerator {
     }
 
     private void writeMarker(byte[] target, int customerIndex) {
-        System.arraycopy(runId, 0, target, 0, RUN_ID_BYTES);
+        System.arraycopy(runId, 0, target, 0, INDEX_START);
+        System.arraycopy(runId, INDEX_START, target, INDEX_END, RUN_ID_BYTES - INDEX_START);
         int remainder = customerIndex;
-        for (int position = MARKER_BYTES - 1; position >= RUN_ID_BYTES; position--) {
+        for (int position = INDEX_END - 1; position >= INDEX_START; position--) {
             target[position] = (byte) Character.forDigit(remainder % INDEX_RADIX, INDEX_RADIX);
             remainder /= INDEX_RADIX;
         }

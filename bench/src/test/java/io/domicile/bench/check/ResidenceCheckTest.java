@@ -80,6 +80,14 @@ class ResidenceCheckTest {
     }
 
     @Test
+    void splitMarkerIsNotAttributedToAnotherCustomer() throws IOException {
+        // The first byte of a sector's checksum takes the position of the marker's last byte.
+        String neighbor = CustomerFixture.CONTENTS.createMarker(1);
+        Files.writeString(directory.resolve("log"), neighbor.substring(0, neighbor.length() - 1) + "0");
+        assertThat(countViolations(1)).isZero();
+    }
+
+    @Test
     void ignoresMarkersOfAnotherRun() throws IOException {
         Files.writeString(directory.resolve("log"), new ContentGenerator(8).createMarker(0));
         assertThat(countViolations(1)).isZero();
