@@ -80,6 +80,7 @@ final class NodeAudit {
         }
         Set<Path> metadataFiles = new HashSet<>(directory.listMetadataFiles());
         metadataFiles.add(directory.getPath().resolve(TopologyHolder.FILE_NAME));
+        metadataFiles.add(directory.getPath().resolve("audit.log"));
         try (Stream<Path> files = Files.find(directory.getPath(), Integer.MAX_VALUE, (path, attributes) -> {
             boolean isExpected = metadataFiles.contains(path) || scannedDirectories.contains(path.getParent());
             return attributes.isRegularFile() ? !isExpected && attributes.size() > 0 : !attributes.isDirectory();

@@ -3,6 +3,8 @@ package io.domicile.testing.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.domicile.cli.console.CommandFiles;
+import io.domicile.cli.deploy.FirstStart;
 import io.domicile.cli.local.LocalCluster;
 import io.domicile.cli.local.LocalOptions;
 import io.domicile.cli.local.LocalStatus;
@@ -14,6 +16,8 @@ import io.domicile.client.ErrorCode;
 import io.domicile.client.Move;
 import io.domicile.client.RequestOptions;
 import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
+import io.domicile.storage.DataDirectory;
 import io.domicile.testing.harness.Marker;
 import io.domicile.testing.harness.MarkerScanner;
 import java.io.IOException;
@@ -29,6 +33,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Searches the source's block device and live heaps for a customer that has moved away. */
@@ -43,7 +48,7 @@ class PhysicalErasureIT {
     /** One pass exceeds the size at which a log is truncated. */
     private static final int WRITES_PER_PASS = 96;
 
-    @TempDir
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
     private LocalCluster cluster;
@@ -69,10 +74,15 @@ class PhysicalErasureIT {
         Path imageDirectory = Files.createDirectory(directory.resolve("image"));
         mountImage(imageDirectory.resolve("ext4.img"));
         createCluster();
+        Topology topology = cluster.getDirectory().topology();
         for (String node : SOURCE_NODES) {
             Path dataDirectory = getNode(node).dataDirectory();
-            Files.deleteIfExists(dataDirectory);
-            Files.createSymbolicLink(dataDirectory, Files.createDirectory(mountPoint.resolve(node)));
+            Path movedDirectory = mountPoint.resolve(node);
+            DataDirectory.format(
+                    movedDirectory,
+                    FirstStart.createStamp(topology, topology.findNode(node).orElseThrow()));
+            CommandFiles.deleteRecursively(dataDirectory);
+            Files.createSymbolicLink(dataDirectory, movedDirectory);
         }
         writeHistory();
         assertThat(findMarkers(imageDirectory)).containsAll(listStoredMarkers(MOVED));
@@ -155,10 +165,9 @@ class PhysicalErasureIT {
 
     private boolean isStoredOnAllSourceNodes() {
         return SOURCE_NODES.stream()
-                .allMatch(node ->
-                        findMarkers(getNode(node).dataDirectory().resolve(".")).containsAll(listStoredMarkers(RESIDENT))
-                                && findMarkers(getNode(node).dataDirectory().resolve("."))
-                                        .containsAll(listStoredMarkers(MOVED)));
+                .map(node -> findMarkers(getNode(node).dataDirectory().resolve(".")))
+                .allMatch(markers -> markers.containsAll(listStoredMarkers(RESIDENT))
+                        && markers.containsAll(listStoredMarkers(MOVED)));
     }
 
     /** Overwrites documents until segments are cleaned, across a catch-up by copy and a crash of all replicas. */
