@@ -16,10 +16,14 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Audits one data directory against the configuration of the node that should own it. */
 final class NodeAudit {
+    /** The default location of the daily log of operator commands, which holds no contents. */
+    private static final Pattern OPERATOR_LOG = Pattern.compile("audit/\\d{4}-\\d{2}-\\d{2}\\.jsonl");
+
     private NodeAudit() {}
 
     static AuditReport.NodeReport auditDirectory(NodeConfig config, Path dataDirectory) throws IOException {
@@ -80,9 +84,12 @@ final class NodeAudit {
         }
         Set<Path> metadataFiles = new HashSet<>(directory.listMetadataFiles());
         metadataFiles.add(directory.getPath().resolve(TopologyHolder.FILE_NAME));
-        metadataFiles.add(directory.getPath().resolve("audit.log"));
         try (Stream<Path> files = Files.find(directory.getPath(), Integer.MAX_VALUE, (path, attributes) -> {
-            boolean isExpected = metadataFiles.contains(path) || scannedDirectories.contains(path.getParent());
+            boolean isExpected = metadataFiles.contains(path)
+                    || OPERATOR_LOG
+                            .matcher(directory.getPath().relativize(path).toString())
+                            .matches()
+                    || scannedDirectories.contains(path.getParent());
             return attributes.isRegularFile() ? !isExpected && attributes.size() > 0 : !attributes.isDirectory();
         })) {
             return files.sorted()

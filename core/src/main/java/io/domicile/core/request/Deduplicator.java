@@ -111,6 +111,9 @@ final class Deduplicator {
             default -> request.getTransaction();
         };
         sha256.update((byte) request.getCommandCase().getNumber());
-        return ByteString.copyFrom(sha256.digest(command.toByteArray()), 0, FINGERPRINT_BYTES);
+        byte[] hash = sha256.digest(command.toByteArray());
+        // Until it is reset, the JDK's implementation keeps the last block of its input, which an erasure would miss.
+        sha256.reset();
+        return ByteString.copyFrom(hash, 0, FINGERPRINT_BYTES);
     }
 }

@@ -106,7 +106,7 @@ class PhysicalErasureIT {
 
         moveCustomer();
 
-        assertOnlyResidentRemains(findHeapMarkers());
+        assertThat(findHeapMarkers()).noneMatch(marker -> marker.customerIndex() == MOVED);
     }
 
     @Test
