@@ -87,6 +87,13 @@ class WorkloadTest {
     }
 
     @Test
+    void readsEveryBuiltInWorkload() throws IOException {
+        for (String name : WorkloadReader.BUILT_IN_NAMES) {
+            assertThat(WorkloadReader.readWorkload(name).name()).isEqualTo(name);
+        }
+    }
+
+    @Test
     void rateOverrideOpensClosedLoop() throws IOException {
         Workload kv = WorkloadReader.readWorkload("kv");
         assertThat(kv.applyOverrides(2, null, null, null).concurrency()).isPositive();

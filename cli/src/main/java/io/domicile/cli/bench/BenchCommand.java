@@ -42,7 +42,8 @@ public final class BenchCommand implements Callable<Integer> {
             names = "--workload",
             paramLabel = "FILE",
             defaultValue = "bank",
-            description = "A workload file, or a built-in one: bank (default), bank-steady or kv.")
+            description =
+                    "A workload file, or a built-in one: bank (default), bank-steady, bank-moves, merchant or kv.")
     private String workload;
 
     @Option(names = "--customers", paramLabel = "N", description = "Overrides the workload's customer count.")

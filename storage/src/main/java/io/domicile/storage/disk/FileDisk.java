@@ -69,10 +69,6 @@ public final class FileDisk implements Disk {
         syncDirectory(directory);
     }
 
-    public Path getDirectory() {
-        return directory;
-    }
-
     @Override
     public List<String> listFiles() {
         try (Stream<Path> paths = Files.list(directory)) {
