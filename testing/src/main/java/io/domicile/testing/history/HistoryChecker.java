@@ -22,7 +22,7 @@ public final class HistoryChecker {
         Map<String, List<Call>> callsByCustomer = new TreeMap<>();
         for (Call call : history) {
             callsByCustomer
-                    .computeIfAbsent(call.customerId(), unused -> new ArrayList<>())
+                    .computeIfAbsent(call.customerId(), _ -> new ArrayList<>())
                     .add(call);
         }
         List<Violation> violations = new ArrayList<>();

@@ -9,7 +9,6 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +55,7 @@ final class LinearizationSearch {
     private final List<Runnable> undoLog = new ArrayList<>();
     private final CustomerModel model = new CustomerModel(undoLog);
     private final Event sentinel = new Event(null, Step.NEVER, true);
-    private final Map<Step, List<Event>> eventsByPendingStep = new IdentityHashMap<>();
+    private final IdentityHashMap<Step, List<Event>> eventsByPendingStep = new IdentityHashMap<>();
     private final Set<Long> failedStateHashes = new HashSet<>();
     private final List<Slot> slots;
     private final List<Step> unversionedWrites;

@@ -39,7 +39,7 @@ final class MoneyChecker {
 
     private void addPayments(Step step) {
         for (Operation operation : step.listMutations()) {
-            Account account = accounts.computeIfAbsent(operation.getKey(), unused -> new Account());
+            Account account = accounts.computeIfAbsent(operation.getKey(), _ -> new Account());
             BigInteger amount = BigInteger.valueOf(operation.getAmount());
             account.isOverwritten |= operation.getType() != OperationType.OPERATION_TYPE_ADD;
             account.minBalance = account.minBalance.add(step.isUnknown() ? amount.min(BigInteger.ZERO) : amount);
