@@ -43,7 +43,11 @@ final class ScaleSimulation {
     private final Cluster cluster;
 
     private ScaleSimulation(int nodesPerRegion) {
-        cluster = new Cluster(environment, createScenario(nodesPerRegion), new Monitor(environment, customers));
+        Scenario scenario = createScenario(
+                createTopology(nodesPerRegion, PARTITIONS_PER_NODE * nodesPerRegion),
+                new Scenario.Load(CUSTOMER_COUNT, 16, 100, 200, 0.02, 3, 1_000, 0.2, 0),
+                List.of());
+        cluster = new Cluster(environment, scenario, new Monitor(environment, customers));
     }
 
     /** Runs {@code 9 * nodesPerRegion} nodes, and throws if a check fails. */
@@ -98,9 +102,10 @@ final class ScaleSimulation {
                 messages.getMax() / IDLE_SECONDS);
     }
 
-    private static Scenario createScenario(int nodesPerRegion) {
+    /** Returns a scenario with production timers and no faults, in which {@code spareJurisdictions} have spare nodes. */
+    static Scenario createScenario(Topology topology, Scenario.Load load, List<Integer> spareJurisdictions) {
         return new Scenario(
-                createTopology(nodesPerRegion),
+                topology,
                 ShardSettings.DEFAULT,
                 new SegmentStoreSettings(32_768, 4_096, 512, 16_384, 4, 1 << 20),
                 SimulatedDisk.Settings.DEFAULT,
@@ -113,12 +118,17 @@ final class ScaleSimulation {
                 0,
                 0,
                 false,
-                new Scenario.Load(CUSTOMER_COUNT, 16, 100, 200, 0.02, 3, 1_000, 0.2, 0),
+                load,
                 new MembershipPlan(
-                        (int) CatalogAgent.TICK_MILLIS, BalancerSettings.DEFAULT, List.of(), List.of(), 0, 3_000));
+                        (int) CatalogAgent.TICK_MILLIS,
+                        BalancerSettings.DEFAULT,
+                        List.of(),
+                        spareJurisdictions,
+                        0,
+                        3_000));
     }
 
-    private static Topology createTopology(int nodesPerRegion) {
+    static Topology createTopology(int nodesPerRegion, int partitionCount) {
         List<Topology.Jurisdiction> jurisdictions = new ArrayList<>();
         for (String jurisdiction : Scenario.JURISDICTIONS) {
             List<Topology.Region> regions = new ArrayList<>();
@@ -134,6 +144,6 @@ final class ScaleSimulation {
             }
             jurisdictions.add(new Topology.Jurisdiction(jurisdiction, regions));
         }
-        return new Topology("simulation", PARTITIONS_PER_NODE * nodesPerRegion, 1, jurisdictions, List.of());
+        return new Topology("simulation", partitionCount, 1, jurisdictions, List.of());
     }
 }

@@ -12,7 +12,9 @@ class ScaleSimulationTest {
         ScaleSimulation.Report report = ScaleSimulation.runCluster(nodeCount / 9);
 
         assertThat(report.counters().get("shard.moves_done")).isPositive();
-        assertThat(report.shardTraffic().maxPeerCount()).isEqualTo(2);
+        // A node has two peers, and two more for each replica that the balancer has moved to it.
+        assertThat(report.shardTraffic().meanPeerCount()).isBetween(2.0, 2.5);
+        assertThat(report.shardTraffic().maxPeerCount()).isLessThanOrEqualTo(8);
         // Each peer gets 20 heartbeats and 20 replies per second. The catalog's replicas also exchange its entries.
         assertThat(report.shardTraffic().meanMessagesPerSecond()).isBetween(70.0, 100.0);
         assertThat(report.catalogTraffic().meanMessagesPerSecond()).isBetween(0.5, 4.0);
