@@ -7,7 +7,6 @@ package io.domicile.core.host;
  * @param checkpointBytes log size, or size of unsaved changes, that starts a checkpoint
  * @param retainedLogBytes applied entries kept in memory for followers that are behind
  * @param chunkBytes size of one message of replication, catch-up or a move
- * @param cachedCustomers decoded customer headers kept in memory
  * @param maxPendingRequests waiting and uncommitted requests above which new ones are shed
  * @param homeFollowMillis how long all requests must come from one other region before the home moves there
  */
@@ -16,10 +15,9 @@ public record ShardSettings(
         long checkpointBytes,
         long retainedLogBytes,
         int chunkBytes,
-        int cachedCustomers,
         int maxPendingRequests,
         long idempotencyRetentionMillis,
         long homeFollowMillis) {
     public static final ShardSettings DEFAULT =
-            new ShardSettings(600, 64 << 20, 64 << 20, 512 << 10, 200_000, 20_000, 24 * 3_600_000L, 30_000);
+            new ShardSettings(600, 64 << 20, 64 << 20, 512 << 10, 20_000, 24 * 3_600_000L, 30_000);
 }

@@ -18,8 +18,6 @@ import java.util.function.Predicate;
 /** The applied state of a shard's customers. Every change goes through here, so that copies in progress see it. */
 public final class Customers {
     private final RecordStore store;
-    private final int cacheCapacity;
-    private final LinkedHashMap<Digest, CustomerHeader> headerCache = new LinkedHashMap<>();
     private final Map<Digest, List<Export>> exports = new HashMap<>();
     private final Map<Digest, OpenImport> imports = new HashMap<>();
 
@@ -27,7 +25,6 @@ public final class Customers {
 
     public Customers(ShardContext context) {
         store = context.getHost().store();
-        cacheCapacity = context.getSettings().cachedCustomers();
     }
 
     public static boolean isResident(CustomerHeader header) {
@@ -46,11 +43,7 @@ public final class Customers {
 
     /** Returns the header; for an unknown customer, one with sequence 0 that names the initial owner. The catalog always exists. */
     public CustomerHeader getHeader(Digest digest) {
-        CustomerHeader header = headerCache.get(digest);
-        if (header != null) {
-            return header;
-        }
-        header = store.getHeader(digest);
+        CustomerHeader header = store.getHeader(digest);
         if (header == null) {
             Placement.Builder placement = Placement.newBuilder().setHome(digest.getInitialHome());
             if (digest.isCatalog()) {
@@ -58,7 +51,6 @@ public final class Customers {
             }
             return CustomerHeader.newBuilder().setPlacement(placement).build();
         }
-        cacheHeader(digest, header);
         return header;
     }
 
@@ -108,7 +100,6 @@ public final class Customers {
         }
         invalidateExports(digest);
         open.records().install(header);
-        cacheHeader(digest, header);
     }
 
     void apply(Digest digest, CustomerHeader header, Change change) {
@@ -124,24 +115,16 @@ public final class Customers {
             }
         }
         store.apply(digest, header, change.getClear(), change.getMutationsList());
-        cacheHeader(digest, header);
     }
 
     void removeRange(Digest first, Digest last) {
         Predicate<Digest> inRange = digest -> digest.compareTo(first) >= 0 && digest.compareTo(last) <= 0;
         exports.keySet().stream().filter(inRange).sorted().toList().forEach(this::invalidateExports);
         imports.keySet().stream().filter(inRange).sorted().toList().forEach(this::discardImport);
-        headerCache.keySet().removeIf(inRange);
         store.removeCustomers(first, last);
     }
 
     private void invalidateExports(Digest digest) {
         List.copyOf(exports.getOrDefault(digest, List.of())).forEach(Export::close);
-    }
-
-    private void cacheHeader(Digest digest, CustomerHeader header) {
-        if (headerCache.put(digest, header) == null && headerCache.size() > cacheCapacity) {
-            headerCache.pollFirstEntry();
-        }
     }
 }

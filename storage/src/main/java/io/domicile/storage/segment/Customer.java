@@ -1,5 +1,6 @@
 package io.domicile.storage.segment;
 
+import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.Digest;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,10 @@ final class Customer {
 
     long sequence;
     int generation;
+
+    /** The newest header while the {@link HeaderCache} keeps it. It is stale unless {@link #present}. */
+    @Nullable
+    CustomerHeader cachedHeader;
 
     @Nullable
     Changes pending;

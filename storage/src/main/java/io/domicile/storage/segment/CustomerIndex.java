@@ -7,11 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The customers in digest order, as a B+ tree of two levels. Unlike a hash table it supports range listing and never
- * pauses to rehash, and it costs about 17 bytes per customer.
+ * pauses to rehash, and it costs about 17 bytes per customer. A direct-mapped cache spares most lookups the search.
  */
 final class CustomerIndex {
     private static final int LEAF_CAPACITY = 256;
     private static final int INITIAL_CAPACITY = 8;
+    private static final int CACHE_SLOTS_PER_LEAF = 4 * LEAF_CAPACITY;
+    private static final int MAX_CACHE_SLOTS = 1 << 20;
 
     /** Sorted customers, with a copy of each digest's high half so that a search touches one array. */
     private static final class Node {
@@ -59,20 +61,34 @@ final class CustomerIndex {
 
     private Node[] leaves = {new Node()};
 
+    /** The last customer found for each value of the digest's lowest bits. Entries never leave the index. */
+    private @Nullable Customer[] cache = new Customer[INITIAL_CAPACITY];
+
     @Nullable
     Customer find(Digest digest) {
+        int slot = (int) digest.low() & (cache.length - 1);
+        Customer cached = cache[slot];
+        if (cached != null && cached.digestLow == digest.low() && cached.digestHigh == digest.high()) {
+            return cached;
+        }
         Node leaf = leaves[separators.countAtMost(digest.high(), digest.low())];
         int index = leaf.countAtMost(digest.high(), digest.low()) - 1;
-        return leaf.matchesAt(index, digest.high(), digest.low()) ? leaf.customers[index] : null;
+        if (!leaf.matchesAt(index, digest.high(), digest.low())) {
+            return null;
+        }
+        cache[slot] = leaf.customers[index];
+        return leaf.customers[index];
     }
 
     Customer findOrAdd(Digest digest) {
+        Customer customer = find(digest);
+        return customer != null ? customer : addCustomer(digest);
+    }
+
+    private Customer addCustomer(Digest digest) {
         int leafIndex = separators.countAtMost(digest.high(), digest.low());
         Node leaf = leaves[leafIndex];
         int index = leaf.countAtMost(digest.high(), digest.low());
-        if (leaf.matchesAt(index - 1, digest.high(), digest.low())) {
-            return leaf.customers[index - 1];
-        }
         Customer customer = new Customer(digest.high(), digest.low());
         leaf.insertAt(index, customer);
         if (leaf.size == LEAF_CAPACITY) {
@@ -108,6 +124,7 @@ final class CustomerIndex {
         int leafCount = separators.size + 1;
         if (leafCount == leaves.length) {
             leaves = Arrays.copyOf(leaves, 2 * leafCount);
+            cache = new Customer[Math.min(MAX_CACHE_SLOTS, CACHE_SLOTS_PER_LEAF * leafCount)];
         }
         System.arraycopy(leaves, leafIndex + 1, leaves, leafIndex + 2, leafCount - leafIndex - 1);
         leaves[leafIndex + 1] = right;

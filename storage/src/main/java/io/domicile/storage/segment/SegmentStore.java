@@ -1,5 +1,6 @@
 package io.domicile.storage.segment;
 
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -27,6 +28,7 @@ public final class SegmentStore implements RecordStore {
     private final Storage storage;
     private final DamageMarker damageMarker;
     private final CustomerIndex index;
+    private final HeaderCache headerCache;
     private final ChangeBuffer buffer;
     private final NavigableSet<Digest> unfinishedMoves;
     private final Set<Changes> openImports = new LinkedHashSet<>();
@@ -42,6 +44,7 @@ public final class SegmentStore implements RecordStore {
         damaged = damageMarker.isPresent();
         storage = recovered.storage();
         index = recovered.index();
+        headerCache = new HeaderCache(storage.settings());
         buffer = recovered.buffer();
         unfinishedMoves = recovered.unfinishedMoves();
         spiller = new Spiller(storage, buffer);
@@ -81,10 +84,15 @@ public final class SegmentStore implements RecordStore {
         if (customer == null || !customer.present) {
             return null;
         }
-        Changes changes = customer.getNewestLayer();
-        return changes != null
-                ? changes.header
-                : storage.files().readDescriptor(customer.descriptor).header();
+        CustomerHeader header = customer.cachedHeader;
+        if (header == null) {
+            Changes changes = customer.getNewestLayer();
+            header = changes != null
+                    ? changes.header
+                    : storage.files().readDescriptor(customer.descriptor).header();
+            headerCache.putHeader(customer, Objects.requireNonNull(header));
+        }
+        return header;
     }
 
     @Override
@@ -232,6 +240,7 @@ public final class SegmentStore implements RecordStore {
             buffer.queueErasure(customer);
         }
         changes.header = header;
+        headerCache.putHeader(customer, header);
         customer.present = true;
         customer.sequence = header.getSequence();
         customer.generation = header.getGeneration();

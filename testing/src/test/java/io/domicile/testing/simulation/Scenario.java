@@ -58,7 +58,6 @@ record Scenario(
                 drawLogUniform(random, 2_000, 100_000),
                 drawLogUniform(random, 100, 100_000),
                 drawLogUniform(random, 400, 16_000),
-                drawLogUniform(random, 1, 16),
                 drawChance(random, 0.2) ? random.nextInt(2, 8) : 1_000,
                 ShardSettings.DEFAULT.idempotencyRetentionMillis(),
                 drawChance(random, 0.3) ? drawLogUniform(random, 20, 1_000) : ShardSettings.DEFAULT.homeFollowMillis());
