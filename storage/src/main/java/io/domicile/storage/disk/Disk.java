@@ -24,6 +24,11 @@ public interface Disk {
     /** Opens an existing file for access through the page cache. */
     DiskFile openFile(String name);
 
+    /** Does the same as {@link #openFile}, for a file that will get many small reads at random offsets. */
+    default DiskFile openFileForRandomReads(String name) {
+        return openFile(name);
+    }
+
     /**
      * Opens an existing file for access that bypasses the page cache. Offsets and lengths must be multiples of the file
      * system's block size.

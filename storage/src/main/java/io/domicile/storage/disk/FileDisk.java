@@ -119,6 +119,17 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public DiskFile openFileForRandomReads(String name) {
+        Path path = directory.resolve(name);
+        try {
+            FileChannel channel = FileChannel.open(path, READ, WRITE);
+            return MappedFile.mapFile(new ChannelFile(path, channel), channel);
+        } catch (IOException e) {
+            throw describeFailure("map", path, e);
+        }
+    }
+
+    @Override
     public DiskFile openDirectFile(String name) {
         return new DirectFile(openChannel(name, READ, WRITE, DIRECT));
     }

@@ -79,7 +79,7 @@ final class SegmentFiles implements AutoCloseable {
     }
 
     DiskFile openFile(int slot, long segmentId) {
-        DiskFile file = disk.openFile(getFileName(slot));
+        DiskFile file = disk.openFileForRandomReads(getFileName(slot));
         handles.put(slot, new Handle(file, segmentId));
         occupiedSlots.set(slot);
         return file;
