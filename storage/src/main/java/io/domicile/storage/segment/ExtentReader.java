@@ -5,7 +5,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and verifies extents for one thread, with an LRU cache of their metadata.
+ * Reads and verifies extents for one thread, with a FIFO cache of their metadata.
  *
  * <p>Blocks are cached only as part of an extent of at most one block's size. Other blocks are left to the page cache,
  * so that they die young and cost the garbage collector nothing.
@@ -18,7 +18,8 @@ final class ExtentReader {
 
     private final SegmentFiles files;
     private final SegmentStoreSettings settings;
-    private final Long2ObjectLinkedOpenHashMap<Extent> cache = new Long2ObjectLinkedOpenHashMap<>();
+    /** A hit does not reorder the entries: that would cost more CPU cache misses than the lookup itself. */
+    private final Long2ObjectLinkedOpenHashMap<byte[]> cache = new Long2ObjectLinkedOpenHashMap<>();
     private long cachedBytes;
 
     ExtentReader(SegmentFiles files, SegmentStoreSettings settings) {
@@ -62,16 +63,16 @@ final class ExtentReader {
     }
 
     Extent getExtent(long address) {
-        Extent extent = cache.getAndMoveToLast(address);
-        if (extent == null) {
-            extent = loadExtent(address);
-            cache.put(address, extent);
-            cachedBytes += getWeightBytes(extent);
+        byte[] bytes = cache.get(address);
+        if (bytes == null) {
+            bytes = loadExtent(address).getLoadedBytes();
+            cache.put(address, bytes);
+            cachedBytes += getWeightBytes(bytes);
             while (cachedBytes > settings.cacheBytes()) {
                 cachedBytes -= getWeightBytes(cache.removeFirst());
             }
         }
-        return extent;
+        return new Extent(bytes);
     }
 
     Block readBlock(long address, Extent extent, int blockIndex) {
@@ -90,9 +91,9 @@ final class ExtentReader {
     /** Forgets extents, which must happen before their bytes are erased or their addresses reused. */
     void evictExtents(long[] addresses) {
         for (long address : addresses) {
-            Extent extent = cache.remove(address);
-            if (extent != null) {
-                cachedBytes -= getWeightBytes(extent);
+            byte[] bytes = cache.remove(address);
+            if (bytes != null) {
+                cachedBytes -= getWeightBytes(bytes);
             }
         }
     }
@@ -120,7 +121,7 @@ final class ExtentReader {
         return extent;
     }
 
-    private static int getWeightBytes(Extent extent) {
-        return extent.getLoadedBytes().length + CACHE_ENTRY_OVERHEAD_BYTES;
+    private static int getWeightBytes(byte[] loadedBytes) {
+        return loadedBytes.length + CACHE_ENTRY_OVERHEAD_BYTES;
     }
 }

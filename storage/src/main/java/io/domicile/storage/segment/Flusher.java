@@ -10,7 +10,7 @@ import java.util.Objects;
 /** Turns the pending changes of customers into one new run and descriptor each, merging small older runs into it. */
 final class Flusher {
     /** Below this many blocks, the size ratio alone bounds what overwrites leave in a customer's oldest run. */
-    private static final int LARGE_RUN_BLOCKS = 8;
+    private static final int LARGE_RUN_BLOCKS = 32;
 
     private final Storage storage;
     private final ChangeBuffer buffer;

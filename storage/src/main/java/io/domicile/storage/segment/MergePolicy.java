@@ -33,8 +33,8 @@ final class MergePolicy {
             if (newerBytes + runBytes > maxInputBytes) {
                 break;
             }
-            // Rewriting half a block is cheaper than searching one more run on every read.
-            boolean small = runBytes <= Math.max(SIZE_RATIO * newerBytes, settings.blockBytes() / 2);
+            // Rewriting two blocks is cheaper than searching one more run on every read.
+            boolean small = runBytes <= Math.max(SIZE_RATIO * newerBytes, 2L * settings.blockBytes());
             boolean shadowed = runStart == 0 && SHADOWED_DIVISOR * shadowedBytes >= runBytes;
             if (newerBytes > 0 && (small || shadowed)) {
                 selectedIndex = runStart;
