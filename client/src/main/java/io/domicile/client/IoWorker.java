@@ -1,5 +1,6 @@
 package io.domicile.client;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.domicile.client.internal.Call;
 import io.domicile.client.internal.ClientCore;
 import io.domicile.client.internal.ClientNetwork;
@@ -43,6 +44,14 @@ final class IoWorker implements ClientNetwork {
     /** Bounds the work between two polls of the sockets. */
     private static final int MAX_CALLS_PER_TASK = 1024;
 
+    /**
+     * With this many calls outstanding, flushes are {@link #BATCH_INTERVAL_MICROS} apart. A wake-up and a frame cost
+     * both ends more CPU time than several requests do. With fewer calls, each is sent at once.
+     */
+    private static final int MIN_CALLS_FOR_BATCH_INTERVAL = 32;
+
+    private static final long BATCH_INTERVAL_MICROS = 250;
+
     private final EventLoop loop;
     private final SharedTopology topology;
     private final Connector connector;
@@ -50,13 +59,17 @@ final class IoWorker implements ClientNetwork {
     private final ClientCore core;
     private final Future<?> ticker;
     private final Queue<Call> inbox = new ConcurrentLinkedQueue<>();
-
-    /** Whoever raises it from 0 must drain the inbox until it is 0 again. */
     private final AtomicInteger inboxSize = new AtomicInteger();
+
+    /** While it is set, {@link #flushBatch} will run, so new calls and responses need not wake the loop. */
+    private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
 
     private final Map<ShardAddress, Connection> connections = new HashMap<>();
     private final Set<Integer> nodesReportedDown = new HashSet<>();
-    private boolean isFlushScheduled;
+
+    /** The core has handled an event since the last flush. */
+    private boolean hasEvents;
+
     private boolean isClosed;
 
     IoWorker(EventLoop loop, SharedTopology topology, String region, ClientSettings settings, Connector connector) {
@@ -81,10 +94,9 @@ final class IoWorker implements ClientNetwork {
                     "the client's I/O thread has " + maxInboxSize + " requests to start"));
             return;
         }
+        inboxSize.incrementAndGet();
         inbox.add(call);
-        if (inboxSize.getAndIncrement() == 0) {
-            scheduleDrain();
-        }
+        scheduleFlush();
     }
 
     /** Fails all calls and closes all connections. Any thread may call this. */
@@ -95,6 +107,8 @@ final class IoWorker implements ClientNetwork {
             core.close();
             connections.values().forEach(Connection::close);
             connections.clear();
+            // A flush that waits for its interval would be canceled when the loop shuts down.
+            flushBatch();
         });
     }
 
@@ -144,42 +158,52 @@ final class IoWorker implements ClientNetwork {
         core.flush();
     }
 
-    private void scheduleDrain() {
-        try {
-            loop.execute(this::drainInbox);
-        } catch (RejectedExecutionException loopIsShutDown) {
-            while (takeCalls(call -> call.reject(ClientCore.CLOSED))) {
-                Thread.onSpinWait();
-            }
-        }
-    }
-
-    private void drainInbox() {
-        boolean hasMore = takeCalls(core::submit);
-        core.flush();
-        if (hasMore) {
-            scheduleDrain();
-        }
-    }
-
-    /** Returns whether the inbox has further calls, which the caller must take too. */
-    private boolean takeCalls(Consumer<Call> consumer) {
-        int count = Math.min(inboxSize.get(), MAX_CALLS_PER_TASK);
-        for (int index = 0; index < count; index++) {
-            consumer.accept(inbox.remove());
-        }
-        return inboxSize.addAndGet(-count) > 0;
-    }
-
     /** Flushes after the loop has handled all ready sockets, so that their follow-up requests share frames. */
+    private void flushAfterEvent() {
+        hasEvents = true;
+        scheduleFlush();
+    }
+
     private void scheduleFlush() {
-        if (!isFlushScheduled && !isClosed) {
-            isFlushScheduled = true;
-            loop.execute(() -> {
-                isFlushScheduled = false;
-                core.flush();
-            });
+        if (isFlushScheduled.get() || isFlushScheduled.getAndSet(true)) {
+            return;
         }
+        try {
+            loop.execute(this::flushBatch);
+        } catch (RejectedExecutionException loopIsShutDown) {
+            isFlushScheduled.set(false);
+            takeCalls(Integer.MAX_VALUE, call -> call.reject(ClientCore.CLOSED));
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The task is this method, which has no result.
+    private void flushBatch() {
+        int callCount = takeCalls(MAX_CALLS_PER_TASK, core::submit);
+        boolean isPartialBatch = (callCount > 0 || hasEvents) && callCount < MAX_CALLS_PER_TASK;
+        hasEvents = false;
+        core.flush();
+        if (isPartialBatch && core.getOutstandingCount() >= MIN_CALLS_FOR_BATCH_INTERVAL) {
+            loop.schedule(this::flushBatch, BATCH_INTERVAL_MICROS, TimeUnit.MICROSECONDS);
+            return;
+        }
+        isFlushScheduled.set(false);
+        if (hasEvents || !inbox.isEmpty()) {
+            scheduleFlush();
+        }
+    }
+
+    /** Passes at most {@code maxCount} calls from the inbox to {@code consumer}, and returns their number. */
+    private int takeCalls(int maxCount, Consumer<Call> consumer) {
+        int count = 0;
+        for (; count < maxCount; count++) {
+            Call call = inbox.poll();
+            if (call == null) {
+                break;
+            }
+            consumer.accept(call);
+        }
+        inboxSize.addAndGet(-count);
+        return count;
     }
 
     private ConnectionListener openConnection(ShardAddress address, Connection connection) {
@@ -189,7 +213,7 @@ final class IoWorker implements ClientNetwork {
             connections.put(address, connection);
             nodesReportedDown.remove(address.nodeId());
             core.handleConnect(address);
-            scheduleFlush();
+            flushAfterEvent();
         }
         return new ResponseListener(address, connection);
     }
@@ -205,7 +229,7 @@ final class IoWorker implements ClientNetwork {
                     cause.toString());
         }
         core.handleDisconnect(address);
-        scheduleFlush();
+        flushAfterEvent();
     }
 
     private final class ResponseListener implements ConnectionListener {
@@ -228,13 +252,13 @@ final class IoWorker implements ClientNetwork {
         public void finishRead() {
             if (isCurrent()) {
                 core.handleReceivedBytes(address);
-                scheduleFlush();
+                flushAfterEvent();
             }
         }
 
         @Override
         public void resumeWriting() {
-            scheduleFlush();
+            flushAfterEvent();
         }
 
         @Override
