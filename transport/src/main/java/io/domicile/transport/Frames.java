@@ -35,17 +35,8 @@ public final class Frames {
     }
 
     static ByteBuf encodeFrame(ByteBufAllocator allocator, MessageLite message) {
-        int size = message.getSerializedSize();
-        ByteBuf frame = allocateFrame(allocator, size);
-        try {
-            CodedOutputStream output = CodedOutputStream.newInstance(frame.nioBuffer(HEADER_BYTES, size));
-            message.writeTo(output);
-            output.flush();
-        } catch (IOException e) {
-            frame.release();
-            throw new UncheckedIOException("a message exceeded its computed size of " + size + " bytes", e);
-        }
-        return frame;
+        // Protobuf encodes into an array much faster than into a direct buffer, even with the additional copy.
+        return encodeFrame(allocator, message.toByteString());
     }
 
     static ByteBuf encodeFrame(ByteBufAllocator allocator, ByteString bytes) {
