@@ -1,6 +1,5 @@
 package io.domicile.client;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.domicile.client.internal.Call;
 import io.domicile.client.internal.ClientCore;
 import io.domicile.client.internal.ClientNetwork;
@@ -31,6 +30,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

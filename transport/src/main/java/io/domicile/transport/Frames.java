@@ -1,7 +1,6 @@
 package io.domicile.transport;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -10,8 +9,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 
 /** The framing of every connection: a 32-bit big-endian length, then at most {@link Limits#MAX_FRAME_BYTES}. */
 public final class Frames {

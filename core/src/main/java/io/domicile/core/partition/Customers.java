@@ -10,7 +10,6 @@ import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;

@@ -1,7 +1,7 @@
 package io.domicile.storage.segment;
 
-import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -20,6 +20,7 @@ final class ExtentReader {
     private final SegmentStoreSettings settings;
     /** A hit does not reorder the entries: that would cost more CPU cache misses than the lookup itself. */
     private final Long2ObjectLinkedOpenHashMap<byte[]> cache = new Long2ObjectLinkedOpenHashMap<>();
+
     private long cachedBytes;
 
     ExtentReader(SegmentFiles files, SegmentStoreSettings settings) {
