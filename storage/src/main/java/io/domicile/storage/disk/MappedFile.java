@@ -44,6 +44,7 @@ final class MappedFile implements DiskFile {
     }
 
     /** Maps the present size of {@code channel}. Returns {@code file} itself if the process has too many mappings. */
+    @SuppressWarnings("MustBeClosedChecker") // The returned file closes the arena.
     static DiskFile mapFile(DiskFile file, FileChannel channel) throws IOException {
         if (!MAPPING_PERMITS.tryAcquire()) {
             return file;
