@@ -15,6 +15,7 @@ import io.domicile.storage.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -160,6 +161,11 @@ final class RecordedWorkload {
     }
 
     private static String getMarker(Digest digest, int generation) {
-        return "<" + digest.low() + ":" + generation + ">";
+        return "<" + encodeWithParity((int) digest.low()) + ":" + encodeWithParity(generation) + ">";
+    }
+
+    /** Encodes a {@code value} below 32 so that no single bit flip turns one marker into another. */
+    private static char encodeWithParity(int value) {
+        return (char) ('@' + 2 * Objects.checkIndex(value, 32) + Integer.bitCount(value) % 2);
     }
 }
