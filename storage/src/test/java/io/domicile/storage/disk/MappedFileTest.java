@@ -1,0 +1,63 @@
+package io.domicile.storage.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MappedFileTest {
+    private static final int FILE_BYTES = 64 << 10;
+
+    private DiskFile file;
+
+    @BeforeEach
+    void openFile(@TempDir Path directory) {
+        Disk disk = new FileDisk(directory, Runnable::run, Throwable::printStackTrace);
+        disk.allocateFile("data", FILE_BYTES);
+        file = disk.openFileForRandomReads("data");
+    }
+
+    @AfterEach
+    void closeFile() {
+        file.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4096, 4097, 20_000})
+    void readSeesLaterWritesAndErasures(int byteCount) {
+        int offset = FILE_BYTES - byteCount;
+        byte[] expected = new byte[byteCount];
+        assertThat(readBytes(offset, byteCount)).isEqualTo(expected);
+
+        new SplittableRandom(byteCount).nextBytes(expected);
+        file.write(offset, ByteBuffer.wrap(expected));
+        assertThat(readBytes(offset, byteCount)).isEqualTo(expected);
+
+        file.writeZeros(offset, byteCount);
+        assertThat(readBytes(offset, byteCount)).containsOnly(0);
+    }
+
+    @Test
+    void readPastEndOfFileFails() {
+        assertThatThrownBy(() -> readBytes(FILE_BYTES - 1, 2))
+                .isInstanceOf(UncheckedIOException.class)
+                .hasMessageContaining("past the end");
+    }
+
+    private byte[] readBytes(int offset, int byteCount) {
+        ByteBuffer target = ByteBuffer.allocate(3 + byteCount).position(3);
+        file.read(offset, target);
+        assertThat(target.remaining()).isZero();
+        return Arrays.copyOfRange(target.array(), 3, 3 + byteCount);
+    }
+}
