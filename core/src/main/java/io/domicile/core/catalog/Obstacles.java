@@ -34,7 +34,7 @@ public final class Obstacles {
                 obstacles.add(
                         view.isLive(target.id())
                                 ? "replicas to be copied to node " + target.name()
-                                : "target node " + target.name() + ", which is not reporting");
+                                : "target node " + target.name() + ", which is not reporting, or a further node in region " + location.getRegion().name());
             } else if (!hasLegalTarget(draft, location, partition, view)) {
                 obstacles.add("another running, active node in region "
                         + location.getRegion().name() + ", because a replica never leaves its region");
@@ -55,8 +55,6 @@ public final class Obstacles {
         return location.getRegion().nodes().stream()
                 .anyMatch(other -> other.state() == NodeState.ACTIVE
                         && view.isLive(other.id())
-                        && other.id()
-                                != draft.getNewest(partition, location.regionIndex())
-                                        .nodeId());
+                        && !draft.isListed(partition, other.id()));
     }
 }
