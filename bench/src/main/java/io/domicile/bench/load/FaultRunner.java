@@ -5,6 +5,7 @@ import io.domicile.bench.FaultAction;
 import io.domicile.bench.ProgressListener;
 import io.domicile.bench.report.BenchReport;
 import io.domicile.bench.workload.Workload;
+import io.domicile.client.DomicileClient;
 import io.domicile.client.ShardReport;
 import io.domicile.protocol.Topology;
 import java.io.IOException;
@@ -222,7 +223,10 @@ final class FaultRunner {
     }
 
     private CompletableFuture<List<ShardReport>> requestReports(int jurisdiction) {
-        return context.clients().getLiveAdminClient(jurisdiction, 0).getShardReports();
+        DomicileClient client = context.clients().getLiveAdminClient(jurisdiction, 0);
+        // A client learns of a removal only from a redirect, and would report the removed node as unreachable.
+        client.updateTopology(cluster.getTopology());
+        return client.getShardReports();
     }
 
     private List<CompletableFuture<List<ShardReport>>> requestAllReports() {

@@ -34,7 +34,12 @@ public final class CertCommand {
     private record Renewals(List<CertificateRenewer.Renewal> certificates) {}
 
     static class AuthorityOptions {
-        @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The cluster directory.")
+        @Option(
+                names = "--dir",
+                required = true,
+                paramLabel = "DIR",
+                defaultValue = "${env:DOMICILE_DIR}",
+                description = "The cluster directory. [DOMICILE_DIR]")
         Path root;
 
         @Option(

@@ -19,12 +19,7 @@ public final class Obstacles {
         MapDraft draft = new MapDraft(topology, location.jurisdiction());
         List<Integer> partitions = topology.listPartitions(node.id());
         if (partitions.isEmpty()) {
-            return !view.isHolder(node.id())
-                    ? List.of()
-                    : List.of(
-                            view.isLive(node.id())
-                                    ? "the node to confirm that it has erased its former replicas"
-                                    : "the node to return and erase its former replicas, or its disk to be retired");
+            return view.isHolder(node.id()) ? List.of(describeErasure(node, view)) : List.of();
         }
         Set<String> obstacles = new LinkedHashSet<>();
         for (int partition : partitions) {
@@ -34,7 +29,9 @@ public final class Obstacles {
                 obstacles.add(
                         view.isLive(target.id())
                                 ? "replicas to be copied to node " + target.name()
-                                : "target node " + target.name() + ", which is not reporting, or a further node in region " + location.getRegion().name());
+                                : "target node " + target.name()
+                                        + ", which is not reporting, or a further node in region "
+                                        + location.getRegion().name());
             } else if (!hasLegalTarget(draft, location, partition, view)) {
                 obstacles.add("another running, active node in region "
                         + location.getRegion().name() + ", because a replica never leaves its region");
@@ -49,6 +46,15 @@ public final class Obstacles {
             }
         }
         return obstacles.isEmpty() ? List.of("the balancer to start the next moves") : List.copyOf(obstacles);
+    }
+
+    private static String describeErasure(Node node, ClusterView view) {
+        if (node.state() == NodeState.REMOVED) {
+            return "its disk to be retired";
+        }
+        return view.isLive(node.id())
+                ? "the node to confirm that it has erased its former replicas"
+                : "the node to return and erase its former replicas, or its disk to be retired";
     }
 
     private static boolean hasLegalTarget(MapDraft draft, Location location, int partition, ClusterView view) {

@@ -2,13 +2,12 @@ package io.domicile.testing.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.UncheckedIOException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.domicile.client.BlockingClient;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.Operation;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +31,8 @@ class MembershipIT {
             CUSTOMER_IDS.forEach(customerId -> blocking.createCustomer(customerId, "eu-1"));
             AtomicBoolean isStopped = new AtomicBoolean();
             CompletableFuture<Long> roundCount = CompletableFuture.supplyAsync(
-                    () -> incrementCounters(blocking, isStopped), task -> Thread.ofPlatform().start(task));
+                    () -> incrementCounters(blocking, isStopped),
+                    task -> Thread.ofPlatform().start(task));
             try {
                 replaceOriginalNode();
             } finally {
@@ -57,7 +57,8 @@ class MembershipIT {
         runOperatorCommand("node", "drain", "eu-1-0", "--cancel").requireSuccess();
 
         CLUSTER.runLocal("add-node", "eu-1");
-        ClusterExtension.waitUntil("eu-1-1 votes in some partitions", () -> readReplicaCount("eu-1-1") >= partitionCount / 3);
+        ClusterExtension.waitUntil(
+                "eu-1-1 votes in some partitions", () -> readReplicaCount("eu-1-1") >= partitionCount / 3);
         assertThat(runOperatorCommand("node", "remove", "eu-1-0").stderr()).contains("drain it first");
 
         runOperatorCommand("node", "drain", "eu-1-0", "--wait").requireSuccess();
@@ -65,7 +66,8 @@ class MembershipIT {
         runOperatorCommand("node", "remove", "eu-1-0").requireSuccess();
         assertThat(runOperatorCommand("disk", "list").requireSuccess().stdout())
                 .as("the disks that may hold data")
-                .contains("eu-1-1").doesNotContain("eu-1-0");
+                .contains("eu-1-1")
+                .doesNotContain("eu-1-0");
     }
 
     /** Returns how often it incremented each counter. Any failed request fails the test. */
@@ -92,7 +94,8 @@ class MembershipIT {
 
     private static CommandResult runOperatorCommand(String... arguments) {
         List<String> command = new ArrayList<>(List.of(arguments));
-        command.addAll(List.of("--region", "eu-3", "--dir", readStatus().required("directory").asText()));
+        command.addAll(List.of(
+                "--region", "eu-3", "--dir", readStatus().required("directory").asText()));
         return CommandResult.runDomicile(command.toArray(String[]::new));
     }
 
