@@ -266,7 +266,7 @@ paths:
   /readyz:
     get:
       operationId: get_readiness
-      summary: Check that every replica is caught up and knows a leader
+      summary: Check that the node is caught up and leads its home groups
       responses:
         "200": {$ref: "#/components/responses/Probe"}
         "503": {$ref: "#/components/responses/Error503"}

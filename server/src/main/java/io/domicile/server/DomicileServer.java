@@ -208,6 +208,7 @@ public final class DomicileServer implements AutoCloseable {
 
     private void startServices() throws IOException {
         monitor = new NodeMonitor(
+                setup.location.regionIndex(),
                 shards.stream()
                         .<Supplier<CompletableFuture<ShardStatus>>>map(shard -> shard::requestStatus)
                         .toList(),

@@ -9,9 +9,9 @@ import io.domicile.cli.console.Table;
 import io.domicile.cli.deploy.ClusterDirectory;
 import io.domicile.protocol.Json;
 import io.domicile.server.pki.InvalidReceiptException;
-import io.domicile.server.pki.PemFiles;
 import io.domicile.server.pki.ReceiptJson;
 import io.domicile.server.pki.Receipts;
+import io.domicile.transport.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -84,7 +84,7 @@ public final class ReceiptCommand {
         try {
             receipt = Receipts.parseJson(extractReceipt(console.readInput(file, MAX_RECEIPT_BYTES)));
             Receipts.verifyReceipt(
-                    receipt, PemFiles.readCertificate(authority.getCertificateFile(receipt.sourceJurisdiction())));
+                    receipt, Credentials.readCertificates(authority.getCertificateFile(receipt.sourceJurisdiction())));
         } catch (InvalidReceiptException e) {
             throw new CommandException(INVALID_RECEIPT, String.valueOf(e.getMessage()), e);
         }

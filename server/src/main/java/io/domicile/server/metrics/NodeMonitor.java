@@ -14,16 +14,19 @@ public final class NodeMonitor {
     private static final long STATUS_TIMEOUT_MILLIS = 1_000;
 
     private final List<Supplier<CompletableFuture<ShardStatus>>> shards;
+    private final int regionIndex;
     private final Executor executor;
     private volatile boolean stopping;
 
     /**
      * Creates a monitor.
      *
+     * @param regionIndex the index of the node's region in its jurisdiction
      * @param shards each requests the status of one shard from its thread
      * @param executor completes the returned futures, so that callbacks never run on a shard's thread
      */
-    public NodeMonitor(List<Supplier<CompletableFuture<ShardStatus>>> shards, Executor executor) {
+    public NodeMonitor(int regionIndex, List<Supplier<CompletableFuture<ShardStatus>>> shards, Executor executor) {
+        this.regionIndex = regionIndex;
         this.shards = List.copyOf(shards);
         this.executor = executor;
     }
@@ -49,7 +52,7 @@ public final class NodeMonitor {
         return collectStatuses().thenApply(NodeMonitor::findStalledShard);
     }
 
-    /** Returns why the node should get no traffic, or empty. */
+    /** Returns why the node should get no traffic and no other node should restart, or empty. */
     public CompletableFuture<Optional<String>> checkReadiness() {
         return collectStatuses()
                 .thenApply(statuses -> stopping
@@ -64,7 +67,7 @@ public final class NodeMonitor {
                 : Optional.of("shard " + index + " did not respond within " + STATUS_TIMEOUT_MILLIS + " ms");
     }
 
-    private static Optional<String> findUnreadyGroups(List<Optional<ShardStatus>> statuses) {
+    private Optional<String> findUnreadyGroups(List<Optional<ShardStatus>> statuses) {
         List<GroupStatus> groups = statuses.stream()
                 .flatMap(Optional::stream)
                 .flatMap(status -> status.getGroupsList().stream())
@@ -72,9 +75,16 @@ public final class NodeMonitor {
         long unreadyCount = groups.stream()
                 .filter(group -> group.getRecovering() || !group.hasLeaderRegion() || !group.getCaughtUp())
                 .count();
-        return unreadyCount == 0
+        if (unreadyCount > 0) {
+            return Optional.of(
+                    unreadyCount + " of " + groups.size() + " groups are recovering, behind or without a leader");
+        }
+        // Otherwise the next node to stop would hand over its own groups and these at once, to code that is still cold.
+        long awayCount = groups.stream()
+                .filter(group -> group.getHome() == regionIndex && group.getLeaderRegion() != regionIndex)
+                .count();
+        return awayCount == 0
                 ? Optional.empty()
-                : Optional.of(
-                        unreadyCount + " of " + groups.size() + " groups are recovering, behind or without a leader");
+                : Optional.of(awayCount + " groups whose home is this region are still led from another");
     }
 }

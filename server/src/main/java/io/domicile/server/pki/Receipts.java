@@ -14,13 +14,14 @@ import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.StrictJson;
 import io.domicile.server.pki.ReceiptJson.HolderJson;
 import io.domicile.server.pki.ReceiptJson.SignedJson;
-import java.security.GeneralSecurityException;
+import io.domicile.transport.TlsContexts;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Set;
 import org.bouncycastle.asn1.x500.style.BCStyle;
 
@@ -57,35 +58,42 @@ public final class Receipts {
         }
     }
 
+    /** Verifies a receipt whose certificates all come from one authority. */
+    public static void verifyReceipt(ReceiptJson json, X509Certificate authority) {
+        verifyReceipt(json, List.of(authority));
+    }
+
     /**
      * Verifies that a node of the source jurisdiction signed the receipt, that the readable fields are the signed
      * ones, and that every holder either signed a statement for this move or is retired.
      *
-     * @param authority the certificate of the source jurisdiction's authority
+     * @param authorities the source jurisdiction's; a receipt from the time of a replacement needs the old and the new
      */
-    public static void verifyReceipt(ReceiptJson json, X509Certificate authority) {
+    public static void verifyReceipt(ReceiptJson json, List<X509Certificate> authorities) {
         Signed signed = Signed.newBuilder()
                 .setBody(decodeBase64(json.signed().bodyBase64()))
                 .setSignature(decodeBase64(json.signed().signatureBase64()))
                 .setCertificate(decodeBase64(json.signed().certificateBase64()))
                 .build();
-        verifySignature("the receipt", signed, authority);
+        verifySignature("the receipt", signed, authorities);
         Receipt receipt = parseBody(Receipt.parser(), signed);
         require(
                 receipt.getFormatVersion() == FORMAT_VERSION,
                 "format_version must be " + FORMAT_VERSION + ", not " + receipt.getFormatVersion());
         require(convertToJson(signed).equals(json), "the readable fields differ from the signed bytes");
         require(
-                CertificateAuthority.isAuthorityOf(authority, receipt.getClusterId(), receipt.getSourceJurisdiction()),
+                authorities.stream()
+                        .allMatch(authority -> CertificateAuthority.isAuthorityOf(
+                                authority, receipt.getClusterId(), receipt.getSourceJurisdiction())),
                 "the authority is not that of the receipt's cluster and source jurisdiction");
-        verifyHolders(receipt, authority);
+        verifyHolders(receipt, authorities);
     }
 
     /**
      * A partition has a replica in each region, so a receipt that accounts for fewer regions lacks a holder. While
      * replicas move it has more holders, and a disk that got the partition back is listed once per replica.
      */
-    private static void verifyHolders(Receipt receipt, X509Certificate authority) {
+    private static void verifyHolders(Receipt receipt, List<X509Certificate> authorities) {
         Set<String> signingRegions = new HashSet<>();
         Set<String> signingNodes = new HashSet<>();
         Set<String> retiredNodes = new HashSet<>();
@@ -95,7 +103,7 @@ public final class Receipts {
             if (holder.getRetired()) {
                 retiredNodes.add(holder.getNode());
             } else {
-                signingRegions.add(getSubjectAttribute(verifyStatement(receipt, holder, authority), BCStyle.L));
+                signingRegions.add(getSubjectAttribute(verifyStatement(receipt, holder, authorities), BCStyle.L));
                 signingNodes.add(holder.getNode());
             }
         }
@@ -107,9 +115,10 @@ public final class Receipts {
                         + " regions");
     }
 
-    private static X509Certificate verifyStatement(Receipt receipt, ReceiptHolder holder, X509Certificate authority) {
+    private static X509Certificate verifyStatement(
+            Receipt receipt, ReceiptHolder holder, List<X509Certificate> authorities) {
         String name = "the statement of holder " + holder.getNode();
-        X509Certificate signer = verifySignature(name, holder.getStatement(), authority);
+        X509Certificate signer = verifySignature(name, holder.getStatement(), authorities);
         ErasureStatement statement = parseBody(ErasureStatement.parser(), holder.getStatement());
         require(statement.getFormatVersion() == FORMAT_VERSION, name + " has an unknown format_version");
         require(statement.getClusterId().equals(receipt.getClusterId()), name + " is for another cluster");
@@ -126,14 +135,15 @@ public final class Receipts {
         return signer;
     }
 
-    private static X509Certificate verifySignature(String name, Signed signed, X509Certificate authority) {
+    private static X509Certificate verifySignature(String name, Signed signed, List<X509Certificate> authorities) {
         X509Certificate signer = parseCertificate(signed);
-        try {
-            signer.verify(authority.getPublicKey());
-        } catch (GeneralSecurityException e) {
-            throw new InvalidReceiptException(
-                    name + " has a certificate that was not issued by " + authority.getSubjectX500Principal(), e);
-        }
+        require(
+                authorities.stream().anyMatch(authority -> TlsContexts.isSignedBy(signer, authority)),
+                name + " has a certificate that was not issued by "
+                        + authorities.stream()
+                                .map(X509Certificate::getSubjectX500Principal)
+                                .distinct()
+                                .toList());
         require(getSubjectAttribute(signer, BCStyle.OU).equals("node"), name + " is not signed by a node");
         require(Credential.hasValidSignature(signed, signer), name + " does not match its signature");
         return signer;

@@ -28,6 +28,22 @@ class MonitoringTest {
     }
 
     @Test
+    void isNotReadyUntilItsHomeGroupsHaveReturned() {
+        ShardStatus status = READY.toBuilder()
+                .addGroups(
+                        GroupStatus.newBuilder().setHome(0).setLeaderRegion(1).setCaughtUp(true))
+                .addGroups(
+                        GroupStatus.newBuilder().setHome(2).setLeaderRegion(1).setCaughtUp(true))
+                .build();
+
+        assertThat(createMonitor(CompletableFuture.completedFuture(status))
+                        .checkReadiness()
+                        .join()
+                        .orElseThrow())
+                .startsWith("1 groups whose home");
+    }
+
+    @Test
     void isReadyUntilItStops() {
         NodeMonitor monitor = createMonitor(CompletableFuture.completedFuture(READY));
         assertThat(monitor.checkReadiness().join()).isEmpty();
@@ -68,6 +84,6 @@ class MonitoringTest {
     }
 
     private static NodeMonitor createMonitor(CompletableFuture<ShardStatus> status) {
-        return new NodeMonitor(List.of(() -> status), Runnable::run);
+        return new NodeMonitor(0, List.of(() -> status), Runnable::run);
     }
 }

@@ -39,6 +39,17 @@ class ReceiptsTest {
     }
 
     @Test
+    void needsBothAuthoritiesForAReceiptFromTheTimeOfAReplacement() {
+        CertificateAuthority successor = CertificateAuthority.create("test", "eu");
+        Credential signer = successor.issueNodeCredential("eu-1", "eu-1-0", List.of("localhost"), DEFAULT_VALIDITY);
+        Signed receipt = signer.sign(createReceipt().build().toByteString());
+
+        Receipts.verifyReceipt(
+                Receipts.convertToJson(receipt), List.of(AUTHORITY.getCertificate(), successor.getCertificate()));
+        assertRejected(receipt, "was not issued by");
+    }
+
+    @Test
     void acceptsARetiredDiskInPlaceOfAStatement() {
         Receipt.Builder receipt = createReceipt();
         receipt.getHoldersBuilder(2).clearStatement().setRetired(true);
