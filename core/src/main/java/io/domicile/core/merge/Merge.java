@@ -3,6 +3,7 @@ package io.domicile.core.merge;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
@@ -55,9 +56,12 @@ final class Merge {
         return partition;
     }
 
-    /** Returns whether the peer is gone, does not answer, or has restarted and may lack what it listed. */
+    /** Returns whether the peer is gone or silent, or may lack what it listed after a restart or a departure. */
     boolean isAbandoned() {
-        return peer.getSession() != session || !peer.isReachable() || unansweredCount > MAX_UNANSWERED_LIST_REQUESTS;
+        return peer.getSession() != session
+                || !peer.isReachable()
+                || unansweredCount > MAX_UNANSWERED_LIST_REQUESTS
+                || ReplicaSet.hasLeft(partition.getReplicas().getListed(), peer.id());
     }
 
     boolean isCopied() {
