@@ -1,0 +1,231 @@
+package io.domicile.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.MoveId;
+import io.domicile.protocol.wire.CreateCustomer;
+import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.MoveReference;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.MoveStatus;
+import io.domicile.protocol.wire.Operation;
+import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.StartMove;
+import io.domicile.protocol.wire.Transaction;
+import io.domicile.testing.history.HistoryChecker;
+import io.domicile.testing.simulation.Environment.TraceLevel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * A simulated cluster that a test drives step by step, with one customer whose home is {@code eu-1}. The simulator's
+ * invariants hold throughout, and the history is checked at the end.
+ */
+final class FaultScript {
+    static final int EU = 0;
+    static final int US = 1;
+    static final int BR = 2;
+    static final int PARTITION_COUNT = 6;
+
+    private static final int TIMEOUT_MILLIS = 90_000;
+
+    final Customer customer;
+    final Cluster cluster;
+
+    private final Environment environment = new Environment(1, TraceLevel.NONE, System.out);
+    private final Recorder recorder = new Recorder(environment);
+    private final List<Runnable> linkRepairs = new ArrayList<>();
+
+    private FaultScript() {
+        SplittableRandom random = environment.createRandom("customers");
+        customer = Stream.generate(() -> Customer.drawCustomers(random, 1).getFirst())
+                .filter(candidate -> candidate.issuer() == EU)
+                .findFirst()
+                .orElseThrow();
+        Scenario scenario = ScaleSimulation.createScenario(
+                ScaleSimulation.createTopology(1, PARTITION_COUNT),
+                new Scenario.Load(1, 0, 1, 1, 0, 0, 0, 0, 0),
+                List.of(EU));
+        cluster = new Cluster(environment, scenario, new Monitor(environment, List.of(customer)));
+    }
+
+    /** Runs {@code steps} on a settled cluster in which the customer does not exist yet. */
+    static void runWithoutCustomer(Consumer<FaultScript> steps) {
+        FaultScript script = new FaultScript();
+        LogCapture.runCapturing(_ -> {}, () -> {
+            script.cluster.nodes.forEach(SimulatedNode::start);
+            script.waitUntilSettled();
+            steps.accept(script);
+            script.waitUntil(() -> script.recorder.getOutstandingCount() == 0);
+        });
+        assertThat(HistoryChecker.findViolations(script.recorder.getHistory())).isEmpty();
+    }
+
+    /** Runs {@code steps} on a settled cluster in which the customer's record "key" has the value "old". */
+    static void run(Consumer<FaultScript> steps) {
+        runWithoutCustomer(script -> {
+            assertThat(script.call(EU, script.createCustomer(0)).hasPlacement()).isTrue();
+            script.write(EU, "key", "old");
+            steps.accept(script);
+        });
+    }
+
+    /** Returns the first node of a region. */
+    SimulatedNode getNode(int jurisdiction, int region) {
+        return cluster.listNodes(jurisdiction).stream()
+                .filter(node -> node.machine.region == region)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    long getNowMillis() {
+        return environment.events.getNowMillis();
+    }
+
+    void runForMillis(long durationMillis) {
+        environment.events.runForMillis(durationMillis);
+    }
+
+    void waitUntil(BooleanSupplier condition) {
+        long deadlineMillis = getNowMillis() + TIMEOUT_MILLIS;
+        while (!condition.getAsBoolean()) {
+            assertThat(getNowMillis()).as("simulated time").isLessThan(deadlineMillis);
+            runForMillis(2);
+        }
+    }
+
+    void waitUntilSettled() {
+        waitUntil(() -> cluster.nodes.stream()
+                .allMatch(node -> node.isRunning()
+                        && listGroups(node).stream()
+                                .allMatch(group -> group.getCaughtUp() && group.getLeaderRegion() == group.getHome())));
+    }
+
+    List<GroupStatus> listGroups(SimulatedNode node) {
+        return node.findShard(0).getStatus().getGroupsList();
+    }
+
+    long countLedGroups(SimulatedNode node) {
+        return listGroups(node).stream()
+                .filter(group -> group.hasLeaderRegion() && group.getLeaderRegion() == node.machine.region)
+                .count();
+    }
+
+    long getCounter(SimulatedNode node, String name) {
+        return node.findShard(0).getStatus().getCountersOrThrow(name);
+    }
+
+    void cutLinks(BiPredicate<Machine, Machine> selector) {
+        for (Machine from : cluster.machines) {
+            for (Machine to : cluster.machines) {
+                if (from != to && selector.test(from, to)) {
+                    cluster.network.cutLink(from, to);
+                    linkRepairs.add(() -> cluster.network.healLink(from, to));
+                }
+            }
+        }
+    }
+
+    void healLinks() {
+        linkRepairs.forEach(Runnable::run);
+        linkRepairs.clear();
+    }
+
+    CompletableFuture<Response> startCall(SimulatedClient client, Request request) {
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        recorder.makeCall(client, customer, request, call -> response.complete(call.response()));
+        return response;
+    }
+
+    Response await(CompletableFuture<Response> response) {
+        waitUntil(response::isDone);
+        return response.join();
+    }
+
+    Response call(int jurisdiction, Request request) {
+        return await(startCall(cluster.listClients(jurisdiction).getFirst(), request));
+    }
+
+    /** Hands a request to one node, past the client's routing. A paused node gets it when it resumes. */
+    CompletableFuture<Response> askNode(SimulatedNode node, Request request) {
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        SimulatedShard shard = node.findShard(0);
+        shard.execute(() -> shard.receiveRequest(request, response::complete));
+        return response;
+    }
+
+    Request createCustomer(int home) {
+        return customer.createRequest()
+                .setCreateCustomer(
+                        CreateCustomer.newBuilder().setCustomerId(customer.id()).setHome(home))
+                .build();
+    }
+
+    /** The key carries the customer's marker, so that the residency checks see it. */
+    Operation.Builder createOperation(OperationType type, String key) {
+        return Operation.newBuilder()
+                .setType(type)
+                .setKey(ByteString.copyFromUtf8(key + Markers.createContentsMarker(customer.index())));
+    }
+
+    Request createTransaction(Operation.Builder operation) {
+        return customer.createRequest()
+                .setTransaction(Transaction.newBuilder().addOperations(operation))
+                .build();
+    }
+
+    Request createGet(String key) {
+        return createTransaction(createOperation(OperationType.OPERATION_TYPE_GET, key));
+    }
+
+    Request createPut(String key, String value) {
+        return createTransaction(
+                createOperation(OperationType.OPERATION_TYPE_PUT, key).setValue(ByteString.copyFromUtf8(value)));
+    }
+
+    void write(int jurisdiction, String key, String value) {
+        assertThat(call(jurisdiction, createPut(key, value)).getResultCase())
+                .isEqualTo(Response.ResultCase.TRANSACTION);
+    }
+
+    String read(int jurisdiction, String key) {
+        return call(jurisdiction, createGet(key))
+                .getTransaction()
+                .getResults(0)
+                .getValue()
+                .toStringUtf8();
+    }
+
+    /** Starts a move, and returns its attempt number. */
+    int startMove(int source, int destination) {
+        StartMove.Builder move =
+                StartMove.newBuilder().setDestinationJurisdiction(Scenario.JURISDICTIONS.get(destination));
+        return MoveId.parse(
+                        call(source, customer.createRequest().setStartMove(move).build())
+                                .getMove()
+                                .getMoveId())
+                .attempt();
+    }
+
+    MoveStatus getMove(int source, int attempt) {
+        return call(
+                        source,
+                        customer.createRequest()
+                                .setGetMove(MoveReference.newBuilder().setAttempt(attempt))
+                                .build())
+                .getMove();
+    }
+
+    void waitForMove(int attempt, MoveState expectedState) {
+        waitUntil(() -> cluster.monitor.getTracker(customer).findMove(attempt).state == expectedState);
+    }
+}

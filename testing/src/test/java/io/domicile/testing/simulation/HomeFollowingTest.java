@@ -1,0 +1,91 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.wire.Rehome;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A home follows sustained traffic from one other region, and nothing else. */
+class HomeFollowingTest {
+    private static final long FOLLOW_MILLIS = ShardSettings.DEFAULT.homeFollowMillis();
+
+    @Test
+    void sustainedTrafficMovesTheHome() {
+        FaultScript.run(script -> {
+            SimulatedClient traveller = findRemoteClient(script);
+
+            sendReads(script, List.of(traveller), FOLLOW_MILLIS - 5_000);
+            assertThat(getHome(script)).isZero();
+
+            sendReads(script, List.of(traveller), 7_000);
+            assertThat(getHome(script)).isEqualTo(traveller.machine.region);
+        });
+    }
+
+    @Test
+    void pinnedCustomerStays() {
+        FaultScript.run(script -> {
+            script.call(
+                    EU,
+                    script.customer
+                            .createRequest()
+                            .setRehome(Rehome.newBuilder().setPinned(true))
+                            .build());
+
+            sendReads(script, List.of(findRemoteClient(script)), 2 * FOLLOW_MILLIS);
+
+            assertThat(getHome(script)).isZero();
+        });
+    }
+
+    @Test
+    void customerUsedFromTwoRegionsStays() {
+        FaultScript.run(script -> {
+            sendReads(script, script.cluster.listClients(EU), 2 * FOLLOW_MILLIS);
+
+            assertThat(getHome(script)).isZero();
+        });
+    }
+
+    @Test
+    void customerOfADeadRegionStays() {
+        FaultScript.run(script -> {
+            script.getNode(EU, 0).holdDown(true);
+
+            sendReads(script, List.of(findRemoteClient(script)), 2 * FOLLOW_MILLIS);
+
+            assertThat(getHome(script)).isZero();
+        });
+    }
+
+    private static SimulatedClient findRemoteClient(FaultScript script) {
+        return script.cluster.listClients(EU).stream()
+                .filter(client -> client.machine.region != 0)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static void sendReads(FaultScript script, List<SimulatedClient> clients, long durationMillis) {
+        long endMillis = script.getNowMillis() + durationMillis;
+        while (script.getNowMillis() < endMillis) {
+            for (SimulatedClient client : clients) {
+                assertThat(script.await(script.startCall(client, script.createGet("key")))
+                                .hasTransaction())
+                        .isTrue();
+            }
+            script.runForMillis(500);
+        }
+    }
+
+    private static int getHome(FaultScript script) {
+        return script.cluster
+                .monitor
+                .getTracker(script.customer)
+                .getLatestHeader(EU)
+                .getPlacement()
+                .getHome();
+    }
+}
