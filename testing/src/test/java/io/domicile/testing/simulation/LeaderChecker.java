@@ -24,14 +24,9 @@ final class LeaderChecker {
     /** A partition as one jurisdiction or one machine knows it. */
     private record Key(int ownerId, int partition) {}
 
-    private final Topology topology;
     private final List<IntConsumer> electionListeners = new ArrayList<>();
     private final Map<Key, long[]> termsByJurisdiction = new HashMap<>();
     private final Map<Key, long[]> termsByMachine = new HashMap<>();
-
-    LeaderChecker(Topology topology) {
-        this.topology = topology;
-    }
 
     /** {@code listener} gets the jurisdiction of each election that replaces a leader. */
     void addElectionListener(IntConsumer listener) {
@@ -56,7 +51,7 @@ final class LeaderChecker {
     }
 
     /** Is called when {@code request} arrives, and returns the check of its response. */
-    Consumer<Response> createResponseCheck(Machine machine, Request request) {
+    Consumer<Response> createResponseCheck(Topology topology, Machine machine, Request request) {
         if (request.getRelay() || Requests.isWrite(request) || !(request.hasTransaction() || request.hasScan())) {
             return _ -> {};
         }

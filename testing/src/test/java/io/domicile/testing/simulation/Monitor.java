@@ -5,7 +5,6 @@ import static io.domicile.testing.simulation.Environment.require;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Requests;
-import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.MoveStatus;
@@ -25,7 +24,7 @@ final class Monitor {
     private static final int REGION_BITS = 0b111;
 
     final ResidencyChecker residency;
-    final LeaderChecker leaders;
+    final LeaderChecker leaders = new LeaderChecker();
     private final Environment environment;
     private final List<Customer> customers;
     private final ReceiptChecker receipts;
@@ -35,8 +34,7 @@ final class Monitor {
     private final List<PlacementTracker.MoveListener> moveListeners = new ArrayList<>();
     private final Map<Integer, Integer> durableRegionsByWrite = new HashMap<>();
 
-    Monitor(Environment environment, Topology topology, List<Customer> customers) {
-        leaders = new LeaderChecker(topology);
+    Monitor(Environment environment, List<Customer> customers) {
         this.environment = environment;
         this.customers = customers;
         for (Customer customer : customers) {

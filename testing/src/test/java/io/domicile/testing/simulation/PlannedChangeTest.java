@@ -93,7 +93,7 @@ class PlannedChangeTest {
                 ScaleSimulation.createTopology(1, PARTITION_COUNT),
                 new Scenario.Load(customers.size(), 8, 100, 100, 0.02, 0, 0, 0, 0),
                 List.of(0));
-        cluster = new Cluster(environment, scenario, new Monitor(environment, scenario.topology(), customers));
+        cluster = new Cluster(environment, scenario, new Monitor(environment, customers));
         LogCapture.runCapturing(line -> environment.trace(TraceLevel.EVENTS, () -> line), () -> {
             cluster.nodes.forEach(SimulatedNode::start);
             Workload workload = new Workload(cluster, recorder, customers);

@@ -47,7 +47,7 @@ final class ScaleSimulation {
                 createTopology(nodesPerRegion, PARTITIONS_PER_NODE * nodesPerRegion),
                 new Scenario.Load(CUSTOMER_COUNT, 16, 100, 200, 0.02, 3, 1_000, 0.2, 0),
                 List.of());
-        cluster = new Cluster(environment, scenario, new Monitor(environment, scenario.topology(), customers));
+        cluster = new Cluster(environment, scenario, new Monitor(environment, customers));
     }
 
     /** Runs {@code 9 * nodesPerRegion} nodes, and throws if a check fails. */

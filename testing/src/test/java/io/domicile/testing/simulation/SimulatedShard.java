@@ -129,7 +129,8 @@ final class SimulatedShard implements Network {
         // The catalog agents never stop, so a count of their requests would rarely be 0 on all nodes at once.
         int countedRequests = Requests.getDigest(request).isCatalog() ? 0 : 1;
         unansweredCount += countedRequests;
-        Consumer<Response> leaderCheck = cluster.monitor.leaders.createResponseCheck(machine, request);
+        Consumer<Response> leaderCheck =
+                cluster.monitor.leaders.createResponseCheck(cluster.scenario.topology(), machine, request);
         shard.receiveRequest(request, Role.ADMIN, response -> {
             require(
                     !answered[0] && response.getCallId() == request.getCallId(),

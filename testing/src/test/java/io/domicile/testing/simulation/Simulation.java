@@ -71,7 +71,7 @@ final class Simulation {
                 TraceLevel.EVENTS,
                 () -> customer + " has digest " + customer.digest() + " and partition "
                         + scenario.topology().getPartition(customer.digest())));
-        Cluster cluster = new Cluster(environment, scenario, new Monitor(environment, scenario.topology(), customers));
+        Cluster cluster = new Cluster(environment, scenario, new Monitor(environment, customers));
         Workload workload = new Workload(cluster, recorder, customers);
         FaultInjector faults = new FaultInjector(cluster);
         List<MembershipOperator> operators = faults.startOperators();
