@@ -68,7 +68,10 @@ public final class Router {
             defer(task, digest, header);
         } else if (leader == null) {
             RemoteReplica knownLeader = group.getFollower().getLeader();
-            boolean electing = knownLeader == null && group.getFollower().getLeaderlessMillis() < ELECTION_WAIT_MILLIS;
+            // A replica that has been replaced loses its leader before its map says why, and no other will follow.
+            boolean electing = knownLeader == null
+                    && group.isVoter()
+                    && group.getFollower().getLeaderlessMillis() < ELECTION_WAIT_MILLIS;
             if (electing || !task.redirect(partition, header, knownLeader)) {
                 defer(task, group, header);
             }

@@ -180,8 +180,7 @@ final class Election {
     /** A voter whose removal is not committed still campaigns, because its log may be the only one that can win. */
     private boolean mayCampaign() {
         return group.state.getTrust() != Trust.TRUST_EMPTY
-                && (Quorums.isVoter(group.state.getMembership(), group.getReplicaId())
-                        || Quorums.isVoter(group.getCommittedMembership(), group.getReplicaId()))
+                && (group.isVoter() || Quorums.isVoter(group.getCommittedMembership(), group.getReplicaId()))
                 && !group.context.isShuttingDown()
                 && !group.context.getDurability().isStalled();
     }

@@ -113,6 +113,11 @@ public final class RaftGroup {
         return follower;
     }
 
+    /** Returns whether the membership in force includes this replica. */
+    public boolean isVoter() {
+        return Quorums.isVoter(state.getMembership(), getReplicaId());
+    }
+
     public boolean isRecovering() {
         return state.getTrust() != Trust.TRUST_FULL;
     }
