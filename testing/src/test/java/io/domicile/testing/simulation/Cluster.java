@@ -95,10 +95,10 @@ final class Cluster {
                 .toList();
     }
 
-    /** Switches a node off for good. */
-    void decommissionNode(SimulatedNode node) {
+    /** Stops a node for good. */
+    void decommissionNode(SimulatedNode node, boolean losesPower) {
         if (nodes.remove(node)) {
-            node.holdDown(true);
+            node.holdDown(losesPower);
         }
     }
 
@@ -118,7 +118,7 @@ final class Cluster {
                 .toList();
     }
 
-    /** Starts the spares that a map has added, and switches off the nodes that it has removed. */
+    /** Starts the spares that a map has added, and stops the nodes that it has removed. */
     private void followTopology(Topology topology) {
         for (Machine spare : List.copyOf(spares)) {
             topology.findNode(spare.name).ifPresent(listed -> {
@@ -130,7 +130,7 @@ final class Cluster {
         }
         topology.listNodes().stream()
                 .filter(listed -> listed.state() == Topology.NodeState.REMOVED)
-                .forEach(listed -> decommissionNode(getNode(listed.id())));
+                .forEach(listed -> decommissionNode(getNode(listed.id()), false));
     }
 
     private void addNode(SimulatedNode node) {

@@ -79,7 +79,7 @@ final class DiskLossInjector {
         for (SimulatedNode node : nodes) {
             cluster.environment.trace(Environment.TraceLevel.EVENTS, () -> "FAULT: " + node.machine + " is destroyed");
             cluster.environment.addCount("nodes_destroyed", 1);
-            cluster.decommissionNode(node);
+            cluster.decommissionNode(node, true);
             node.listDevices().forEach(this::scheduleRetirement);
         }
         pollReplacement(jurisdiction, isReplaced);
