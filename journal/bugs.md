@@ -16,3 +16,16 @@ One `bank-steady` run reported a `foreign_copy` in a write-ahead log segment. Th
 cause is inferred: a sector header can cut a marker after 11 of its 12 bytes, and the header's first byte is a valid digit
 one time in eight, which yields the marker of a neighbouring customer. Markers now end in two check digits. A whole marker
 is found exactly as before.
+
+## Changes of membership
+
+None of these lost data or gave a wrong answer. All were found by the simulator.
+
+| Bug | Consequence | Found by | Fix |
+|---|---|---|---|
+| A learner waited for the terms of both other regions. | With a region destroyed, a replica move in another region never ended, and it blocked the repair of that partition. | Liveness: with the next bug, 46 of the first 185 seeds (5, 28) | A learner needs a quorum of the voters. |
+| A leader kept only its group's share of the log for a follower that was merging. | Under steady writes a merge outlasted the retained entries and was repeated for ever. Earlier runs stopped all writes before they demanded progress; the catalog agents never stop. | Liveness (17, 131, 65) | The follower reports its merge, and the leader retains up to the shard's whole allowance for it. Any follower that makes progress gets 1 MiB. |
+| A merge was abandoned only when its source's node restarted or fell silent. | A merge from a replica that had left its still running node never ended, and the voter never caught up. | Liveness: 1 of 8,000 seeds (6332) | A merge ends when the map drops its source. |
+| A learner that had missed a disk replacement took the new, recovered disk for an old one. | A healthy voter stopped voting. With another region destroyed, the partition was unavailable for good. | Liveness: 1 of 8,000 seeds (3634) | Another disk is old only if the holder sets list it first. |
+| An idle client refreshed its map once a minute. | If all nodes in its map were removed in between, it never found the cluster again. | Liveness: 2 of 8,000 seeds (2135, 8412) | It asks every 4 s, and gets the map only if it has changed. |
+| A replaced replica loses its leader before its map tells it to leave, and held requests for the election that it expected. | Requests stalled for 300 ms during a planned move. | `PlannedChangeTest`: 9 of 80 runs | A replica that is no voter redirects at once. |
