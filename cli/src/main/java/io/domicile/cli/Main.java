@@ -76,7 +76,7 @@ public final class Main {
     /** Runs one command on the streams of {@code console}, and returns its exit code. */
     public static int runCommand(Console console, String... arguments) {
         CommandLine commandLine = new CommandLine(new Main()).addMixin("console", console);
-        createCommands(console).forEach(commandLine::addSubcommand);
+        selectCommands(createCommands(console), arguments).forEach(commandLine::addSubcommand);
         int exitCode = commandLine
                 // A value may start with '@'.
                 .setExpandAtFiles(false)
@@ -95,6 +95,17 @@ public final class Main {
             return ExitCode.SOFTWARE;
         }
         return exitCode;
+    }
+
+    /** Returns only the command that the first argument names, if any: picocli inspects each one by reflection. */
+    private static List<Object> selectCommands(List<Object> commands, String[] arguments) {
+        for (Object command : commands) {
+            if (arguments.length > 0
+                    && command.getClass().getAnnotation(Command.class).name().equals(arguments[0])) {
+                return List.of(command);
+            }
+        }
+        return commands;
     }
 
     private static List<Object> createCommands(Console console) {

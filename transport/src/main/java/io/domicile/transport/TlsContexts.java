@@ -6,9 +6,10 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProtocols;
 import io.netty.handler.ssl.SslProvider;
-import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.HashMap;
 import java.util.List;
@@ -28,22 +29,21 @@ public final class TlsContexts {
         identity = credentials.identity();
         Map<String, List<X509Certificate>> authorities = new HashMap<>();
         caFiles.forEach((jurisdiction, file) -> authorities.put(jurisdiction, Credentials.readCertificates(file)));
-        File certificateFile = credentials.certificateFile().toFile();
-        File keyFile = credentials.keyFile().toFile();
         try {
+            List<X509Certificate> chain = Credentials.readCertificates(credentials.certificateFile());
+            PrivateKey key =
+                    credentials.readPrivateKey(chain.get(0).getPublicKey().getAlgorithm());
             SslContext serverContext = buildContext(
-                    authorities,
-                    SslContextBuilder.forServer(certificateFile, keyFile).clientAuth(ClientAuth.REQUIRE));
+                    authorities, SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE));
             // The connector checks the node name in the subject instead of a host name.
             SslContext clientContext = buildContext(
                     authorities,
-                    SslContextBuilder.forClient()
-                            .keyManager(certificateFile, keyFile)
-                            .endpointIdentificationAlgorithm(null));
+                    SslContextBuilder.forClient().keyManager(key, chain).endpointIdentificationAlgorithm(null));
             material = new Material(authorities, serverContext, clientContext);
-        } catch (SSLException | IllegalArgumentException e) {
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new IllegalArgumentException(
-                    "cannot use certificate " + certificateFile + " with PKCS#8 key " + keyFile + ": " + e.getMessage(),
+                    "cannot use certificate " + credentials.certificateFile() + " with PKCS#8 key "
+                            + credentials.keyFile() + ": " + e,
                     e);
         }
     }
