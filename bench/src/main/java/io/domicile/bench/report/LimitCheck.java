@@ -34,6 +34,9 @@ public final class LimitCheck {
     }
 
     private void checkRegion(RunLimits limits, String region, BenchReport.Figures figures) {
+        if (limits.exemptRegions().contains(region)) {
+            return;
+        }
         checkMaximum("read_p99_millis", region, figures.readOverFloor().p99Millis(), limits.readP99Millis());
         checkMaximum("write_p99_millis", region, figures.writeOverFloor().p99Millis(), limits.writeP99Millis());
         checkMaximum("p999_millis", region + " reads", figures.readOverFloor().p999Millis(), limits.p999Millis());

@@ -64,6 +64,17 @@ class ReportTest {
     }
 
     @Test
+    void skipsOnlyExemptRegions() {
+        recorder.getStatistics(0, 1, 0).recordWriteWait(false, 2 * SECOND);
+        recorder.getStatistics(0, 1, 1).recordWriteWait(false, 2 * SECOND);
+        RunLimits limits = new RunLimits(0, 0, 0, 0, 0, 0, List.of("eu-1"));
+        assertThat(LimitCheck.listFailedLimits(limits, summarizeTraffic(), NO_FAULTS))
+                .singleElement()
+                .asString()
+                .startsWith("write_outage_millis (eu-2)");
+    }
+
+    @Test
     void namesSlowCatchUpElectionAndUnreachableShard() {
         BenchReport.Faults faults = new BenchReport.Faults(
                 List.of(), List.of(new BenchReport.CatchUp("eu-1", 60.1, false)), new BenchReport.Elections(1, 0, 1));
