@@ -5,6 +5,7 @@ import io.domicile.server.json.StrictJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -96,7 +97,10 @@ public record NodeConfig(
 
     /** Writes the configuration with its paths as they are, so relative paths stay relative. */
     public void write(Path file) throws IOException {
-        Files.writeString(file, StrictJson.encodeIndented(this));
+        // Commands on the same cluster directory may read the file at any time.
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        Files.writeString(temporaryFile, StrictJson.encodeIndented(this));
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
     private NodeConfig resolvePaths(Path file) {
