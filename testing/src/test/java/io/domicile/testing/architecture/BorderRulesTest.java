@@ -1,0 +1,69 @@
+package io.domicile.testing.architecture;
+
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import io.domicile.protocol.wire.BorderMessage;
+import io.domicile.protocol.wire.MoveChunk;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Contents can cross a border only as a move chunk, through one class. */
+class BorderRulesTest {
+    private static final String BORDER = "io.domicile.core.move.Border";
+    private static final JavaClasses CORE = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("io.domicile.core");
+
+    @Test
+    void onlyMoveChunkHasVariableLengthFields() {
+        assertThat(listVariableLengthFields(BorderMessage.getDescriptor(), ""))
+                .containsExactly("chunk.mutations", "chunk.mutations.key", "chunk.mutations.value");
+    }
+
+    @Test
+    void onlyBorderSendsBorderFrames() {
+        noClasses()
+                .that()
+                .doNotHaveFullyQualifiedName(BORDER)
+                .should()
+                .callMethodWhere(target(name("sendBorderFrame")))
+                .check(CORE);
+    }
+
+    @Test
+    void onlyBorderPutsChunkIntoMessage() {
+        noClasses()
+                .that()
+                .doNotHaveFullyQualifiedName(BORDER)
+                .should()
+                .callMethod(BorderMessage.Builder.class, "setChunk", MoveChunk.class)
+                .orShould()
+                .callMethod(BorderMessage.Builder.class, "setChunk", MoveChunk.Builder.class)
+                .orShould()
+                .callMethodWhere(target(nameMatching("mergeChunk|getChunkBuilder")))
+                .check(CORE);
+    }
+
+    private static Stream<String> listVariableLengthFields(Descriptor message, String prefix) {
+        return message.getFields().stream().flatMap(field -> {
+            String path = prefix + field.getName();
+            boolean hasVariableLength = field.isRepeated()
+                    || field.getJavaType() == FieldDescriptor.JavaType.BYTE_STRING
+                    || field.getJavaType() == FieldDescriptor.JavaType.STRING;
+            return Stream.concat(
+                    hasVariableLength ? Stream.of(path) : Stream.empty(),
+                    field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+                            ? listVariableLengthFields(field.getMessageType(), path + ".")
+                            : Stream.empty());
+        });
+    }
+}

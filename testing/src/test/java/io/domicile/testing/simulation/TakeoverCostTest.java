@@ -1,0 +1,111 @@
+package io.domicile.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.domicile.protocol.Digester;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.CreateCustomer;
+import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The takeover of a lost region costs the same for any number of homes. */
+class TakeoverCostTest {
+    private static final int PARTITION_COUNT = 6;
+    private static final int CREATION_BATCH_SIZE = 100;
+    private static final int SETTLE_MILLIS = 5_000;
+
+    /** The limit of the write outage. */
+    private static final int TAKEOVER_MILLIS = 1_500;
+
+    private record Cost(long frameCount, long syncCount, long appliedChangeCount) {}
+
+    @Test
+    void hundredTimesAsManyHomesCostSameFramesAndSyncs() {
+        Cost small = measureTakeover(CREATION_BATCH_SIZE);
+        Cost large = measureTakeover(100 * CREATION_BATCH_SIZE);
+
+        assertThat(small.syncCount()).isPositive();
+        assertThat(large.frameCount()).isCloseTo(small.frameCount(), withinPercentage(10));
+        assertThat(large.syncCount()).isCloseTo(small.syncCount(), withinPercentage(10));
+        // Only the reports of the nodes to the catalog are applied meanwhile.
+        assertThat(large.appliedChangeCount()).isLessThan(20);
+    }
+
+    private static Cost measureTakeover(int homeCount) {
+        Environment environment = new Environment(1, Environment.TraceLevel.NONE, System.out);
+        Digester digester = new Digester(new byte[32]);
+        List<Customer> customers = IntStream.range(0, homeCount)
+                .mapToObj(index -> new Customer(index, "eu:" + index, digester.computeDigest("eu:" + index), 0))
+                .toList();
+        Scenario scenario = ScaleSimulation.createScenario(
+                ScaleSimulation.createTopology(1, PARTITION_COUNT),
+                new Scenario.Load(homeCount, 0, 100, 100, 0, 0, 0, 0, 0),
+                List.of());
+        Cluster cluster = new Cluster(environment, scenario, new Monitor(environment, customers));
+        List<Cost> costs = new ArrayList<>();
+        LogCapture.runCapturing(_ -> {}, () -> {
+            cluster.nodes.forEach(SimulatedNode::start);
+            environment.events.runForMillis(SETTLE_MILLIS);
+            createCustomers(cluster, customers);
+            environment.events.runForMillis(SETTLE_MILLIS);
+            costs.add(loseFirstRegion(cluster));
+        });
+        return costs.getFirst();
+    }
+
+    private static void createCustomers(Cluster cluster, List<Customer> customers) {
+        List<Response> responses = new ArrayList<>();
+        for (int first = 0; first < customers.size(); first += CREATION_BATCH_SIZE) {
+            for (Customer customer : customers.subList(first, first + CREATION_BATCH_SIZE)) {
+                CreateCustomer.Builder creation =
+                        CreateCustomer.newBuilder().setCustomerId(customer.id()).setHome(0);
+                cluster.listClients(0)
+                        .getFirst()
+                        .submit(
+                                customer.createRequest()
+                                        .setCreateCustomer(creation)
+                                        .build(),
+                                null,
+                                responses::add);
+            }
+            while (responses.size() < first + CREATION_BATCH_SIZE) {
+                cluster.environment.events.runForMillis(10);
+            }
+        }
+        assertThat(responses).noneMatch(Response::hasFailure);
+    }
+
+    private static Cost loseFirstRegion(Cluster cluster) {
+        List<SimulatedNode> nodes = cluster.listNodes(0);
+        List<SimulatedNode> survivors = nodes.subList(1, nodes.size());
+        long syncCount = sumCounter(survivors, "log_syncs");
+        long appliedChangeCount = sumCounter(survivors, "entries_applied");
+        cluster.traffic.start();
+        nodes.getFirst().holdDown(true);
+        cluster.environment.events.runForMillis(TAKEOVER_MILLIS);
+
+        assertThat(survivors.stream()
+                        .flatMap(node -> node.getShards().stream())
+                        .flatMap(shard -> shard.getStatus().getGroupsList().stream())
+                        .filter(GroupStatus::getLeading))
+                .hasSize((PARTITION_COUNT + 1) * Topology.REGION_COUNT);
+        return new Cost(
+                cluster.traffic
+                        .countSentMessages(TrafficMeter.Kind.SHARD_FRAMES, survivors)
+                        .getSum(),
+                sumCounter(survivors, "log_syncs") - syncCount,
+                sumCounter(survivors, "entries_applied") - appliedChangeCount);
+    }
+
+    private static long sumCounter(List<SimulatedNode> nodes, String name) {
+        return nodes.stream()
+                .flatMap(node -> node.getShards().stream())
+                .mapToLong(shard -> shard.getStatus().getCountersOrDefault(name, 0))
+                .sum();
+    }
+}
