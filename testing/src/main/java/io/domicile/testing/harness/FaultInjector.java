@@ -12,6 +12,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Injects faults into one jurisdiction, one after another. A process fault often overlaps a network fault. After a
@@ -21,14 +23,23 @@ final class FaultInjector {
     private static final int MIN_FAULT_MILLIS = 200;
     private static final int MAX_FAULT_MILLIS = 6000;
     private static final int MAX_INTERVAL_MILLIS = 3000;
+    private static final int FAULTS_PER_MEMBERSHIP_CHANGE = 2;
 
     private final ProxiedCluster cluster;
     private final Topology.Jurisdiction jurisdiction;
     private final NodeSupervisor supervisor;
+    private final @Nullable MembershipOperator operator;
     private final RunLog log;
     private final List<CallChecker.Outage> outages = new ArrayList<>();
 
-    FaultInjector(ProxiedCluster cluster, Topology.Jurisdiction jurisdiction, NodeSupervisor supervisor, RunLog log) {
+    /** Creates an injector. Without an {@code operator}, it changes no membership. */
+    FaultInjector(
+            ProxiedCluster cluster,
+            Topology.Jurisdiction jurisdiction,
+            NodeSupervisor supervisor,
+            @Nullable MembershipOperator operator,
+            RunLog log) {
+        this.operator = operator;
         this.cluster = cluster;
         this.jurisdiction = jurisdiction;
         this.supervisor = supervisor;
@@ -53,13 +64,39 @@ final class FaultInjector {
                     : chooseElement(List.of(FaultKind.values()), random);
             // Each fault has its own stream, so that what one draws from the files does not change the later ones.
             injectFault(kind, random.split());
-            boolean hasLostState = kind == FaultKind.WIPE || kind == FaultKind.RESTORE || kind == FaultKind.CORRUPT;
-            boolean waitsForRecovery = random.nextBoolean() || hasLostState;
+            boolean waitsForRecovery = random.nextBoolean() || kind.losesState();
             if (waitsForRecovery && !supervisor.waitForRecovery(FaultTest.RECOVERY_TIMEOUT)) {
                 return;
             }
+            if (operator != null && random.nextInt(FAULTS_PER_MEMBERSHIP_CHANGE) == 0) {
+                if (!supervisor.waitForRecovery(FaultTest.RECOVERY_TIMEOUT)) {
+                    return;
+                }
+                SplittableRandom changeRandom = random.split();
+                operator.runChange(
+                        chooseElement(List.of(MembershipOperator.Change.values()), changeRandom),
+                        changeRandom,
+                        () -> injectOverlappingFaults(changeRandom));
+            }
         }
         supervisor.waitForRecovery(FaultTest.RECOVERY_TIMEOUT);
+    }
+
+    /** Injects one or two faults during a membership change. A third of them are region losses. */
+    private void injectOverlappingFaults(SplittableRandom random) throws IOException, InterruptedException {
+        List<FaultKind> kinds = Stream.of(FaultKind.values())
+                .filter(kind -> !kind.losesState() || !supervisor.hasDeadNode())
+                .toList();
+        for (int count = random.nextInt(1, 3); count > 0; count--) {
+            Thread.sleep(random.nextInt(MAX_INTERVAL_MILLIS));
+            FaultKind kind = random.nextInt(3) == 0 ? FaultKind.REGION_LOSS : chooseElement(kinds, random);
+            log.incrementCounter(
+                    kind == FaultKind.REGION_LOSS ? "region_losses_during_changes" : "other_faults_during_changes");
+            injectFault(kind, random.split());
+            if (kind.losesState()) {
+                supervisor.waitForRecovery(FaultTest.RECOVERY_TIMEOUT);
+            }
+        }
     }
 
     private void injectFault(FaultKind kind, SplittableRandom random) throws IOException, InterruptedException {
@@ -73,7 +110,7 @@ final class FaultInjector {
             networkFaults.add(
                     createNetworkFault(kind.isNetworkFault() ? kind : chooseElement(networkKinds, random), random));
         }
-        networkFaults.forEach(cluster.proxy()::addFault);
+        networkFaults.forEach(cluster.getProxy()::addFault);
         try {
             if (kind.isNetworkFault()) {
                 Thread.sleep(duration);
@@ -83,7 +120,7 @@ final class FaultInjector {
                 Thread.sleep(networkFaults.isEmpty() ? 0 : random.nextInt(MAX_INTERVAL_MILLIS));
             }
         } finally {
-            networkFaults.forEach(cluster.proxy()::removeFault);
+            networkFaults.forEach(cluster.getProxy()::removeFault);
         }
         log.printEvent(jurisdiction.name() + ": healed");
     }
@@ -91,16 +128,12 @@ final class FaultInjector {
     private void injectProcessFault(FaultKind kind, Duration duration, SplittableRandom random)
             throws IOException, InterruptedException {
         LocalStatus.Node node = chooseElement(supervisor.listNodes(), random);
-        if (kind == FaultKind.WIPE || kind == FaultKind.RESTORE || kind == FaultKind.CORRUPT) {
+        if (kind.losesState()) {
             node = supervisor.findCorruptedNode().orElse(node);
         }
         recordFault(kind, node.name());
         switch (kind) {
-            case PAUSE -> {
-                cluster.processes().pause(node.name());
-                Thread.sleep(duration);
-                cluster.processes().resume(node.name());
-            }
+            case PAUSE -> cluster.runWhilePaused(node.name(), () -> Thread.sleep(duration));
             case RESTART -> {
                 supervisor.terminateNode(node);
                 supervisor.startNodes(node.name());
@@ -130,12 +163,12 @@ final class FaultInjector {
     private void loseRegion(String region, Duration duration) throws IOException, InterruptedException {
         NetworkFault fault = NetworkFault.createSymmetric(
                 Effect.DROP, (sender, _) -> sender.region().equals(region));
-        cluster.proxy().addFault(fault);
+        cluster.getProxy().addFault(fault);
         try {
             supervisor.killNodes(region);
             Thread.sleep(duration);
         } finally {
-            cluster.proxy().removeFault(fault);
+            cluster.getProxy().removeFault(fault);
         }
         supervisor.startNodes(region);
     }

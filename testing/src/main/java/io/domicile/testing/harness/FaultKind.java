@@ -29,6 +29,10 @@ enum FaultKind {
     /** Every connection of a region's nodes goes silent for good. New ones work after the fault. */
     SILENT_LOSS;
 
+    boolean losesState() {
+        return this == WIPE || this == RESTORE || this == CORRUPT;
+    }
+
     boolean isNetworkFault() {
         return compareTo(SYMMETRIC_PARTITION) >= 0;
     }

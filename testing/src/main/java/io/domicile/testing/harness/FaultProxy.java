@@ -1,5 +1,6 @@
 package io.domicile.testing.harness;
 
+import io.domicile.protocol.Role;
 import io.domicile.transport.Credentials;
 import io.domicile.transport.EventLoops;
 import io.domicile.transport.Identity;
@@ -25,15 +26,14 @@ import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.util.NetUtil;
 import java.io.File;
-import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 
@@ -47,8 +47,8 @@ final class FaultProxy implements AutoCloseable {
         void receiveMarker(Identity sender, Identity receiver, Marker marker, long sentNanos);
     }
 
-    private final Map<Identity, SslContext> serverContexts = new HashMap<>();
-    private final Map<Identity, SslContext> clientContexts = new HashMap<>();
+    private final Map<Identity, SslContext> serverContexts = new ConcurrentHashMap<>();
+    private final Map<Identity, SslContext> clientContexts = new ConcurrentHashMap<>();
     private final MarkerListener listener;
     private final EventLoopGroup loop = EventLoops.createGroup("fault-proxy", 1);
 
@@ -56,34 +56,38 @@ final class FaultProxy implements AutoCloseable {
     private final List<NetworkFault> faults = new ArrayList<>();
     private final Set<ProxyStream> streams = new HashSet<>();
 
-    /** Creates a proxy for connections between the holders of {@code allCredentials}. */
-    FaultProxy(List<Credentials> allCredentials, MarkerListener listener) throws SSLException {
+    FaultProxy(MarkerListener listener) {
         this.listener = listener;
-        // Both ends verify the certificates that the proxy presents. Verifying theirs too would only cost CPU time.
-        for (Credentials credentials : allCredentials) {
-            File certificateFile = credentials.certificateFile().toFile();
-            File keyFile = credentials.keyFile().toFile();
-            serverContexts.put(
-                    credentials.identity(),
-                    SslContextBuilder.forServer(certificateFile, keyFile)
-                            .clientAuth(ClientAuth.REQUIRE)
-                            .sslProvider(SslProvider.OPENSSL)
-                            .trustManager(InsecureTrustManagerFactory.INSTANCE)
-                            .build());
-            clientContexts.put(
-                    credentials.identity(),
-                    SslContextBuilder.forClient()
-                            .keyManager(certificateFile, keyFile)
-                            .endpointIdentificationAlgorithm(null)
-                            .sslProvider(SslProvider.OPENSSL)
-                            .trustManager(InsecureTrustManagerFactory.INSTANCE)
-                            .build());
-        }
     }
 
-    /** Forwards {@code listenPort} (0 for any) to {@code nodePort}, and returns the bound port. */
-    int addRoute(Identity node, int listenPort, int nodePort) {
-        Channel serverChannel = new ServerBootstrap()
+    /** Lets the holder of {@code credentials} be one end of a connection. */
+    void addCredentials(Credentials credentials) throws SSLException {
+        // Both ends verify the certificates that the proxy presents. Verifying theirs too would only cost CPU time.
+        File certificateFile = credentials.certificateFile().toFile();
+        File keyFile = credentials.keyFile().toFile();
+        serverContexts.put(
+                credentials.identity(),
+                SslContextBuilder.forServer(certificateFile, keyFile)
+                        .clientAuth(ClientAuth.REQUIRE)
+                        .sslProvider(SslProvider.OPENSSL)
+                        .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                        .build());
+        clientContexts.put(
+                credentials.identity(),
+                SslContextBuilder.forClient()
+                        .keyManager(certificateFile, keyFile)
+                        .endpointIdentificationAlgorithm(null)
+                        .sslProvider(SslProvider.OPENSSL)
+                        .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                        .build());
+    }
+
+    /**
+     * Forwards {@code listenPort} to {@code nodePort}. With {@code isHttp} it reports no markers, because a plain HTTP
+     * caller may send contents to any node of its own jurisdiction.
+     */
+    void addRoute(Identity node, int listenPort, int nodePort, boolean isHttp) {
+        new ServerBootstrap()
                 .group(loop)
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
@@ -91,13 +95,11 @@ final class FaultProxy implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        connectNode(channel, node, nodePort);
+                        connectNode(channel, node, nodePort, isHttp);
                     }
                 })
                 .bind(NetUtil.LOCALHOST4, listenPort)
-                .syncUninterruptibly()
-                .channel();
-        return ((InetSocketAddress) serverChannel.localAddress()).getPort();
+                .syncUninterruptibly();
     }
 
     void addFault(NetworkFault fault) {
@@ -122,7 +124,7 @@ final class FaultProxy implements AutoCloseable {
     }
 
     /** If the node is down, the initiator learns it before any TLS handshake, unless a fault hides the whole region. */
-    private void connectNode(Channel initiatorChannel, Identity node, int nodePort) {
+    private void connectNode(Channel initiatorChannel, Identity node, int nodePort, boolean isHttp) {
         ChannelFuture connecting = new Bootstrap()
                 .group(loop)
                 .channel(EpollSocketChannel.class)
@@ -140,13 +142,14 @@ final class FaultProxy implements AutoCloseable {
                     .pipeline()
                     .addLast(
                             Objects.requireNonNull(serverContexts.get(node)).newHandler(initiatorChannel.alloc()),
-                            new HandshakeHandler(node, connecting.channel()));
+                            new HandshakeHandler(node, connecting.channel(), isHttp));
             initiatorChannel.config().setAutoRead(true);
         });
     }
 
-    private ProxyStream createStream(Identity sender, Identity receiver, Channel output) {
-        ProxyStream stream = new ProxyStream(sender, receiver, output, faults, listener);
+    private ProxyStream createStream(
+            Identity sender, Identity receiver, Channel output, MarkerListener streamListener) {
+        ProxyStream stream = new ProxyStream(sender, receiver, output, faults, streamListener);
         streams.add(stream);
         output.closeFuture().addListener(_ -> streams.remove(stream));
         return stream;
@@ -164,8 +167,10 @@ final class FaultProxy implements AutoCloseable {
     private final class HandshakeHandler extends ClosingHandler {
         private final Identity node;
         private final Channel nodeChannel;
+        private final boolean isHttp;
 
-        HandshakeHandler(Identity node, Channel nodeChannel) {
+        HandshakeHandler(Identity node, Channel nodeChannel, boolean isHttp) {
+            this.isHttp = isHttp;
             this.node = node;
             this.nodeChannel = nodeChannel;
         }
@@ -180,8 +185,16 @@ final class FaultProxy implements AutoCloseable {
                     .engine()
                     .getSession()
                     .getPeerCertificates()[0]);
-            ProxyStream toNode = createStream(initiator, node, nodeChannel);
-            ProxyStream toInitiator = createStream(node, initiator, context.channel());
+            MarkerListener streamListener = listener;
+            if (isHttp) {
+                streamListener = (_, _, _, _) -> {};
+            } else if (initiator.role() == Role.NODE) {
+                GatewayDetector detector = new GatewayDetector(initiator, listener);
+                context.pipeline().addBefore(context.name(), null, detector);
+                streamListener = detector;
+            }
+            ProxyStream toNode = createStream(initiator, node, nodeChannel, streamListener);
+            ProxyStream toInitiator = createStream(node, initiator, context.channel(), streamListener);
             if (nodeChannel.isActive()) {
                 SslHandler tls =
                         Objects.requireNonNull(clientContexts.get(initiator)).newHandler(context.alloc());

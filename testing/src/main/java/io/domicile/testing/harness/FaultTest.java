@@ -22,13 +22,23 @@ final class FaultTest {
     /** Bounds every wait for progress without faults. It allows for nine JVMs on two busy cores. */
     static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
+    /** Lets followers apply the last entries before the audit, which judges each node by its own state. */
+    private static final Duration IDLE_TIME_BEFORE_AUDIT = Duration.ofSeconds(3);
+
     /**
      * The parameters of a run. The seed fixes the faults and the requests, but not their interleaving.
      *
      * @param duration how long faults are injected; extended until every kind has occurred once
+     * @param changesMembership whether nodes are also added, drained, removed and replaced
      * @param directory an empty directory for the cluster, the history and the marker receptions
      */
-    record Settings(long seed, Duration duration, int customerCount, int nodesPerRegion, Path directory) {}
+    record Settings(
+            long seed,
+            Duration duration,
+            int customerCount,
+            int nodesPerRegion,
+            boolean changesMembership,
+            Path directory) {}
 
     private final Settings settings;
     private final RunLog log;
@@ -47,12 +57,12 @@ final class FaultTest {
         try (ProxiedCluster cluster = ProxiedCluster.create(
                 settings.directory().resolve("cluster"), settings.nodesPerRegion(), trafficChecker, log::printEvent)) {
             // The nodes are detached, so they would outlive an interrupted run.
-            Thread shutdownHook = new Thread(cluster.processes()::killAll);
+            Thread shutdownHook = new Thread(cluster::killNodesAndHalt);
             Runtime.getRuntime().addShutdownHook(shutdownHook);
             try {
-                cluster.processes().start();
+                cluster.getProcesses().start();
                 try (RecordingClients clients =
-                        new RecordingClients(cluster.processes().getDirectory())) {
+                        new RecordingClients(cluster.getProcesses().getDirectory(), log)) {
                     runWorkload(cluster, clients);
                 }
             } finally {
@@ -64,10 +74,10 @@ final class FaultTest {
 
     private void runWorkload(ProxiedCluster cluster, RecordingClients clients)
             throws IOException, InterruptedException {
-        FileChecker fileChecker =
-                new FileChecker(cluster.processes().getStatus().nodes(), allowedSets, log);
+        FileChecker fileChecker = new FileChecker(allowedSets, log);
+        cluster.getProcesses().getStatus().nodes().forEach(fileChecker::addNode);
         MoveChecker moveChecker =
-                new MoveChecker(readAuthorities(cluster.processes().getDirectory()), allowedSets, fileChecker, log);
+                new MoveChecker(readAuthorities(cluster.getProcesses().getDirectory()), allowedSets, fileChecker, log);
         Workload workload =
                 new Workload(new Workload.Services(clients, allowedSets, moveChecker, new TaskGroup(log), log));
         workload.startCustomers(settings.customerCount(), random.split());
@@ -75,31 +85,39 @@ final class FaultTest {
         Path backupDirectory = settings.directory().resolve("backups");
         List<NodeSupervisor> supervisors = clients.listJurisdictions().stream()
                 .map(jurisdiction -> new NodeSupervisor(
-                        cluster.processes(),
+                        cluster.getProcesses(),
                         clients.chooseAdminClient(jurisdiction, random),
                         fileChecker,
                         backupDirectory,
                         log))
                 .toList();
-        List<CallChecker.Outage> outages = injectFaults(cluster, supervisors);
+        List<CallChecker.Outage> outages = injectFaults(cluster, supervisors, fileChecker);
 
         log.printEvent("all faults are healed; waiting for the moves to finish");
         Map<Integer, String> residences = workload.finishCustomers(RECOVERY_TIMEOUT);
         for (NodeSupervisor supervisor : supervisors) {
             supervisor.waitForRecovery(RECOVERY_TIMEOUT);
         }
-        cluster.processes().killAll();
 
         log.printEvent("checking the files and the history");
         clients.listJurisdictions().forEach(fileChecker::checkJurisdiction);
         residences.forEach(fileChecker::checkDurability);
+        for (NodeSupervisor supervisor : supervisors) {
+            // A flipped bit that nothing has read would be a finding.
+            supervisor.replaceCorruptedDisk();
+            supervisor.waitForRecovery(RECOVERY_TIMEOUT);
+        }
+        Thread.sleep(IDLE_TIME_BEFORE_AUDIT);
+        cluster.getProcesses().stop();
+        AuditChecker.checkCluster(cluster.getProcesses().getDirectory().root(), log);
         List<Call> history = clients.getHistory();
         CallChecker.checkHistory(history, outages, log);
         HistoryFile.writeCalls(settings.directory().resolve("history.jsonl"), history);
     }
 
     /** Runs one injector per jurisdiction. Their first faults together cover every kind. */
-    private List<CallChecker.Outage> injectFaults(ProxiedCluster cluster, List<NodeSupervisor> supervisors)
+    private List<CallChecker.Outage> injectFaults(
+            ProxiedCluster cluster, List<NodeSupervisor> supervisors, FileChecker fileChecker)
             throws InterruptedException {
         List<FaultKind> kinds = new ArrayList<>(List.of(FaultKind.values()));
         Collections.shuffle(kinds, random);
@@ -108,7 +126,10 @@ final class FaultTest {
         for (int index = 0; index < supervisors.size(); index++) {
             Topology.Jurisdiction jurisdiction =
                     cluster.getTopology().jurisdictions().get(index);
-            FaultInjector injector = new FaultInjector(cluster, jurisdiction, supervisors.get(index), log);
+            NodeSupervisor supervisor = supervisors.get(index);
+            MembershipOperator operator =
+                    settings.changesMembership() ? new MembershipOperator(cluster, supervisor, fileChecker, log) : null;
+            FaultInjector injector = new FaultInjector(cluster, jurisdiction, supervisor, operator, log);
             List<FaultKind> initialKinds = IntStream.iterate(
                             index, kindIndex -> kindIndex < kinds.size(), kindIndex -> kindIndex + supervisors.size())
                     .mapToObj(kinds::get)

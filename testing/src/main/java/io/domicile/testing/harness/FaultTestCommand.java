@@ -31,6 +31,9 @@ public final class FaultTestCommand implements Callable<Integer> {
     @Option(names = "--nodes-per-region", paramLabel = "N", description = "The cluster has nine regions.")
     private int nodesPerRegion = 1;
 
+    @Option(names = "--membership", description = "Also add, drain, remove and replace nodes during the faults.")
+    private boolean changesMembership;
+
     @Option(names = "--dir", paramLabel = "DIR", description = "Where the run creates its own directory.")
     private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
@@ -55,15 +58,25 @@ public final class FaultTestCommand implements Callable<Integer> {
         log.printEvent("seed " + seed + ", directory " + directory);
         new FaultTest(
                         new FaultTest.Settings(
-                                seed, Duration.ofSeconds(durationSeconds), customerCount, nodesPerRegion, directory),
+                                seed,
+                                Duration.ofSeconds(durationSeconds),
+                                customerCount,
+                                nodesPerRegion,
+                                changesMembership,
+                                directory),
                         log)
                 .runTest();
         log.getCounters().forEach((name, value) -> System.out.printf("%-44s %10d%n", name, value));
         if (!log.listViolations().isEmpty()) {
             System.err.printf(
                     "FAILED; the files are in %s. The same faults again:%n"
-                            + "bin/fault-test --duration %d --seed %d --customers %d --nodes-per-region %d%n",
-                    directory, durationSeconds, seed, customerCount, nodesPerRegion);
+                            + "bin/fault-test --duration %d --seed %d --customers %d --nodes-per-region %d%s%n",
+                    directory,
+                    durationSeconds,
+                    seed,
+                    customerCount,
+                    nodesPerRegion,
+                    changesMembership ? " --membership" : "");
             return ExitCode.SOFTWARE;
         }
         if (!keepsFiles) {

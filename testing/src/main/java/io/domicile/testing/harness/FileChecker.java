@@ -25,21 +25,38 @@ final class FileChecker {
     /** A marker in a data directory whose jurisdiction was not allowed at any time during the search. */
     private record ForbiddenCopy(Path file, Marker marker) {}
 
-    private final List<LocalStatus.Node> nodes;
+    private final List<LocalStatus.Node> nodes = new ArrayList<>();
     private final AllowedSets allowedSets;
     private final RunLog log;
 
-    /** Fair, and held for each search, so that searches use one core at most. It guards the two maps below. */
+    /** Fair, and held for each search, so that searches use one core at most. It guards the nodes and two maps. */
     private final Lock lock = new ReentrantLock(true);
 
     private final Map<String, Long> searchNanosByJurisdiction = new HashMap<>();
     private final Map<String, Set<Integer>> storedCustomersByNode = new HashMap<>();
     private final Map<String, Set<Integer>> restoredCustomersByNode = new ConcurrentHashMap<>();
 
-    FileChecker(List<LocalStatus.Node> nodes, AllowedSets allowedSets, RunLog log) {
-        this.nodes = nodes;
+    FileChecker(AllowedSets allowedSets, RunLog log) {
         this.allowedSets = allowedSets;
         this.log = log;
+    }
+
+    /** Includes a node in all later searches, also after its removal. */
+    void addNode(LocalStatus.Node node) {
+        lock.lock();
+        try {
+            nodes.add(node);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Checks a node that {@code node drain --wait} has reported as empty. */
+    void checkDrainedNode(LocalStatus.Node node) throws IOException {
+        MarkerScanner.scanDirectory(node.directory())
+                .forEach((file, markers) -> log.reportViolation(
+                        Check.DRAINED_NODE,
+                        file + " holds " + markers.iterator().next()));
     }
 
     /** Checks all customers in a search that starts after this call. Concurrent callers share one search. */

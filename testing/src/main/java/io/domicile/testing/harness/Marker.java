@@ -6,7 +6,11 @@ import java.util.Locale;
 public record Marker(int customerIndex, Field field) {
     static final String PREFIX = "qzmk";
     static final int INDEX_DIGITS = 6;
-    static final int LENGTH = PREFIX.length() + INDEX_DIGITS + 1;
+
+    /** A log sector's header can cut a marker. Without a suffix, its checksum could pass for another index's digits. */
+    static final String SUFFIX = "kmzq";
+
+    static final int LENGTH = PREFIX.length() + INDEX_DIGITS + 1 + SUFFIX.length();
 
     /** The kind of contents that holds the marker. */
     public enum Field {
@@ -16,8 +20,9 @@ public record Marker(int customerIndex, Field field) {
         IDEMPOTENCY_KEY
     }
 
-    /** Returns the prefix, the zero-padded customer index and the field's ordinal. */
+    /** Returns the prefix, the zero-padded customer index, the field's ordinal and the suffix. */
     public String getText() {
-        return String.format(Locale.ROOT, "%s%0" + INDEX_DIGITS + "d%d", PREFIX, customerIndex, field.ordinal());
+        return String.format(
+                Locale.ROOT, "%s%0" + INDEX_DIGITS + "d%d%s", PREFIX, customerIndex, field.ordinal(), SUFFIX);
     }
 }

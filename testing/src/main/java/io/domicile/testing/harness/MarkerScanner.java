@@ -75,7 +75,7 @@ public final class MarkerScanner {
             number = number * 10 + digit - '0';
         }
         Marker.Field[] fields = Marker.Field.values();
-        if (number % 10 < fields.length) {
+        if (number % 10 < fields.length && text.startsWith(Marker.SUFFIX, digitOffset + Marker.INDEX_DIGITS + 1)) {
             consumer.accept(new Marker(number / 10, fields[number % 10]));
         }
     }

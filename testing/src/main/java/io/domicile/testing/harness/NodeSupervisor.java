@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class NodeSupervisor {
     private final RunLog log;
     private final Map<String, Path> backupsByNode = new HashMap<>();
     private @Nullable String corruptedNode;
+    private @Nullable String deadNode;
 
     /** Creates the supervisor of the jurisdiction of {@code adminClient}. */
     NodeSupervisor(
@@ -46,10 +48,40 @@ final class NodeSupervisor {
         this.log = log;
     }
 
+    /** Returns the nodes that should be running. */
     List<LocalStatus.Node> listNodes() {
         return processes.getStatus().nodes().stream()
                 .filter(node -> node.jurisdiction().equals(adminClient.getJurisdiction()))
+                .filter(node -> !node.name().equals(deadNode))
                 .toList();
+    }
+
+    boolean hasDeadNode() {
+        return deadNode != null;
+    }
+
+    /** Kills a node that stays down until {@link #releaseDeadNode}. */
+    void killDeadNode(String node) throws IOException {
+        killNodes(node);
+        deadNode = node;
+    }
+
+    void releaseDeadNode(boolean startsNode) throws IOException {
+        String node = Objects.requireNonNull(deadNode);
+        deadNode = null;
+        if (startsNode) {
+            startNodes(node);
+        }
+    }
+
+    /** Gives the node with a flipped bit, if there is one, a new disk. */
+    void replaceCorruptedDisk() throws IOException {
+        String node = corruptedNode;
+        if (node != null) {
+            restartExitedNodes(node);
+            wipeNode(node);
+            startNodes(node);
+        }
     }
 
     /** Corruption may stay undetected, so until that node is wiped, no other one may lose state. */
@@ -78,6 +110,15 @@ final class NodeSupervisor {
 
     /** Starts nodes. If one refuses its corrupted files, it gets a new disk, as the operator would give it. */
     void startNodes(String target) throws IOException {
+        List<String> names = processes.listNodeNames(target);
+        if (deadNode != null && names.contains(deadNode)) {
+            for (LocalStatus.Node node : listNodes()) {
+                if (names.contains(node.name())) {
+                    startNodes(node.name());
+                }
+            }
+            return;
+        }
         try {
             processes.restart(target);
         } catch (CommandException e) {

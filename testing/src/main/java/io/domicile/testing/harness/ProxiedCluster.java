@@ -1,52 +1,116 @@
 package io.domicile.testing.harness;
 
+import io.domicile.cli.console.DirectoryLock;
 import io.domicile.cli.deploy.ClusterDirectory;
 import io.domicile.cli.deploy.CredentialFiles;
+import io.domicile.cli.deploy.NodeInstaller;
 import io.domicile.cli.local.LocalCluster;
 import io.domicile.cli.local.LocalOptions;
+import io.domicile.cli.local.LocalStatus;
+import io.domicile.core.catalog.NodeAddress;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig;
 import io.domicile.transport.Credentials;
-import io.domicile.transport.Identity;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** A local cluster that logs at the most verbose level, and whose topology addresses all belong to a proxy. */
-record ProxiedCluster(LocalCluster processes, FaultProxy proxy) implements AutoCloseable {
-    /** Writes the cluster's files and binds the proxy. No node runs yet. */
-    static ProxiedCluster create(
-            Path root, int nodesPerRegion, FaultProxy.MarkerListener listener, Consumer<String> progress)
-            throws IOException {
-        LocalOptions options = LocalOptions.createOnFreePorts(nodesPerRegion, true);
-        LocalCluster processes = LocalCluster.create(root, options, progress);
-        ClusterDirectory directory = processes.getDirectory();
-        List<Topology.Node> nodes = directory.topology().listNodes();
-        int portOffset;
-        do {
-            portOffset = LocalOptions.createOnFreePorts(nodesPerRegion, true).basePort() - options.basePort();
-        } while (Math.abs(portOffset) < 3 * nodes.size());
+final class ProxiedCluster implements AutoCloseable {
+    private static final int PORTS_PER_NODE = 3;
 
-        FaultProxy proxy = new FaultProxy(listCredentials(directory), listener);
-        for (Topology.Node node : nodes) {
-            Path configFile = directory.getConfigFile(node);
-            NodeConfig config = NodeConfig.read(configFile);
-            Identity identity = loadCredentials(config).identity();
-            for (int port : List.of(node.port(), node.borderPort(), node.httpPort())) {
-                proxy.addRoute(identity, port, port + portOffset);
+    /** Short enough that ordinary faults sometimes start a replacement too. */
+    private static final int DEAD_NODE_DELAY_SECONDS = 8;
+
+    private final LocalCluster processes;
+    private final TrafficChecker trafficChecker;
+    private final FaultProxy proxy;
+
+    /** A node that is down does not occupy its ports, so a free port may still be taken. Guarded by this object. */
+    private final Set<Integer> reservedPorts = new HashSet<>();
+
+    private ProxiedCluster(LocalCluster processes, TrafficChecker trafficChecker) {
+        this.processes = processes;
+        this.trafficChecker = trafficChecker;
+        proxy = new FaultProxy(trafficChecker);
+    }
+
+    /** Writes the cluster's files and binds the proxy. No node runs yet. */
+    static ProxiedCluster create(Path root, int nodesPerRegion, TrafficChecker checker, Consumer<String> progress)
+            throws IOException {
+        ProxiedCluster cluster = new ProxiedCluster(
+                LocalCluster.create(root, LocalOptions.createOnFreePorts(nodesPerRegion, true), progress), checker);
+        ClusterDirectory directory = cluster.processes.getDirectory();
+        for (Topology.Location location : directory.topology().listRegions()) {
+            for (Role role : List.of(Role.APP, Role.ADMIN)) {
+                CredentialFiles files =
+                        directory.getCredentialFiles(location.getRegion().name(), role);
+                cluster.proxy.addCredentials(Credentials.load(files.ca(), files.cert(), files.key()));
             }
-            NodeConfig.AddressOverride listen = new NodeConfig.AddressOverride(
-                    null, node.port() + portOffset, node.borderPort() + portOffset, node.httpPort() + portOffset);
-            overrideConfig(config, listen).write(configFile);
         }
-        return new ProxiedCluster(processes, proxy);
+        List<Topology.Node> nodes = directory.topology().listNodes();
+        nodes.forEach(node -> cluster.reservedPorts.addAll(List.of(node.port(), node.borderPort(), node.httpPort())));
+        for (Topology.Node node : nodes) {
+            cluster.routeNode(directory.getConfigFile(node), node);
+        }
+        return cluster;
+    }
+
+    LocalCluster getProcesses() {
+        return processes;
+    }
+
+    FaultProxy getProxy() {
+        return proxy;
     }
 
     Topology getTopology() {
         return processes.getDirectory().topology();
+    }
+
+    /** Lists a new node in the catalog and writes its files, as {@code node add} does. It does not start the node. */
+    LocalStatus.Node installNode(String region) throws IOException {
+        ClusterDirectory directory = processes.getDirectory();
+        List<Topology.Node> siblings =
+                directory.locateRegion(region).getRegion().nodes();
+        NodeConfig sibling = NodeConfig.read(directory.getConfigFile(siblings.getFirst()));
+        int port = reservePorts();
+        NodeAddress address = new NodeAddress(
+                region + "-" + siblings.size(), siblings.getFirst().host(), port, port + 1, port + 2);
+        Topology.Node node =
+                new NodeInstaller(directory, sibling.memoryMib(), Path.of("server.log")).addNode(region, _ -> address);
+        routeNode(directory.getConfigFile(node), node);
+        return processes.getStatus().nodes().stream()
+                .filter(each -> each.name().equals(node.name()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Sends SIGSTOP, runs {@code task}, and sends SIGCONT. */
+    void runWhilePaused(String node, FaultStep task) throws IOException, InterruptedException {
+        trafficChecker.recordPause(node);
+        processes.pause(node);
+        task.run();
+        processes.resume(node);
+        trafficChecker.recordResume(node);
+    }
+
+    /** Halts the JVM while it holds the launcher's lock, so that no injector starts a node after the kill. */
+    void killNodesAndHalt() {
+        try {
+            DirectoryLock.runExclusively(processes.getDirectory().root(), () -> {
+                processes.killAll();
+                Runtime.getRuntime().halt(1);
+            });
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override
@@ -55,23 +119,31 @@ record ProxiedCluster(LocalCluster processes, FaultProxy proxy) implements AutoC
         proxy.close();
     }
 
-    private static List<Credentials> listCredentials(ClusterDirectory directory) throws IOException {
-        List<Credentials> allCredentials = new ArrayList<>();
-        for (Topology.Location location : directory.topology().listRegions()) {
-            for (Topology.Node node : location.getRegion().nodes()) {
-                allCredentials.add(loadCredentials(NodeConfig.read(directory.getConfigFile(node))));
-            }
-            for (Role role : List.of(Role.APP, Role.ADMIN)) {
-                CredentialFiles files =
-                        directory.getCredentialFiles(location.getRegion().name(), role);
-                allCredentials.add(Credentials.load(files.ca(), files.cert(), files.key()));
-            }
-        }
-        return allCredentials;
+    /** Moves the node to ports of its own, and binds its topology ports in the proxy. */
+    private void routeNode(Path configFile, Topology.Node node) throws IOException {
+        NodeConfig config = NodeConfig.read(configFile);
+        Credentials credentials = Credentials.load(config.caFile(), config.certFile(), config.keyFile());
+        proxy.addCredentials(credentials);
+        int port = reservePorts();
+        proxy.addRoute(credentials.identity(), node.port(), port, false);
+        proxy.addRoute(credentials.identity(), node.borderPort(), port + 1, false);
+        proxy.addRoute(credentials.identity(), node.httpPort(), port + 2, true);
+        overrideConfig(config, new NodeConfig.AddressOverride(null, port, port + 1, port + 2))
+                .write(configFile);
     }
 
-    private static Credentials loadCredentials(NodeConfig config) {
-        return Credentials.load(config.caFile(), config.certFile(), config.keyFile());
+    /** Returns the first of a node's consecutive ports. */
+    private synchronized int reservePorts() {
+        while (true) {
+            int firstPort = LocalOptions.createOnFreePorts(1, true).basePort();
+            List<Integer> ports = IntStream.range(firstPort, firstPort + PORTS_PER_NODE)
+                    .boxed()
+                    .toList();
+            if (ports.stream().noneMatch(reservedPorts::contains)) {
+                reservedPorts.addAll(ports);
+                return firstPort;
+            }
+        }
     }
 
     private static NodeConfig overrideConfig(NodeConfig config, NodeConfig.AddressOverride listen) {
@@ -90,7 +162,7 @@ record ProxiedCluster(LocalCluster processes, FaultProxy proxy) implements AutoC
                 config.memoryMib(),
                 listen,
                 config.dialOverrides(),
-                config.deadNodeDelaySeconds(),
+                DEAD_NODE_DELAY_SECONDS,
                 config.auditDirectory());
     }
 }

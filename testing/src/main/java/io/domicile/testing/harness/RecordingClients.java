@@ -18,17 +18,23 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import javax.net.ssl.SSLException;
 import org.slf4j.LoggerFactory;
 
-/** One application client and one admin client per region, with default settings, and the history of their calls. */
+/** One application client, admin client and HTTP caller per region, and the history of their calls. */
 final class RecordingClients implements AutoCloseable {
+    private static final int HTTP_PERCENT = 10;
+
     private final Topology topology;
+    private final RunLog log;
+    private final Map<String, HttpCaller> httpCallers = new HashMap<>();
     private final EventLoopGroup loop = EventLoops.createGroup("harness-client", 1);
     private final Map<String, DomicileClient> appClients = new HashMap<>();
     private final Map<String, DomicileClient> adminClients = new HashMap<>();
     private final List<Call> history = new ArrayList<>();
 
-    RecordingClients(ClusterDirectory directory) {
+    RecordingClients(ClusterDirectory directory, RunLog log) throws SSLException {
+        this.log = log;
         // Every fault makes each client warn about its connections, which would bury the run's own output.
         ((Logger) LoggerFactory.getLogger(DomicileClient.class.getPackageName())).setLevel(Level.ERROR);
         topology = directory.topology();
@@ -36,6 +42,7 @@ final class RecordingClients implements AutoCloseable {
             String region = location.getRegion().name();
             appClients.put(region, openClient(directory, region, Role.APP));
             adminClients.put(region, openClient(directory, region, Role.ADMIN));
+            httpCallers.put(region, new HttpCaller(directory.getCredentialFiles(region, Role.APP)));
         }
     }
 
@@ -68,9 +75,16 @@ final class RecordingClients implements AutoCloseable {
         DomicileClient client =
                 Objects.requireNonNull((request.hasStartMove() ? adminClients : appClients).get(region));
         String customerId = customer.getId().intern();
+        boolean usesHttp = HttpCaller.supportsRequest(request) && random.nextInt(100) < HTTP_PERCENT;
         long invokeNanos = System.nanoTime();
-        Response response = ClientAdapter.executeRequest(client, customerId, request);
+        Response response = usesHttp
+                ? Objects.requireNonNull(httpCallers.get(region))
+                        .executeRequest(chooseHttpUrl(client.getTopology(), region, random), customerId, request)
+                : ClientAdapter.executeRequest(client, customerId, request);
         long completeNanos = System.nanoTime();
+        if (usesHttp) {
+            log.incrementCounter(response.hasFailure() ? "http_calls_failed" : "http_calls_succeeded");
+        }
         synchronized (history) {
             history.add(new Call(history.size(), region, customerId, invokeNanos, completeNanos, request, response));
         }
@@ -85,9 +99,18 @@ final class RecordingClients implements AutoCloseable {
 
     @Override
     public void close() {
+        httpCallers.values().forEach(HttpCaller::close);
         appClients.values().forEach(DomicileClient::close);
         adminClients.values().forEach(DomicileClient::close);
         loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    private static String chooseHttpUrl(Topology current, String region, RandomGenerator random) {
+        List<Topology.Node> nodes = current.findRegion(region).orElseThrow().getRegion().nodes().stream()
+                .filter(node -> node.state() != Topology.NodeState.REMOVED)
+                .toList();
+        Topology.Node node = nodes.get(random.nextInt(nodes.size()));
+        return "https://" + node.host() + ":" + node.httpPort();
     }
 
     private DomicileClient openClient(ClusterDirectory directory, String region, Role role) {

@@ -23,6 +23,10 @@ final class RunLog {
         LOG_CONTENTS,
         /** The files of two regions hold each customer. It also shows that the search can find markers. */
         DURABILITY,
+        /** A drained node's files hold no marker. */
+        DRAINED_NODE,
+        /** {@code audit} sees stored customers, and has no finding. */
+        AUDIT,
         RECEIPT,
         /** A move's attempt number rises, and its decision never changes. */
         MOVE_STATE,

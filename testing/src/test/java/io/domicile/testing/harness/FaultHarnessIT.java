@@ -23,7 +23,7 @@ class FaultHarnessIT {
     @Test
     void keepsPromisesUnderEveryKindOfFault() throws Exception {
         RunLog log = new RunLog(System.out::println);
-        new FaultTest(new FaultTest.Settings(SEED, Duration.ofSeconds(30), CUSTOMER_COUNT, 1, directory), log)
+        new FaultTest(new FaultTest.Settings(SEED, Duration.ofSeconds(30), CUSTOMER_COUNT, 1, false, directory), log)
                 .runTest();
 
         assertThat(log.listViolations()).isEmpty();
@@ -35,6 +35,8 @@ class FaultHarnessIT {
                         "calls_succeeded_transaction",
                         "calls_succeeded_scan",
                         "calls_succeeded_rehome",
+                        "http_calls_succeeded",
+                        "audited_nodes",
                         "moves_done",
                         "markers_received_domestically",
                         "markers_received_across_borders");
@@ -47,10 +49,11 @@ class FaultHarnessIT {
         AllowedSets allowedSets = new AllowedSets();
         try (ProxiedCluster cluster =
                 ProxiedCluster.create(directory, 1, new TrafficChecker(allowedSets, log), log::printEvent)) {
-            LocalCluster processes = cluster.processes();
+            LocalCluster processes = cluster.getProcesses();
             processes.restart("eu");
             try (DomicileClient client = processes.openClient("eu-1", Role.ADMIN)) {
-                FileChecker fileChecker = new FileChecker(processes.getStatus().nodes(), allowedSets, log);
+                FileChecker fileChecker = new FileChecker(allowedSets, log);
+                processes.getStatus().nodes().forEach(fileChecker::addNode);
                 NodeSupervisor supervisor = new NodeSupervisor(processes, client, fileChecker, directory, log);
                 assertThat(supervisor.waitForRecovery(FaultTest.RECOVERY_TIMEOUT))
                         .isTrue();

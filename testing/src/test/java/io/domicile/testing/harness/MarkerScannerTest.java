@@ -20,7 +20,7 @@ class MarkerScannerTest {
 
     @Test
     void findsEachMarkerOnceWithAnyChunkSize() {
-        byte[] stream = ("qzmk12" + FIRST.getText() + SECOND.getText() + "qzmk0000019").getBytes(US_ASCII);
+        byte[] stream = ("qzmk12" + FIRST.getText() + SECOND.getText() + "qzmk0000019kmzq").getBytes(US_ASCII);
         for (int chunkSize = 1; chunkSize <= stream.length; chunkSize++) {
             MarkerScanner scanner = new MarkerScanner();
             List<Marker> markers = new ArrayList<>();
@@ -30,6 +30,15 @@ class MarkerScannerTest {
             }
             assertThat(markers).containsExactly(FIRST, SECOND);
         }
+    }
+
+    @Test
+    void ignoresMarkerCutByHeaderThatStartsWithDigits() {
+        String text = FIRST.getText();
+        byte[] stream = (text.substring(0, 9) + "31zz\0\0\0\1" + text.substring(9) + text).getBytes(US_ASCII);
+        List<Marker> markers = new ArrayList<>();
+        new MarkerScanner().scanChunk(stream, stream.length, markers::add);
+        assertThat(markers).containsExactly(FIRST);
     }
 
     @Test

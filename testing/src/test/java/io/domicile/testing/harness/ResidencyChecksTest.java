@@ -40,7 +40,7 @@ class ResidencyChecksTest {
     private final AllowedSets allowedSets = new AllowedSets();
     private final TrafficChecker trafficChecker = new TrafficChecker(allowedSets, log);
     private final List<LocalStatus.Node> nodes = new ArrayList<>();
-    private final FileChecker fileChecker = new FileChecker(nodes, allowedSets, log);
+    private final FileChecker fileChecker = new FileChecker(allowedSets, log);
     private final MoveChecker moveChecker =
             new MoveChecker(Map.of("eu", AUTHORITY.getCertificate()), allowedSets, fileChecker, log);
     private AllowedSets.Grant destinationGrant;
@@ -62,6 +62,7 @@ class ResidencyChecksTest {
                     directory,
                     dataDirectory));
         }
+        nodes.forEach(fileChecker::addNode);
         allowedSets.openGrant(CUSTOMER, "eu");
         destinationGrant = allowedSets.openGrant(CUSTOMER, "us");
     }
@@ -172,6 +173,31 @@ class ResidencyChecksTest {
 
         trafficChecker.receiveMarker(client, node, MARKER, System.nanoTime());
         assertViolations(Check.TRAFFIC_RESIDENCY);
+    }
+
+    @Test
+    void exemptsPausedGatewayButNotItsNode() {
+        Identity node = createIdentity("eu-2", Role.NODE);
+        trafficChecker.recordPause("eu-1-0");
+        allowedSets.closeEarlierGrants(destinationGrant);
+        trafficChecker.receiveMarker(createIdentity("eu-1", Role.APP), node, MARKER, System.nanoTime());
+        assertViolations();
+
+        trafficChecker.receiveMarker(createIdentity("eu-1", Role.NODE), node, MARKER, System.nanoTime());
+        trafficChecker.recordResume("eu-1-0");
+        long laterNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
+        trafficChecker.receiveMarker(createIdentity("eu-1", Role.APP), node, MARKER, laterNanos);
+        assertViolations(Check.TRAFFIC_RESIDENCY, Check.TRAFFIC_RESIDENCY);
+    }
+
+    @Test
+    void reportsAllowedMarkerOnDrainedNode() throws IOException {
+        fileChecker.checkDrainedNode(nodes.getFirst());
+        assertViolations();
+
+        plantMarker("eu-1/data/segment");
+        fileChecker.checkDrainedNode(nodes.getFirst());
+        assertViolations(Check.DRAINED_NODE);
     }
 
     @Test
