@@ -31,3 +31,10 @@ None of these lost data or gave a wrong answer. All were found by the simulator.
 | A learner that had missed a disk replacement took the new, recovered disk for an old one. | A healthy voter stopped voting. With another region destroyed, the partition was unavailable for good. | Liveness: 1 of 8,000 seeds (3634) | Another disk is old only if the holder sets list it first. |
 | An idle client refreshed its map once a minute. | If all nodes in its map were removed in between, it never found the cluster again. | Liveness: 2 of 8,000 seeds (2135, 8412) | It asks every 4 s, and gets the map only if it has changed. |
 | A replaced replica loses its leader before its map tells it to leave, and held requests for the election that it expected. | Requests stalled for 300 ms during a planned move. | `PlannedChangeTest`: 9 of 80 runs | A replica that is no voter redirects at once. |
+
+## A malformed move chunk stopped the destination
+
+Found by `ShardFuzzTest` on its first run. A chunk with a 70,000-byte key was committed, and the store then refused it on
+every replica, so one faulty foreign node could have stopped a whole jurisdiction at every restart. A chunk with stream 0
+matched the value for "nothing staged" and stopped the leader. Border frames are now checked against the limits before
+anything is proposed.

@@ -6,10 +6,12 @@ import io.domicile.core.partition.RoutedTask;
 import io.domicile.core.partition.Router;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Decision;
+import io.domicile.protocol.wire.MoveChunk;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.RelayedBorderMessage;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 /** Takes border messages to the part of the shard, or the replica of this jurisdiction, that handles them. */
 public final class BorderInbox {
     private static final int MAX_HOPS = 4;
+
+    /** The largest record is the stored result of a transaction. */
+    private static final int MAX_RECORD_BYTES = Limits.MAX_TRANSACTION_BYTES + (1 << 20);
+
+    private static final int MAX_CHUNK_BYTES = 2 * Limits.MAX_TRANSACTION_BYTES;
 
     private final Router router;
     private final Border border;
@@ -40,6 +47,7 @@ public final class BorderInbox {
         boolean needsAttempt = message.hasChunk() || message.hasDecision();
         return message.getBodyCase() != BorderMessage.BodyCase.BODY_NOT_SET
                 && message.getDecision().getDecision() != Decision.UNRECOGNIZED
+                && (!message.hasChunk() || (message.getChunk().getStream() > 0 && isWithinLimits(message.getChunk())))
                 && home >= 0
                 && home < Topology.REGION_COUNT
                 && (!needsAttempt || (message.getAttempt() > 0 && message.getAttempt() < Integer.MAX_VALUE));
@@ -56,6 +64,14 @@ public final class BorderInbox {
             case LOCATE_REPLY -> locator.receiveReply(message);
             default -> router.dispatch(new BorderTask(relayed));
         }
+    }
+
+    /** A chunk that was committed but cannot be stored or replicated would stop every replica. */
+    private static boolean isWithinLimits(MoveChunk chunk) {
+        return chunk.getSerializedSize() <= MAX_CHUNK_BYTES
+                && chunk.getMutationsList().stream()
+                        .allMatch(record -> record.getKey().size() <= Limits.MAX_KEY_BYTES
+                                && record.getValue().size() <= MAX_RECORD_BYTES);
     }
 
     private final class BorderTask extends RoutedTask {
