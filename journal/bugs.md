@@ -38,3 +38,10 @@ Found by `ShardFuzzTest` on its first run. A chunk with a 70,000-byte key was co
 every replica, so one faulty foreign node could have stopped a whole jurisdiction at every restart. A chunk with stream 0
 matched the value for "nothing staged" and stopped the leader. Border frames are now checked against the limits before
 anything is proposed.
+
+## An old disk went unnoticed after its witness had left the partition
+
+Simulator seed 209563, one of the first 32,000 with membership: a committed entry was replaced. A node was rolled back below
+the file system, with no flag. The only reachable node that remembered its newer state had just handed its replicas on, and
+a shard forgot the disks of peers with which it shared nothing. Another shard of the same node did recognize the old disk,
+but each shard decided alone. Shards now keep what they know of a former peer, and one verdict applies to the whole node.

@@ -68,6 +68,7 @@ public final class Shard {
     private final OperatorCommands operatorCommands;
     private final RequestHandler requests;
     private final FrameDecoder decoder;
+    private Runnable oldDiskListener = () -> {};
     private long tickCount;
 
     /** Builds the shard and replays its write-ahead log. */
@@ -103,8 +104,14 @@ public final class Shard {
         lifecycle.finishReplay();
     }
 
-    /** Starts the shard. After {@code onStartDurable}, it remembers by itself that its disk is untrusted. */
-    public void start(Runnable onStartDurable) {
+    /**
+     * Starts the shard.
+     *
+     * @param onStartDurable from then on, the shard remembers by itself that its disk is untrusted
+     * @param onOldDisk a peer has recognized an old disk; the host calls {@link #distrustDisk} on the node's other shards
+     */
+    public void start(Runnable onStartDurable, Runnable onOldDisk) {
+        oldDiskListener = onOldDisk;
         Host host = context.getHost();
         boolean storeDamaged = host.store().isDamaged();
         boolean damaged = storeDamaged || host.log().isDamaged();
@@ -194,6 +201,15 @@ public final class Shard {
         context.mergeTopology(topology);
         border.refresh();
         lifecycle.reconcile();
+    }
+
+    /** Stops voting until the shard has recovered, unless it already started that way. */
+    public void distrustDisk() {
+        if (!session.isUntrusted()) {
+            LOG.warn("{}: a peer has seen a newer state of this disk, so the shard recovers before it votes", context);
+            partitions.getGroups().forEach(RaftGroup::distrust);
+            session.begin(true, () -> {});
+        }
     }
 
     /** Stops campaigning and hands every leadership over. */
@@ -299,9 +315,8 @@ public final class Shard {
 
         @Override
         public void distrustDisk() {
-            LOG.warn("{}: a peer has seen a newer state of this disk, so the shard recovers before it votes", context);
-            partitions.getGroups().forEach(RaftGroup::distrust);
-            session.begin(true, () -> {});
+            Shard.this.distrustDisk();
+            oldDiskListener.run();
         }
 
         @Override

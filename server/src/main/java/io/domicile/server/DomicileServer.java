@@ -202,7 +202,8 @@ public final class DomicileServer implements AutoCloseable {
             shards.forEach(shard -> shard.updateTopology(topology, dialTopology));
         });
         holder.addListener(this::handleTopologyChange);
-        shards.stream().map(ShardRunner::start).toList().forEach(CompletableFuture::join);
+        Runnable onOldDisk = () -> shards.forEach(ShardRunner::distrustDisk);
+        shards.stream().map(shard -> shard.start(onOldDisk)).toList().forEach(CompletableFuture::join);
         directory.markTrusted();
     }
 

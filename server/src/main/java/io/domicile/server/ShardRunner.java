@@ -93,15 +93,19 @@ final class ShardRunner implements ShardInput {
 
     /** Starts the shard and its timer. The future completes once the boot state is durable. */
     @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with the loop, and runEvent handles its errors.
-    CompletableFuture<Boolean> start() {
+    CompletableFuture<Boolean> start(Runnable onOldDisk) {
         CompletableFuture<Boolean> durable = new CompletableFuture<>();
         postEvent(() -> {
-            shard.start(() -> durable.complete(true));
+            shard.start(() -> durable.complete(true), onOldDisk);
             // A fixed rate would run a burst of ticks after a pause.
             loop.scheduleWithFixedDelay(
                     () -> runEvent(this::tick), Shard.TICK_MILLIS, Shard.TICK_MILLIS, TimeUnit.MILLISECONDS);
         });
         return durable;
+    }
+
+    void distrustDisk() {
+        postEvent(shard::distrustDisk);
     }
 
     CompletableFuture<ShardStatus> requestStatus() {

@@ -88,12 +88,7 @@ public final class Heartbeats {
         Set<Peer> sharing = new HashSet<>();
         groups.getGroups().forEach(group -> group.listRemoteReplicas().forEach(replica -> sharing.add(replica.peer())));
         for (Peer peer : peers.getAll()) {
-            Link link = getLink(peer);
-            link.sharesPartition = sharing.contains(peer);
-            if (!link.sharesPartition) {
-                peer.forgetDisk();
-                link.staleSession = 0;
-            }
+            getLink(peer).sharesPartition = sharing.contains(peer);
         }
     }
 
@@ -122,7 +117,7 @@ public final class Heartbeats {
         if (heartbeat.getNeedsContact()) {
             link.answerUntilMillis = context.getNowMillis() + Peer.CONTACT_MILLIS;
         }
-        if (heartbeat.getStaleSession() == session.getId() && link.sharesPartition) {
+        if (heartbeat.getStaleSession() == session.getId()) {
             listener.distrustDisk();
             return;
         }

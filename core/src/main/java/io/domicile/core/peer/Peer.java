@@ -78,11 +78,6 @@ public final class Peer {
         return context.getNowMillis() < contactUntilMillis;
     }
 
-    /** Forgets the disk of a peer that shares no partition, because it can change disks without this shard's knowledge. */
-    public void forgetDisk() {
-        knownSession = 0;
-    }
-
     public long getSession() {
         return session;
     }

@@ -150,7 +150,7 @@ class ShardFuzzTest {
         ShardIdentity identity =
                 new ShardIdentity(TOPOLOGY, nodeId, 0, ShardIdentity.INITIAL_DISK_ID, false, List.of());
         shards.add(new Shard(identity, ShardSettings.DEFAULT, host));
-        execute(nodeId, shard -> shard.start(() -> {}));
+        execute(nodeId, shard -> shard.start(() -> {}, () -> {}));
         scheduleTick(nodeId);
     }
 

@@ -201,7 +201,7 @@ final class SimulatedNode {
         }
         int[] startingCount = {shards.size()};
         for (SimulatedShard shard : List.copyOf(shards)) {
-            shard.start(() -> untrusted &= --startingCount[0] > 0);
+            shard.start(() -> untrusted &= --startingCount[0] > 0, () -> shards.forEach(SimulatedShard::distrustDisk));
         }
     }
 

@@ -73,8 +73,8 @@ final class SimulatedShard implements Network {
         return "log-" + shardIndex;
     }
 
-    void start(Runnable onStartDurable) {
-        execute(() -> shard.start(onStartDurable));
+    void start(Runnable onStartDurable, Runnable onOldDisk) {
+        execute(() -> shard.start(onStartDurable, onOldDisk));
         environment.events.scheduleNanos(random.nextLong(Shard.TICK_MILLIS * EventQueue.NANOS_PER_MILLI), tickEvent);
     }
 
@@ -84,6 +84,10 @@ final class SimulatedShard implements Network {
 
     boolean isStopped() {
         return stopped;
+    }
+
+    void distrustDisk() {
+        environment.events.scheduleNanos(0, () -> execute(shard::distrustDisk));
     }
 
     void beginShutdown() {
