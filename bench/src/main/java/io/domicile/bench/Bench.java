@@ -26,7 +26,7 @@ public final class Bench {
      */
     public static BenchReport run(BenchCluster cluster, BenchOptions options, ProgressListener progress)
             throws IOException, InterruptedException {
-        int coreCount = Runtime.getRuntime().availableProcessors();
+        int coreCount = cluster.countCores();
         Workload original = WorkloadReader.readWorkload(options.workload());
         Workload workload =
                 original.applyOverrides(coreCount, options.customers(), options.rate(), options.durationSeconds());

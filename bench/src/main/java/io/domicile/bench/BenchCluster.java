@@ -13,6 +13,9 @@ public interface BenchCluster {
     /** Returns a new client with the certificate of {@code region} and {@code role}. The caller closes it. */
     DomicileClient openClient(String region, Role role, int ioThreadCount) throws IOException;
 
+    /** Returns the number of cores that this process and the local nodes may use together. */
+    int countCores() throws IOException;
+
     boolean canInjectFaults();
 
     /** Applies {@code action} to a node, a region or a jurisdiction, and returns once it has taken effect. */

@@ -20,6 +20,7 @@ import io.domicile.server.net.ShardInput;
 import io.domicile.storage.DataDirectory;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -33,6 +34,9 @@ import org.slf4j.LoggerFactory;
  * if the shard throws. Methods that return a future may be called from any thread.
  */
 final class ShardRunner implements ShardInput {
+    /** Under load, the time over which a shard collects one batch of events. */
+    static final Duration POLL_INTERVAL = Duration.ofNanos(500_000);
+
     private static final Logger LOG = LoggerFactory.getLogger(ShardRunner.class);
 
     private final EventLoop loop;
@@ -58,7 +62,8 @@ final class ShardRunner implements ShardInput {
         loop = links.loop();
         connections = new ShardConnections(links, setup.applyDialOverrides(topology), auditor, metrics, this);
         long memoryBytes = ((long) setup.config.memoryMib() << 20) / setup.topology.shardCount();
-        storage = ShardStorage.open(directory, shardIndex, memoryBytes, this::postEvent);
+        storage = ShardStorage.open(
+                directory, shardIndex, memoryBytes, this::postEvent, new CommitPacer(loop, this::requestFlush));
         try {
             shard = new Shard(
                     new ShardIdentity(

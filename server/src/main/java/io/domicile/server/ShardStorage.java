@@ -16,12 +16,17 @@ record ShardStorage(WriteAheadLog log, RecordStore store) implements AutoCloseab
     private static final int CACHE_DIVISOR = 8;
 
     /** Opens both. {@code completionExecutor} runs their callbacks on the shard's thread. */
-    static ShardStorage open(DataDirectory directory, int shardIndex, long memoryBytes, Executor completionExecutor) {
+    static ShardStorage open(
+            DataDirectory directory,
+            int shardIndex,
+            long memoryBytes,
+            Executor completionExecutor,
+            CommitPacer commitPacer) {
         FileDisk logDisk =
                 new FileDisk(directory.getLogDirectory(shardIndex), completionExecutor, FatalErrors::haltProcess);
         FileDisk storeDisk =
                 new FileDisk(directory.getStoreDirectory(shardIndex), completionExecutor, FatalErrors::haltProcess);
-        WriteAheadLog log = SegmentedLog.open(logDisk, LogSettings.DEFAULT);
+        WriteAheadLog log = SegmentedLog.open(logDisk, LogSettings.DEFAULT, commitPacer);
         try {
             return new ShardStorage(
                     log,

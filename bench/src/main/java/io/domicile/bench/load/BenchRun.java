@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 
 /** One run of a workload, from loading the customers to the report. Closing it closes its clients. */
 public final class BenchRun implements AutoCloseable {
-    private static final int RATE_PER_WORKER = 100_000;
+    private static final int RATE_PER_WORKER = 75_000;
     private static final int WORKERS_PER_IO_THREAD = 4;
 
     /** A lower bound of the model's size, by which a run that cannot fit is refused before it loads anything. */
@@ -56,8 +56,12 @@ public final class BenchRun implements AutoCloseable {
         this.coreCount = coreCount;
         this.progress = progress;
         workerCount = workload.concurrency() > 0
-                ? Math.clamp(coreCount / 4, 1, Math.max(1, workload.concurrency() / 64))
-                : Math.clamp((long) Math.ceil(workload.rate() / RATE_PER_WORKER), 1, Math.max(1, coreCount * 3 / 4));
+                ? Math.clamp(
+                        Runtime.getRuntime().availableProcessors() / 4, 1, Math.max(1, workload.concurrency() / 64))
+                : Math.clamp(
+                        (long) Math.ceil(workload.rate() / RATE_PER_WORKER),
+                        1,
+                        Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4));
         random = new SplittableRandom(seed);
         contents = new ContentGenerator(seed);
         regions = new RegionMap(cluster.getTopology());

@@ -18,6 +18,10 @@ import java.util.stream.IntStream;
 /** One generator thread. It sends all requests of its customers and checks their answers. */
 final class Worker implements Runnable {
     private static final long IDLE_PARK_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+
+    /** An open loop sends the requests that are due in batches. The wait counts toward their latency. */
+    private static final long BATCH_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+
     private static final int MIN_OUTSTANDING_LIMIT = 4096;
 
     private final RunClock clock;
@@ -31,6 +35,7 @@ final class Worker implements Runnable {
     private final List<StreamGenerator> streams = new ArrayList<>();
     private final WeightedSampler streamSampler;
     private final List<ArrivalProcess> arrivals = new ArrayList<>();
+    private final boolean isOpenLoop;
     private int idleLoopCount;
     private volatile int unfinishedChangeCount;
     private volatile boolean isStopped;
@@ -56,6 +61,7 @@ final class Worker implements Runnable {
         clock = context.clock();
         startNanos = -RunClock.toNanos(workload.warmupSeconds());
         endNanos = RunClock.toNanos(workload.durationSeconds());
+        isOpenLoop = workload.concurrency() == 0;
         tasks = new TaskQueue(clock);
         recorder = collector.createRecorder();
         // One second of all traffic covers an outage of 2.5 s in a jurisdiction with 40% of the customers.
@@ -107,7 +113,9 @@ final class Worker implements Runnable {
             if (!hasArrivals && runner.getOutstandingCount() == 0 && placements.getUnfinishedCount() == 0) {
                 break;
             }
-            if (!isBusy) {
+            if (isOpenLoop) {
+                LockSupport.parkNanos(nowNanos + BATCH_INTERVAL_NANOS - clock.getNanos());
+            } else if (!isBusy) {
                 LockSupport.parkNanos(IDLE_PARK_NANOS);
             }
         }

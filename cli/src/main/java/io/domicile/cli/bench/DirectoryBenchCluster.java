@@ -33,6 +33,11 @@ public record DirectoryBenchCluster(
     }
 
     @Override
+    public int countCores() throws IOException {
+        return local == null ? Runtime.getRuntime().availableProcessors() : local.countCoresWithCaller();
+    }
+
+    @Override
     public boolean canInjectFaults() {
         return local != null;
     }

@@ -89,6 +89,11 @@ public final class LocalCluster {
         return settings.options();
     }
 
+    /** Returns the number of cores that the nodes and this process may use together. */
+    public int countCoresWithCaller() throws IOException {
+        return settings.countCoresWith(LocalSettings.detect(settings.options()));
+    }
+
     /** Opens a client in {@code region}. The caller closes it. */
     public DomicileClient openClient(String region, Role role) {
         return getDirectory().createClientBuilder(region, role).build();

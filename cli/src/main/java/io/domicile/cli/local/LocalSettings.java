@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -43,8 +44,11 @@ record LocalSettings(
             "--sun-misc-unsafe-memory-access=allow",
             "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
             // A collection pause counts against the leases and against the latency of every request.
-            "-XX:+UseZGC",
-            // ZGC allocates the initial heap at once, and the default is 1/64 of the machine's memory for each node.
+            "-XX:+UseShenandoahGC",
+            "-XX:ShenandoahGCMode=generational",
+            "-XX:+UseTransparentHugePages",
+            "-XX:+UseCompactObjectHeaders",
+            // The default initial heap is 1/64 of the machine's memory for each node.
             "-Xms128m",
             "-XX:+ExitOnOutOfMemoryError",
             // Dumps and the memory excerpts in crash reports would hold record contents.
@@ -78,6 +82,13 @@ record LocalSettings(
                 System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, ""));
     }
 
+    /** Returns the size of the union of both CPU sets. A shared CPU quota counts once. */
+    int countCoresWith(LocalSettings other) {
+        BitSet sharedCpus = parseCpuList(cpuList);
+        sharedCpus.and(parseCpuList(other.cpuList));
+        return cpuCount + other.cpuCount - Math.min(sharedCpus.cardinality(), Math.min(cpuCount, other.cpuCount));
+    }
+
     int getStoreMemoryMib() {
         return (int) Math.max(MIN_STORE_MIB, memoryMib * STORE_PERCENT / 100 / options.getNodeCount());
     }
@@ -102,6 +113,15 @@ record LocalSettings(
                 .forEach(command::add);
         command.addAll(List.of("-cp", getAbsoluteClassPath(), MAIN_CLASS, "server", "--config", configFile.toString()));
         return command;
+    }
+
+    private static BitSet parseCpuList(String cpuList) {
+        BitSet cpus = new BitSet();
+        for (String range : cpuList.split(",", -1)) {
+            String[] bounds = range.split("-", -1);
+            cpus.set(Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1]) + 1);
+        }
+        return cpus;
     }
 
     private static String getAbsoluteClassPath() {

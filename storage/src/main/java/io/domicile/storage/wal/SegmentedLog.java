@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ public final class SegmentedLog implements WriteAheadLog {
     private final WorkQueue commitQueue;
     private final WorkQueue maintenanceQueue;
     private final PendingFrames pendingFrames;
+    private final LongPredicate commitGate;
     private final NavigableMap<Long, Long> rollOffsetsByPosition = new TreeMap<>();
 
     private Manifest manifest;
@@ -47,7 +49,9 @@ public final class SegmentedLog implements WriteAheadLog {
             LogSettings settings,
             SegmentFiles files,
             ManifestFiles manifestFiles,
-            LogRecovery.Result recovered) {
+            LogRecovery.Result recovered,
+            LongPredicate commitGate) {
+        this.commitGate = commitGate;
         this.settings = settings;
         this.files = files;
         this.writer = new BatchWriter(files, settings);
@@ -75,11 +79,21 @@ public final class SegmentedLog implements WriteAheadLog {
      * @throws IllegalStateException with nothing changed, if the log has another format version or other sizes
      */
     public static SegmentedLog open(Disk disk, LogSettings settings) {
+        return open(disk, settings, _ -> true);
+    }
+
+    /**
+     * Recovers a log whose commits the host paces.
+     *
+     * @param commitGate receives the number of records that are not durable, and returns whether their commit may
+     *     start; after refusing, it must cause another {@link #flush}
+     */
+    public static SegmentedLog open(Disk disk, LogSettings settings, LongPredicate commitGate) {
         SegmentFiles files = new SegmentFiles(disk, settings);
         ManifestFiles manifestFiles = new ManifestFiles(disk, settings);
         try {
             LogRecovery.Result recovered = new LogRecovery(settings, files, manifestFiles).recoverLog();
-            return new SegmentedLog(disk, settings, files, manifestFiles, recovered);
+            return new SegmentedLog(disk, settings, files, manifestFiles, recovered, commitGate);
         } catch (RuntimeException e) {
             files.close();
             throw e;
@@ -116,7 +130,8 @@ public final class SegmentedLog implements WriteAheadLog {
 
     @Override
     public void flush() {
-        if (!commitInProgress) {
+        long recordCount = getLastPosition() - durablePosition;
+        if (!commitInProgress && recordCount > 0 && commitGate.test(recordCount)) {
             startCommit();
         }
         if (!maintenanceInProgress) {
