@@ -22,6 +22,7 @@ import io.domicile.protocol.wire.ErasureRequest;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.MoveStatus;
+import io.domicile.protocol.wire.Residence;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -53,8 +54,6 @@ public final class MoveDriver {
 
         @Nullable
         Transfer transfer;
-
-        long nextStepMillis;
     }
 
     private final ShardContext context;
@@ -66,6 +65,11 @@ public final class MoveDriver {
     private final Settlement.Services services;
     private final Map<Digest, Progress> progressByCustomer = new LinkedHashMap<>();
     private final LinkedHashSet<Digest> ready = new LinkedHashSet<>();
+
+    /** Apart from the others, so that a backlog of moves cannot delay a retransmission or the end of a freeze. */
+    private final StepQueue transferSteps = new StepQueue();
+
+    private final StepQueue otherSteps = new StepQueue();
     private final Map<String, Integer> transferCounts = new HashMap<>();
     private int streamCount;
 
@@ -96,6 +100,9 @@ public final class MoveDriver {
         for (Digest digest : customers.getStore().listCustomersWithUnfinishedMoves()) {
             if (partition.equals(partitions.find(digest))) {
                 progressByCustomer.computeIfAbsent(digest, _ -> new Progress());
+                // A freeze by an earlier leader stalls writes until the first step.
+                (isFrozen(customers.getHeader(digest)) ? transferSteps : otherSteps)
+                        .scheduleStep(digest, context.getNowMillis());
             }
         }
     }
@@ -163,11 +170,8 @@ public final class MoveDriver {
     public void tick() {
         eraser.tick();
         long nowMillis = context.getNowMillis();
-        for (Map.Entry<Digest, Progress> entry : progressByCustomer.entrySet()) {
-            if (entry.getValue().nextStepMillis <= nowMillis && ready.size() < MAX_STEPS_PER_TICK) {
-                ready.add(entry.getKey());
-            }
-        }
+        transferSteps.drainDueSteps(nowMillis, MAX_STEPS_PER_TICK, this::wake);
+        otherSteps.drainDueSteps(nowMillis, MAX_STEPS_PER_TICK, this::wake);
     }
 
     /** Takes the scheduled steps. */
@@ -178,6 +182,8 @@ public final class MoveDriver {
     }
 
     private void takeStep(Digest digest) {
+        transferSteps.cancelStep(digest);
+        otherSteps.cancelStep(digest);
         CustomerHeader header = customers.getHeader(digest);
         Partition partition = partitions.find(digest);
         Leader leader = partition == null ? null : partition.getOwner(header).getLeader();
@@ -193,7 +199,12 @@ public final class MoveDriver {
         }
         OwnedCustomer customer = router.tryAcquire(digest);
         long delayMillis = customer == null ? POLL_MILLIS : advance(customer, progress);
-        progress.nextStepMillis = context.getNowMillis() + (delayMillis == PROPOSED ? POLL_MILLIS : delayMillis);
+        (progress.transfer != null || isFrozen(header) ? transferSteps : otherSteps)
+                .scheduleStep(digest, context.getNowMillis() + (delayMillis == PROPOSED ? POLL_MILLIS : delayMillis));
+    }
+
+    private static boolean isFrozen(CustomerHeader header) {
+        return header.getPlacement().getResidence() == Residence.RESIDENCE_FROZEN;
     }
 
     private long advance(OwnedCustomer customer, Progress progress) {
