@@ -87,7 +87,12 @@ final class MapEditor {
             } else if (!(error.getCause() instanceof SimulatedCatalogStore.RequestException)) {
                 throw new AssertionError("an edit of the map fails with " + error, error);
             }
-            scheduleRound();
+            if (error == null && !accepted.isEmpty() && !edits.isEmpty()) {
+                // A backlog from an outage is worked off at the catalog's speed.
+                machine.runTask(this::runRound);
+            } else {
+                scheduleRound();
+            }
         }));
     }
 

@@ -83,6 +83,11 @@ enum PlantedBug {
     DONE_INSIDE_RESIDENCE_WINDOW(
             "core.move.Eraser", "Limits.RESIDENCE_WINDOW_MILLIS * 11 / 10", "0", Invariant.RESIDENCY),
     CHECKPOINT_INSTEAD_OF_PURGE("core.partition.Checkpointer", "store.purge(", "store.checkpoint(", Invariant.ERASURE),
+    RELEASE_WITHOUT_PURGE(
+            "core.partition.ReplicaLifecycle",
+            "customers.removeRange(topology.getFirstDigest(index), topology.getLastDigest(index));",
+            "",
+            Invariant.ERASURE),
     VALUE_IN_LOG_LINE(
             "core.request.TransactionEvaluator",
             "mutations.add(record.build());",
