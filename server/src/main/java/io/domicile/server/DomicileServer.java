@@ -76,7 +76,7 @@ public final class DomicileServer implements AutoCloseable {
         this.holder = holder;
         this.tls = setup.certificates.getTls();
         this.metrics = new NodeMetrics(setup.location.regionIndex());
-        this.shardLoops = EventLoops.createGroup("shard", setup.topology.shardCount());
+        this.shardLoops = EventLoops.createPacedGroup("shard", setup.topology.shardCount(), ShardRunner.POLL_INTERVAL);
         this.httpLoops = EventLoops.createGroup("http", Math.ceilDiv(setup.topology.shardCount(), 2));
         this.gossip = new MapGossip(handshakeLoops.next(), holder, setup::applyDialOverrides, tls);
         this.removedNodes = new RemovedNodeFilter(holder);
@@ -202,7 +202,8 @@ public final class DomicileServer implements AutoCloseable {
             shards.forEach(shard -> shard.updateTopology(topology, dialTopology));
         });
         holder.addListener(this::handleTopologyChange);
-        shards.stream().map(ShardRunner::start).toList().forEach(CompletableFuture::join);
+        Runnable onOldDisk = () -> shards.forEach(ShardRunner::distrustDisk);
+        shards.stream().map(shard -> shard.start(onOldDisk)).toList().forEach(CompletableFuture::join);
         directory.markTrusted();
     }
 
