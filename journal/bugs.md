@@ -45,3 +45,10 @@ Simulator seed 209563, one of the first 32,000 with membership: a committed entr
 the file system, with no flag. The only reachable node that remembered its newer state had just handed its replicas on, and
 a shard forgot the disks of peers with which it shared nothing. Another shard of the same node did recognize the old disk,
 but each shard decided alone. Shards now keep what they know of a former peer, and one verdict applies to the whole node.
+
+## A second rollback hid behind the first
+
+Simulator seeds 202834 and 212798: two leaders in one term. A node started untrusted, which made its peers forget its
+higher position. It was then rolled back, with no flag, to a trusted state whose position was above the new one. Positions
+of different branches of a disk's history cannot be compared, so every untrusted start now begins a lineage with a random
+id, and peers treat a return to another lineage as an old disk.

@@ -5,15 +5,20 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.ReplicaLifecycle;
 import io.domicile.core.peer.Peers;
+import io.domicile.core.peer.Session;
 import io.domicile.protocol.wire.LogRecord;
 
 /** Hands each record of the write-ahead log to the group or peer that wrote it. */
 final class LogReplay {
     private LogReplay() {}
 
-    static void replay(ReplicaLifecycle lifecycle, Peers peers, ByteString encoded) {
+    static void replay(ReplicaLifecycle lifecycle, Session session, Peers peers, ByteString encoded) {
         try {
             LogRecord record = LogRecord.parseFrom(encoded);
+            if (record.hasLineage()) {
+                session.restoreLineage(record.getLineage());
+                return;
+            }
             if (record.hasPeerDisk()) {
                 peers.get(record.getPeerDisk().getNodeId()).restoreDisk(record.getPeerDisk());
                 return;

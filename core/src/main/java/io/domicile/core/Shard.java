@@ -100,7 +100,7 @@ public final class Shard {
         requests = new RequestHandler(
                 context, session, partitions, customers, router, moveDriver, locator, operatorCommands::execute);
         decoder = new FrameDecoder(partitions, borderInbox);
-        host.log().replay(record -> LogReplay.replay(lifecycle, peers, record));
+        host.log().replay(record -> LogReplay.replay(lifecycle, session, peers, record));
         lifecycle.finishReplay();
     }
 

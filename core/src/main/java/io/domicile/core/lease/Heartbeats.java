@@ -127,6 +127,7 @@ public final class Heartbeats {
                 .setSentAtMillis(heartbeat.getSentAtMillis())
                 .setSentAtWallMillis(heartbeat.getSentAtWallMillis())
                 .setDiskId(context.getIdentity().diskId())
+                .setLineage(session.getLineage())
                 .setStartPosition(session.getStartPosition())
                 .setUntrusted(session.isUntrusted())
                 .setHealthy(context.isHealthy())

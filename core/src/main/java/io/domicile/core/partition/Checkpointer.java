@@ -1,6 +1,5 @@
 package io.domicile.core.partition;
 
-import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.raft.PersistentState;
 import io.domicile.core.raft.RaftGroup;
@@ -82,7 +81,7 @@ public final class Checkpointer {
                 bases.add(new NotedBase(group.getState(), base));
             }
         }
-        peers.getAll().forEach(Peer::persistDisk);
+        peers.persistDisks();
         Runnable onSaved = () -> {
             bases.forEach(noted -> noted.state().persistBase(noted.base()));
             log.truncate(firstKeptPosition, () -> {

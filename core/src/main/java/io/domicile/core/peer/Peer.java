@@ -6,6 +6,7 @@ import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Heartbeat;
 import io.domicile.protocol.wire.HeartbeatReply;
+import io.domicile.protocol.wire.Lineage;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.PeerDisk;
 import io.domicile.protocol.wire.PeerFrame;
@@ -37,6 +38,7 @@ public final class Peer {
     private long knownSession;
 
     private long diskId;
+    private Lineage lineage = Lineage.getDefaultInstance();
     private long durablePosition;
     private int region = -1;
     private long contactUntilMillis;
@@ -115,10 +117,16 @@ public final class Peer {
 
     /** Returns whether a new session trusts a disk that lacks something that the peer once reported durable. */
     public boolean isStale(long newSession, HeartbeatReply reply) {
-        return knownSession != 0
-                && newSession != knownSession
-                && !reply.getUntrusted()
-                && (reply.getDiskId() != diskId || reply.getStartPosition() < durablePosition);
+        if (knownSession == 0 || newSession == knownSession || reply.getUntrusted()) {
+            return false;
+        }
+        if (reply.getDiskId() != diskId) {
+            return true;
+        }
+        // Another lineage is an old one, unless it comes from a recovery that this shard missed.
+        return reply.getLineage().getId() == lineage.getId()
+                ? reply.getStartPosition() < durablePosition
+                : reply.getLineage().getRecoveryCount() <= lineage.getRecoveryCount();
     }
 
     public void establishSession(long newSession, HeartbeatReply reply) {
@@ -126,6 +134,12 @@ public final class Peer {
         session = newSession;
         if (newSession != knownSession) {
             knownSession = newSession;
+            int recoveryCount = Math.max(
+                    reply.getLineage().getRecoveryCount(),
+                    reply.getDiskId() == diskId ? lineage.getRecoveryCount() : 0);
+            lineage = reply.getLineage().toBuilder()
+                    .setRecoveryCount(recoveryCount)
+                    .build();
             diskId = reply.getDiskId();
             durablePosition = reply.getStartPosition();
             persistDisk();
@@ -163,11 +177,12 @@ public final class Peer {
         return true;
     }
 
-    public void persistDisk() {
+    void persistDisk() {
         PeerDisk.Builder disk = PeerDisk.newBuilder()
                 .setNodeId(nodeId)
                 .setDiskId(diskId)
                 .setSession(knownSession)
+                .setLineage(lineage)
                 .setDurablePosition(durablePosition);
         context.getDurability().append(LogRecord.newBuilder().setPeerDisk(disk).build());
     }
@@ -175,6 +190,7 @@ public final class Peer {
     public void restoreDisk(PeerDisk disk) {
         knownSession = disk.getSession();
         diskId = disk.getDiskId();
+        lineage = disk.getLineage();
         durablePosition = disk.getDurablePosition();
     }
 

@@ -23,4 +23,10 @@ public final class Peers {
     public Collection<Peer> getAll() {
         return peersByNodeId.values();
     }
+
+    /** Appends what must survive a truncation of the log to recognize an old disk, this shard's own or a peer's. */
+    public void persistDisks() {
+        session.persistLineage();
+        getAll().forEach(Peer::persistDisk);
+    }
 }

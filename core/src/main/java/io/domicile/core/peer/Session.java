@@ -1,6 +1,8 @@
 package io.domicile.core.peer;
 
 import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.wire.Lineage;
+import io.domicile.protocol.wire.LogRecord;
 
 /**
  * One period in which this shard forgets nothing that it told a peer. Peers drop the messages of other sessions, so an
@@ -8,6 +10,7 @@ import io.domicile.core.runtime.ShardContext;
  */
 public final class Session {
     private final ShardContext context;
+    private Lineage lineage = Lineage.getDefaultInstance();
     private long id;
     private long startPosition;
     private long startMillis;
@@ -23,6 +26,13 @@ public final class Session {
         long newId = context.getHost().random().nextLong(1, Long.MAX_VALUE);
         id = newId;
         untrusted = diskUntrusted;
+        if (untrusted) {
+            lineage = Lineage.newBuilder()
+                    .setId(newId)
+                    .setRecoveryCount(lineage.getRecoveryCount() + 1)
+                    .build();
+            persistLineage();
+        }
         startPosition = context.getHost().log().getDurablePosition();
         open = false;
         context.getDurability().runWhenDurable(() -> {
@@ -36,6 +46,19 @@ public final class Session {
 
     public long getId() {
         return id;
+    }
+
+    public Lineage getLineage() {
+        return lineage;
+    }
+
+    public void restoreLineage(Lineage persisted) {
+        lineage = persisted;
+    }
+
+    void persistLineage() {
+        context.getDurability()
+                .append(LogRecord.newBuilder().setLineage(lineage).build());
     }
 
     public long getStartPosition() {
