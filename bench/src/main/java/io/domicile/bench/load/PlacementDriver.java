@@ -26,6 +26,10 @@ final class PlacementDriver {
     private static final int MAX_DRAWS = 16;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long PAYMENT_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** Moves to a jurisdiction without a quorum pile up, and at the normal rate their payments would outweigh the load. */
+    private static final long BLOCKED_PAYMENT_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long MIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_POLL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -105,15 +109,17 @@ final class PlacementDriver {
     /** Sends one payment after another during a change, and one after it. The longest latency is the stall. */
     private final class StallProbe {
         private final Customer customer;
+        private final int destination;
         private final boolean isMove;
         private final LongConsumer stallRecorder;
         private final long startNanos = context.clock().getNanos();
         private boolean isChangeFinished;
         private long longestNanos;
 
-        StallProbe(Customer customer, boolean isMove) {
+        StallProbe(Customer customer, int destination) {
             this.customer = customer;
-            this.isMove = isMove;
+            this.destination = destination;
+            isMove = destination != customer.getResidence().getJurisdiction();
             stallRecorder = isMove ? statistics::recordMoveStall : statistics::recordRehomeStall;
             customer.getResidence().beginChange(isMove);
             sendPayment();
@@ -146,7 +152,9 @@ final class PlacementDriver {
             } else if (isFinished()) {
                 sendPayment();
             } else {
-                tasks.scheduleTask(PAYMENT_GAP_NANOS, this::sendPayment);
+                tasks.scheduleTask(
+                        context.regions().hasQuorum(destination) ? PAYMENT_GAP_NANOS : BLOCKED_PAYMENT_GAP_NANOS,
+                        this::sendPayment);
             }
         }
     }
@@ -161,7 +169,7 @@ final class PlacementDriver {
             this.customer = customer;
             residence = customer.getResidence();
             newHome = StreamGenerator.sampleOther(random, residence.getHome(), Topology.REGION_COUNT);
-            probe = new StallProbe(customer, false);
+            probe = new StallProbe(customer, residence.getJurisdiction());
         }
 
         void sendAttempt() {
@@ -232,7 +240,7 @@ final class PlacementDriver {
             }
             status = null;
             residence.beginMove(destination, destinationHome);
-            probe = new StallProbe(customer, true);
+            probe = new StallProbe(customer, destination);
             sendRequest();
         }
 

@@ -106,6 +106,11 @@ final class RegionMap {
         return healthySinceNanos.get(jurisdiction) <= nanos;
     }
 
+    boolean hasQuorum(int jurisdiction) {
+        int firstRegion = getRegion(jurisdiction, 0);
+        return downRegions.get(firstRegion, firstRegion + Topology.REGION_COUNT).cardinality() <= 1;
+    }
+
     void noteLoss(int jurisdiction, long nowNanos) {
         graceStartNanos.set(jurisdiction, nowNanos);
         graceEndNanos.set(jurisdiction, nowNanos + LOSS_GRACE_NANOS);
