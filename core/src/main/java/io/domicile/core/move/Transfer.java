@@ -30,6 +30,9 @@ final class Transfer {
 
     private static final int DELTA_CHUNK_FACTOR = 4;
 
+    /** After this long without a reply, a stream is given up once its delta has grown by {@link #DELTA_ROUND_CHUNKS}. */
+    private static final long SILENCE_TIMEOUT_MILLIS = 10_000;
+
     private final ShardContext context;
     private final Border border;
     private final Move begunMove;
@@ -42,6 +45,8 @@ final class Transfer {
     private @Nullable MoveChunk unacknowledged;
     private int sendCount;
     private long resendMillis;
+    private long firstSendMillis;
+    private long firstSendChangedBytes;
 
     /** When to thaw. It starts in the past, so a freeze by an earlier leader is thawed at once. */
     private long freezeDeadlineMillis = -1;
@@ -85,6 +90,12 @@ final class Transfer {
             nextFreezeMillis = nowMillis + THAW_MILLIS;
             return proposeFrozen(customer, move, false);
         }
+        if (unacknowledged != null && !frozen && isOutgrown(nowMillis)) {
+            // The driver starts a new stream, so the changed keys do not pile up while the destination is down.
+            context.count(Counter.MOVE_STREAMS_RESTARTED);
+            export.close();
+            return POLL_MILLIS;
+        }
         if (unacknowledged == null) {
             if (finalChunkSent) {
                 context.count(Counter.MOVES_COMMITTED);
@@ -100,6 +111,8 @@ final class Transfer {
                 unacknowledged = readChunk(customer.getAppliedHeader(), frozen);
                 sendCount = 0;
                 resendMillis = nowMillis;
+                firstSendMillis = nowMillis;
+                firstSendChangedBytes = export.getChangedBytes();
             }
         }
         if (unacknowledged != null && nowMillis >= resendMillis) {
@@ -107,6 +120,12 @@ final class Transfer {
             resendMillis = nowMillis + Border.getRetryMillis(sendCount);
         }
         return POLL_MILLIS;
+    }
+
+    private boolean isOutgrown(long nowMillis) {
+        return nowMillis - firstSendMillis > SILENCE_TIMEOUT_MILLIS
+                && export.getChangedBytes() - firstSendChangedBytes
+                        > (long) DELTA_ROUND_CHUNKS * context.getSettings().chunkBytes();
     }
 
     private boolean isNearlyCopied() {
