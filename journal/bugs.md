@@ -52,3 +52,19 @@ Simulator seeds 202834 and 212798: two leaders in one term. A node started untru
 higher position. It was then rolled back, with no flag, to a trusted state whose position was above the new one. Positions
 of different branches of a disk's history cannot be compared, so every untrusted start now begins a lineage with a random
 id, and peers treat a return to another lineage as an old disk.
+
+## The fault harness's markers had the same flaw
+
+The first long run (8aa9ce3, seed 101) reported three markers in write-ahead log segments within 300 s, each a single marker
+that vanished with its segment. A probe that listed all markers across sector boundaries showed the cause: at offset 503 of
+a sector, `qzmk00006` was followed by a checksum that starts with `01` and then by the marker's real end, `33`. So customer
+63 was read as customer 60. Markers now end in a fixed suffix. A fourth report, from a short run with the old markers,
+fits the same pattern, but named a customer who had been erased 1.5 s earlier; its bytes were gone before we could look.
+
+## Found by the independent promise check
+
+| Bug | Consequence | Found by | Fix |
+|---|---|---|---|
+| A move kept every key that its customer changed while the destination was silent. | The source's memory grew for as long as another jurisdiction was down. | Reading the code after the two-regions-down run | After 10 s of silence and 16 chunks of new delta, the stream is dropped and starts again (`BlockedMoveTest`). |
+| `node.json` was written in place. | `local status` could read half of a new node's file. | Reading the code | Written by a rename. |
+| No test kept contents out of the border schema, or takeover independent of the number of homes. | | Listing the promises | `BorderRulesTest`, `TakeoverCostTest`. |
