@@ -58,11 +58,14 @@ final class ShardAudit {
     private long checkLog(Path logDirectory) {
         LogScanner.Visitor visitor = new LogScanner.Visitor() {
             @Override
-            public void visitRecord(ByteString record) {
+            public void visitRecord(ByteString record, boolean isLive) {
                 try {
-                    addChange(Entry.parseFrom(
-                                    LogRecord.parseFrom(record).getEntry().getEntry())
-                            .getChange());
+                    addChange(
+                            Entry.parseFrom(LogRecord.parseFrom(record)
+                                            .getEntry()
+                                            .getEntry())
+                                    .getChange(),
+                            isLive);
                 } catch (InvalidProtocolBufferException e) {
                     addUnattributedFinding(logDirectory, "a record of " + record.size() + " bytes does not decode");
                 }
@@ -79,9 +82,11 @@ final class ShardAudit {
         return scannedBytes;
     }
 
-    private void addChange(Change change) {
+    private void addChange(Change change, boolean isLive) {
         Digest digest = new Digest(change.getDigestHigh(), change.getDigestLow());
-        rules.addLoggedHeader(digest, change.getHeader());
+        if (isLive) {
+            rules.addLoggedHeader(digest, change.getHeader());
+        }
         if (change.getMutationsCount() > 0) {
             loggedData.add(new Generation(digest, change.getHeader().getGeneration()));
         }

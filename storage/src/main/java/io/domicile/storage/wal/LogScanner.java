@@ -10,14 +10,15 @@ import java.util.List;
 
 /**
  * Accounts for every sector of every file in a log's directory, truncated and preallocated space included. It recognizes
- * frames by their checksums, and does not rely on the manifest. It writes nothing.
+ * frames by their checksums, and does not rely on the manifest to find them. It writes nothing.
  *
  * <p>The log must not be open. After a crash, torn frames are unattributed until the log has been opened again.
  */
 public final class LogScanner {
     /** Receives the results of a scan. */
     public interface Visitor {
-        void visitRecord(ByteString record);
+        /** {@code isLive} says that the manifest covers the record, so the node would replay it. */
+        void visitRecord(ByteString record, boolean isLive);
 
         /** Receives a sector that is not zero and belongs to no intact frame or manifest. */
         void visitUnattributed(String fileName, long offset, int lengthBytes);
@@ -72,6 +73,7 @@ public final class LogScanner {
 
     private void scanRange(SegmentFiles files, long startOffset, long endOffset) {
         FrameReader reader = new FrameReader(files, settings, new Manifest(startOffset, 1, endOffset, false));
+        Manifest manifest = new ManifestFiles(disk, settings).readManifest();
         long frameEndOffset = startOffset;
         for (long offset = startOffset; offset < endOffset; offset += settings.sectorBytes()) {
             if (reader.isZeroSector(offset)) {
@@ -80,7 +82,8 @@ public final class LogScanner {
             Frame frame =
                     offset >= frameEndOffset && offset % settings.blockBytes() == 0 ? reader.readFrameAt(offset) : null;
             if (frame != null) {
-                frame.records().forEach(visitor::visitRecord);
+                boolean isLive = manifest != null && offset >= manifest.startOffset() && offset < manifest.endOffset();
+                frame.records().forEach(record -> visitor.visitRecord(record, isLive));
                 frameEndOffset = frame.endOffset();
             } else if (offset >= frameEndOffset || !reader.isValidSector(offset)) {
                 long segmentOffset = settings.getSegmentStart(offset);

@@ -22,9 +22,11 @@ class LogScannerTest implements LogScanner.Visitor {
     private final List<ByteString> writtenRecords = new ArrayList<>();
     private final List<ByteString> foundRecords = new ArrayList<>();
     private long unattributedBytes;
+    private int liveRecordCount;
 
     @Override
-    public void visitRecord(ByteString record) {
+    public void visitRecord(ByteString record, boolean isLive) {
+        liveRecordCount += isLive ? 1 : 0;
         foundRecords.add(record);
     }
 
@@ -51,11 +53,14 @@ class LogScannerTest implements LogScanner.Visitor {
 
     @Test
     void findsRecordsAcrossSegmentsWithoutManifest() {
+        scanDirectory();
+        assertThat(liveRecordCount).isEqualTo(writtenRecords.size());
         disk.deleteFile("manifest-0");
         disk.deleteFile("manifest-1");
 
         assertThat(scanDirectory()).isEqualTo(device.getUsedBytes());
         assertThat(foundRecords).isEqualTo(writtenRecords);
+        assertThat(liveRecordCount).isZero();
         assertThat(unattributedBytes).isZero();
     }
 
@@ -77,6 +82,7 @@ class LogScannerTest implements LogScanner.Visitor {
 
     private long scanDirectory() {
         foundRecords.clear();
+        liveRecordCount = 0;
         unattributedBytes = 0;
         return new LogScanner(device.openDirectory("log", Runnable::run, _ -> {}), SETTINGS, this).scanDirectory();
     }
