@@ -60,3 +60,49 @@ Changes tried on 20,000 customers, three alternating runs of 12 s each, as media
 The model comparison passed 10,000 seeds with random sizes, and 3,000 after removals were added to it. The suite caught
 each of seven planted omissions: the eraser's sync, its exclusiveness, its wait for the cleaner, the cleaner's commit,
 zeroing the torn tail, cache eviction, and canceling the merge of a cleared customer.
+
+## The contest with RocksDB
+
+RocksDB is commit `5de17b1` and this store is `8cf23c4`. They differ only in `ShardStorage`. Nine nodes shared 6 cores of
+an 8-core virtual machine, and the generator had 2. The stores ran alternately, three times for 30 s each, on a new
+cluster each time. Bytes are counted at the device, and sizes are sums over the nine nodes, without the logs. A miss
+counts as 10 s. The warm-up of 15 to 20 s was too short for nine JVMs on six cores, so **all tails here include
+compilation**, and no run met the latency limits.
+
+| `bank`: 60,000 customers, 20,000 ops/s, 14 moves/s | RocksDB | Segments |
+|---|---|---|
+| Goodput, ops/s | 9,038; 10,364; 5,494 | 22,139 (with a backlog from the warm-up); 20,164; 19,953 |
+| Write p99 over the floor, ms | 12,452; 12,255; 12,452 | 3,588; 979; 502 |
+| Written, MB/s | 335; 400; 387 | 59; 61; 74 |
+| Disk, MiB | 2,027; 2,034; 2,022 | 2,785 each |
+| Restart until it listens, s | 5.1; 4.9; 4.2 | 4.7; 4.1; 4.4 |
+| `done` p99, s | 18.0; 16.0; 15.7 | 4.2; 3.9; 3.3 |
+
+For the next case, another process held memory until 1.1 GiB of page cache remained for 4.3 GiB of records. Each node
+had a heap of 768 MiB and 64 MiB of store memory. So the data is four times the page cache, not four times all memory.
+
+| 150,000 customers, 10,000 ops/s, 14 moves/s | RocksDB | Segments |
+|---|---|---|
+| Goodput, ops/s | 110; 153; 104 | 10,271; 9,402; 10,337 |
+| Write p99 over the floor, ms | 10,027 each | 11,141; 11,862; 3,260 |
+| Written, MB/s | 437; 436; 551 | 46; 42; 49 |
+| Disk, MiB | 4,895; 4,941; 4,897 | 5,425 each |
+| Restart until it listens, s | 5.2; 5.1; 4.6 | 4.4; 5.1; 4.2 |
+| `done` p99, s | 28.7; 32.0; 23.7 | 3.4; 3.4; 3.3 |
+
+| `merchant`: 1 M records, 10,000 ops/s, no delays | RocksDB | Segments |
+|---|---|---|
+| Goodput, ops/s | 10,013; 10,028; 10,029 | 10,002; 9,984; 9,989 |
+| Write p99 over the floor, ms | 373; 219; 217 | 203; 291; 101 |
+| Written, MB/s | 150; 145; 219 | 407; 397; 416 |
+| Disk, MiB | 777; 853; 858 | 1,601; 1,601; 1,825 |
+| Restart until it listens, s | 4.3; 3.8; 4.4 | 4.0; 4.5; 3.0 |
+| Slowest move of the merchant to `done`, s | 11.9; 14.2; 12.3 | 11.3; 11.1; 13.8 |
+
+The segment store ships. RocksDB takes less space everywhere, and for the merchant it writes less than half as much,
+although its runs also finished fewer moves. But its purges take the CPU and the disk that the requests need, already at
+a quarter of the required move rate. We did not search for the highest load that RocksDB passes, or try longer intervals
+between its purges, which would trade time to `done` for goodput. The segment store's tail without page cache is bad too.
+The likely cause is that a read blocks the shard's thread; that was not profiled. A later run at 3,000
+ops/s did not pass either (write p99 1.6 s), so no passing load is known. The method may share the blame, because it also
+evicts the JVMs' own mapped files.
