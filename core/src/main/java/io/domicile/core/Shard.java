@@ -37,6 +37,7 @@ import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.RelayedBorderMessage;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.ShardStatus;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -128,6 +129,11 @@ public final class Shard {
             checkpointer.requestPurge();
             onStartDurable.run();
         });
+    }
+
+    /** Hints that requests for these customers follow. It has no visible effect. */
+    public void prefetchCustomers(List<Digest> digests) {
+        context.getHost().store().prefetchCustomers(digests);
     }
 
     /** Answers {@code request} exactly once, during this call or later. */

@@ -8,6 +8,7 @@ import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardIdentity;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Clock;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Request;
@@ -21,6 +22,7 @@ import io.domicile.storage.DataDirectory;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -147,6 +149,11 @@ final class ShardRunner implements ShardInput {
             closed = true;
             storage.close();
         });
+    }
+
+    @Override
+    public void prefetchCustomers(List<Digest> digests) {
+        shard.prefetchCustomers(digests);
     }
 
     @Override

@@ -34,6 +34,9 @@ public interface RecordStore extends AutoCloseable {
         void discard();
     }
 
+    /** Hints that these customers are about to be read or changed. It has no visible effect, and does no I/O. */
+    default void prefetchCustomers(List<Digest> digests) {}
+
     @Nullable
     CustomerHeader getHeader(Digest digest);
 

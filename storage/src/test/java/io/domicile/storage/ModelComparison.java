@@ -191,6 +191,7 @@ final class ModelComparison {
     }
 
     private void compareReads(Digest digest) {
+        store.prefetchCustomers(DIGESTS);
         assertThat(readState(store, digest)).as("state at step %d", step).isEqualTo(readState(model, digest));
         int generation = getGeneration(digest);
         ByteString key = createKey(digest, generation);

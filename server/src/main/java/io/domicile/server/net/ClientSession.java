@@ -100,6 +100,7 @@ final class ClientSession implements ConnectionListener {
     /** Passes at most {@code maxCount} waiting requests to the shard, and queues itself again if more can run. */
     void runRequests(int maxCount) {
         isQueuedToRun = false;
+        sessions.prefetchCustomers(waitingRequests, maxCount);
         for (int count = 0; count < maxCount && !waitingRequests.isEmpty() && connection.isWritable(); count++) {
             Request request = waitingRequests.remove();
             boolean isWrite = Requests.isWrite(request);

@@ -1,6 +1,8 @@
 package io.domicile.server.net;
 
 import io.domicile.core.host.Responder;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.wire.Request;
 import io.domicile.server.audit.RequestAuditor;
@@ -13,6 +15,7 @@ import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -108,6 +111,15 @@ final class ClientSessions {
     void queueToFlush(ClientSession session) {
         flushQueue.add(session);
         shard.requestFlush();
+    }
+
+    /** Announces the first {@code maxCount} of {@code requests} to the shard. */
+    void prefetchCustomers(Iterable<Request> requests, int maxCount) {
+        List<Digest> digests = new ArrayList<>(maxCount);
+        for (Iterator<Request> iterator = requests.iterator(); iterator.hasNext() && digests.size() < maxCount; ) {
+            digests.add(Requests.getDigest(iterator.next()));
+        }
+        shard.prefetchCustomers(digests);
     }
 
     void submitRequest(Request request, Identity user, boolean isWrite, Responder responder) {

@@ -66,8 +66,7 @@ final class CustomerIndex {
 
     @Nullable
     Customer find(Digest digest) {
-        int slot = (int) digest.low() & (cache.length - 1);
-        Customer cached = cache[slot];
+        Customer cached = guessCustomer(digest);
         if (cached != null && cached.digestLow == digest.low() && cached.digestHigh == digest.high()) {
             return cached;
         }
@@ -76,8 +75,14 @@ final class CustomerIndex {
         if (!leaf.matchesAt(index, digest.high(), digest.low())) {
             return null;
         }
-        cache[slot] = leaf.customers[index];
+        cache[getSlot(digest)] = leaf.customers[index];
         return leaf.customers[index];
+    }
+
+    /** Returns the cached entry that probably belongs to {@code digest}, without reading it. */
+    @Nullable
+    Customer guessCustomer(Digest digest) {
+        return cache[getSlot(digest)];
     }
 
     Customer findOrAdd(Digest digest) {
@@ -112,6 +117,10 @@ final class CustomerIndex {
             }
             index = 0;
         }
+    }
+
+    private int getSlot(Digest digest) {
+        return (int) digest.low() & (cache.length - 1);
     }
 
     private void splitLeaf(int leafIndex) {

@@ -76,6 +76,11 @@ final class ExtentReader {
         return new Extent(bytes);
     }
 
+    /** Returns the loaded bytes of an extent if it is cached. */
+    byte @Nullable [] peekCachedBytes(long address) {
+        return cache.get(address);
+    }
+
     Block readBlock(long address, Extent extent, int blockIndex) {
         int startOffset = extent.getBlockStart(blockIndex);
         int endOffset = extent.getBlockEnd(blockIndex);

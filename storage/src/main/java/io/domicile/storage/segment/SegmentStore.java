@@ -29,6 +29,7 @@ public final class SegmentStore implements RecordStore {
     private final DamageMarker damageMarker;
     private final CustomerIndex index;
     private final HeaderCache headerCache;
+    private final Prefetcher prefetcher;
     private final ChangeBuffer buffer;
     private final NavigableSet<Digest> unfinishedMoves;
     private final Set<Changes> openImports = new LinkedHashSet<>();
@@ -45,6 +46,7 @@ public final class SegmentStore implements RecordStore {
         storage = recovered.storage();
         index = recovered.index();
         headerCache = new HeaderCache(storage.settings());
+        prefetcher = new Prefetcher(index, storage.shardReader());
         buffer = recovered.buffer();
         unfinishedMoves = recovered.unfinishedMoves();
         spiller = new Spiller(storage, buffer);
@@ -76,6 +78,11 @@ public final class SegmentStore implements RecordStore {
             files.close();
             throw e;
         }
+    }
+
+    @Override
+    public void prefetchCustomers(List<Digest> digests) {
+        prefetcher.prefetchCustomers(digests);
     }
 
     @Override
