@@ -1,6 +1,7 @@
 package io.domicile.transport;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -9,6 +10,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 
 /** The framing of every connection: a 32-bit big-endian length, then at most {@link Limits#MAX_FRAME_BYTES}. */
 public final class Frames {
@@ -32,8 +35,17 @@ public final class Frames {
     }
 
     static ByteBuf encodeFrame(ByteBufAllocator allocator, MessageLite message) {
-        // Protobuf encodes into an array much faster than into a direct buffer, even with the additional copy.
-        return encodeFrame(allocator, message.toByteString());
+        int size = message.getSerializedSize();
+        ByteBuf frame = allocateFrame(allocator, size);
+        try {
+            CodedOutputStream output = CodedOutputStream.newInstance(frame.nioBuffer(HEADER_BYTES, size));
+            message.writeTo(output);
+            output.flush();
+        } catch (IOException e) {
+            frame.release();
+            throw new UncheckedIOException("a message exceeded its computed size of " + size + " bytes", e);
+        }
+        return frame;
     }
 
     static ByteBuf encodeFrame(ByteBufAllocator allocator, ByteString bytes) {
