@@ -68,3 +68,10 @@ fits the same pattern, but named a customer who had been erased 1.5 s earlier; i
 | A move kept every key that its customer changed while the destination was silent. | The source's memory grew for as long as another jurisdiction was down. | Reading the code after the two-regions-down run | After 10 s of silence and 16 chunks of new delta, the stream is dropped and starts again (`BlockedMoveTest`). |
 | `node.json` was written in place. | `local status` could read half of a new node's file. | Reading the code | Written by a rename. |
 | No test kept contents out of the border schema, or takeover independent of the number of homes. | | Listing the promises | `BorderRulesTest`, `TakeoverCostTest`. |
+
+## Two stalls in 40,000 seeds
+
+- Seed 242909: a learner had the newest log, so it refused the only voter with a joint membership, and it did not campaign
+  itself. With the third voter recovering, nobody could win. Any replica with a log now campaigns, a non-voter after 500 ms.
+- Seed 214428: a drained node got a new disk just before it was removed. The disk became a holder of a replica that had
+  already been replaced, and the removed node could not release it. A replaced replica's disk is no longer added.

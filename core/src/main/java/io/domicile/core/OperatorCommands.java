@@ -101,11 +101,7 @@ final class OperatorCommands {
                 .setWorkCount(partition.getWorkCount());
         if (memberships.stream().allMatch(membership -> membership.getVersion() > 0)) {
             for (int region = 0; region < Topology.REGION_COUNT; region++) {
-                int voterId = Integer.MAX_VALUE;
-                for (Membership membership : memberships) {
-                    voterId = Math.min(voterId, membership.getVoters(region).getReplicaId());
-                }
-                report.addVoterIds(voterId);
+                report.addVoterIds(partition.getOldestVoterId(region));
             }
             report.setVoting(!partition.isRecovering()
                     && memberships.stream()

@@ -151,7 +151,10 @@ public final class HolderRegistry {
         HolderSet holders = group.getState().getHolders();
         List<Holder> changes = new ArrayList<>();
         for (RemoteReplica replica : partition.getReplicas().getListedOthers()) {
-            if (replica.isReachable()
+            // A replaced replica's node may be removed at any time, and could then never release a new disk.
+            boolean replaced = replica.id() < partition.getOldestVoterId(replica.region());
+            if (!replaced
+                    && replica.isReachable()
                     && holders.find(replica.id(), replica.peer().getDiskId()) == null) {
                 context.count(Counter.HOLDERS_ADDED);
                 changes.add(Holder.newBuilder()

@@ -96,6 +96,17 @@ public final class Partition implements StateMachine {
                 || groups.get(2).isRecovering();
     }
 
+    /** Returns the lowest replica id that a group has committed as a region's voter, or 0. Lower ids have been replaced. */
+    public int getOldestVoterId(int region) {
+        return groups.stream()
+                .map(RaftGroup::getCommittedMembership)
+                .mapToInt(membership -> membership.getVersion() > 0
+                        ? membership.getVoters(region).getReplicaId()
+                        : 0)
+                .min()
+                .orElseThrow();
+    }
+
     public boolean isHeld(Digest digest) {
         return heldChanges.contains(digest);
     }

@@ -20,6 +20,7 @@ import java.util.BitSet;
 final class Election {
     private static final long RESEND_MILLIS = 30;
     private static final long TIMEOUT_MILLIS = 250;
+    private static final long NON_VOTER_DELAY_MILLIS = 500;
     private static final long YIELD_INTERVAL_MILLIS = 1_000;
 
     private enum Phase {
@@ -177,10 +178,15 @@ final class Election {
         return Math.floorMod(distance * direction, Topology.REGION_COUNT);
     }
 
-    /** A voter whose removal is not committed still campaigns, because its log may be the only one that can win. */
+    /**
+     * A learner, or a voter that is being removed, campaigns once the voters have failed to elect one of their own,
+     * because its log may be the only one that can win. Its own vote does not count, and it hands over at once.
+     */
     private boolean mayCampaign() {
         return group.state.getTrust() != Trust.TRUST_EMPTY
-                && (group.isVoter() || Quorums.isVoter(group.getCommittedMembership(), group.getReplicaId()))
+                && (group.isVoter()
+                        || phase == Phase.VOTE
+                        || group.follower.getLeaderlessMillis() > NON_VOTER_DELAY_MILLIS)
                 && !group.context.isShuttingDown()
                 && !group.context.getDurability().isStalled();
     }
