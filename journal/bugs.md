@@ -69,9 +69,12 @@ fits the same pattern, but named a customer who had been erased 1.5 s earlier; i
 | `node.json` was written in place. | `local status` could read half of a new node's file. | Reading the code | Written by a rename. |
 | No test kept contents out of the border schema, or takeover independent of the number of homes. | | Listing the promises | `BorderRulesTest`, `TakeoverCostTest`. |
 
-## Two stalls in 40,000 seeds
+## Three stalls in 56,000 seeds
 
 - Seed 242909: a learner had the newest log, so it refused the only voter with a joint membership, and it did not campaign
   itself. With the third voter recovering, nobody could win. Any replica with a log now campaigns, a non-voter after 500 ms.
 - Seed 214428: a drained node got a new disk just before it was removed. The disk became a holder of a replica that had
   already been replaced, and the removed node could not release it. A replaced replica's disk is no longer added.
+- Seed 200121: a voter that had never received an entry restarted after the other initial replicas had moved. It could not
+  derive the initial membership again and declared itself empty, so the next region loss stopped the jurisdiction. It now
+  keeps the membership that it already has.

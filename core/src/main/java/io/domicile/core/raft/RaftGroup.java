@@ -258,6 +258,9 @@ public final class RaftGroup {
 
     /** Gives an initial replica the initial membership and holders. Any other replica learns them from a leader. */
     private boolean tryBootstrap() {
+        if (state.getMembership().getVersion() > 0) {
+            return true;
+        }
         List<Topology.Replica> initial = replicas.getListed().stream()
                 .filter(replica -> replica.id() <= Topology.REGION_COUNT)
                 .toList();
