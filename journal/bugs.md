@@ -69,7 +69,7 @@ fits the same pattern, but named a customer who had been erased 1.5 s earlier; i
 | `node.json` was written in place. | `local status` could read half of a new node's file. | Reading the code | Written by a rename. |
 | No test kept contents out of the border schema, or takeover independent of the number of homes. | | Listing the promises | `BorderRulesTest`, `TakeoverCostTest`. |
 
-## Three stalls in 56,000 seeds
+## Four stalls in 56,000 seeds
 
 - Seed 242909: a learner had the newest log, so it refused the only voter with a joint membership, and it did not campaign
   itself. With the third voter recovering, nobody could win. Any replica with a log now campaigns, a non-voter after 500 ms.
@@ -78,3 +78,6 @@ fits the same pattern, but named a customer who had been erased 1.5 s earlier; i
 - Seed 200121: a voter that had never received an entry restarted after the other initial replicas had moved. It could not
   derive the initial membership again and declared itself empty, so the next region loss stopped the jurisdiction. It now
   keeps the membership that it already has.
+- Seed 226049: `node remove` accepted a node that one partition had not released. The first guess, that the nodes which
+  listed its disk were not known to be live, did not fix the seed. A restarted replica without a leader reports the holder
+  set of its last checkpoint. A removal now needs a caught-up report of every partition.

@@ -98,7 +98,9 @@ final class OperatorCommands {
         ReplicaReport.Builder report = ReplicaReport.newBuilder()
                 .setPartition(partition.getIndex())
                 .setReplicaId(localId)
-                .setWorkCount(partition.getWorkCount());
+                .setWorkCount(partition.getWorkCount())
+                .setLagging(!partition.getGroups().stream()
+                        .allMatch(group -> describe(partition, group).getCaughtUp()));
         if (memberships.stream().allMatch(membership -> membership.getVersion() > 0)) {
             for (int region = 0; region < Topology.REGION_COUNT; region++) {
                 report.addVoterIds(partition.getOldestVoterId(region));

@@ -1,9 +1,11 @@
 package io.domicile.core.catalog;
 
 import io.domicile.protocol.wire.NodeReport;
+import io.domicile.protocol.wire.ReplicaReport;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * What a {@link NodeMonitor} has concluded about the nodes of one jurisdiction. A node that has been silent for less
@@ -30,10 +32,22 @@ public record ClusterView(
         return workRates.getOrDefault(new Slot(partition, region), 0.0);
     }
 
-    /** Returns whether a live node lists a disk of {@code nodeId} as holding data. */
+    /**
+     * Returns whether a disk of {@code nodeId} may hold data: a live node lists it, or some partition has no current
+     * report. Neither silence nor a replica that is replaying its log is evidence of a release.
+     */
     public boolean isHolder(int nodeId) {
-        return reports.stream()
-                .anyMatch(report -> isLive(report.getNodeId())
-                        && report.getHolderNodeIdsList().contains(nodeId));
+        List<NodeReport> liveReports =
+                reports.stream().filter(report -> isLive(report.getNodeId())).toList();
+        Set<Integer> currentPartitions = liveReports.stream()
+                .flatMap(report -> report.getReplicasList().stream())
+                .filter(replica -> !replica.getLagging())
+                .map(ReplicaReport::getPartition)
+                .collect(Collectors.toSet());
+        return liveReports.stream()
+                        .anyMatch(report -> report.getHolderNodeIdsList().contains(nodeId))
+                || reports.stream()
+                        .flatMap(report -> report.getReplicasList().stream())
+                        .anyMatch(replica -> !currentPartitions.contains(replica.getPartition()));
     }
 }
