@@ -19,6 +19,7 @@
     <module>server</module>
     <module>bench</module>
     <module>cli</module>
+    <module>examples/transfer</module>
     <module>testing</module>
   </modules>
 

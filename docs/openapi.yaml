@@ -276,6 +276,21 @@ paths:
       summary: Read the metrics of the node
       responses:
         "200": {$ref: "#/components/responses/Metrics"}
+  /console/{resource}:
+    parameters:
+      - name: resource
+        in: path
+        required: true
+        description: Empty for the page. The other resources are internal to the page and may change.
+        schema: {type: string}
+    get:
+      operationId: get_console
+      summary: Open the web console of the node's jurisdiction
+      x-role: admin
+      responses:
+        "200": {description: "The page, or a resource that it loads."}
+        "403": {$ref: "#/components/responses/Error403"}
+        "404": {$ref: "#/components/responses/Error404"}
 components:
   securitySchemes:
     certificate:

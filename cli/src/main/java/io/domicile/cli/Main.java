@@ -24,6 +24,7 @@ import io.domicile.cli.operator.RegionCommand;
 import io.domicile.cli.operator.StatusCommand;
 import io.domicile.cli.transfer.ExportCommand;
 import io.domicile.cli.transfer.ImportCommand;
+import io.domicile.cli.viewer.ConsoleCommand;
 import io.domicile.server.json.ProblemJson;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -124,6 +125,7 @@ public final class Main {
                 new ImportCommand(console),
                 new ExportCommand(console),
                 new StatusCommand(console),
+                new ConsoleCommand(console),
                 new NodeCommand(console),
                 new RegionCommand(console),
                 new DiskCommand(console),

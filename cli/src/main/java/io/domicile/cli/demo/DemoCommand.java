@@ -1,15 +1,19 @@
 package io.domicile.cli.demo;
 
+import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.CommandFiles;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.console.ShutdownGuard;
 import io.domicile.cli.local.LocalCluster;
 import io.domicile.cli.local.LocalOptions;
+import io.domicile.cli.viewer.ConsoleViewer;
+import io.domicile.protocol.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -46,7 +50,10 @@ public final class DemoCommand implements Callable<Integer> {
         try {
             LocalCluster cluster = LocalCluster.create(
                     root, LocalOptions.createOnFreePorts(1, true), line -> console.printProgress(DETAIL_INDENT + line));
-            try {
+            try (Router router = Router.connectDirectory(
+                            cluster.getDirectory(), null, Role.ADMIN, UnaryOperator.identity());
+                    ConsoleViewer viewer = new ConsoleViewer(router, 0)) {
+                console.printProgress("Watch the demo in a browser: " + viewer.getUrl());
                 return new DemoScenario(cluster, console::printProgress).runSteps();
             } finally {
                 // A pending interrupt would cut the clean-up short.

@@ -189,6 +189,7 @@ public final class LocalCommand {
                     -d '{"operations": [{"op": "add", "key": "balance", "amount": 500}]}'
                   api $C/records/balance
 
+                Watch it in a browser: bin/domicile console --dir %s
                 Stop it with: bin/domicile local stop --dir %s
                 """.formatted(
                         quoteForShell(files.ca()),
@@ -197,6 +198,7 @@ public final class LocalCommand {
                         node.httpUrl(),
                         node.jurisdiction(),
                         node.region(),
+                        quoteForShell(status.directory()),
                         quoteForShell(status.directory()));
     }
 

@@ -28,7 +28,9 @@ enum Endpoint {
     ABORT_MOVE(POST, Paths.MOVE + "/abort"),
     GET_HEALTH(GET, "/healthz"),
     GET_READINESS(GET, "/readyz"),
-    GET_METRICS(GET, "/metrics");
+    GET_METRICS(GET, "/metrics"),
+    /** Group 1 is empty, because the path names no customer. */
+    GET_CONSOLE(GET, "/console/()([^/]*)");
 
     /** Leaves room for the largest transaction in base64, which takes a third more than its decoded size. */
     static final int MAX_TRANSACTION_BODY_BYTES = 2 * Limits.MAX_TRANSACTION_BYTES;
@@ -63,7 +65,11 @@ enum Endpoint {
     }
 
     boolean needsAdmin() {
-        return this == ERASE_CUSTOMER || this == START_MOVE || this == GET_MOVE || this == ABORT_MOVE;
+        return this == ERASE_CUSTOMER
+                || this == START_MOVE
+                || this == GET_MOVE
+                || this == ABORT_MOVE
+                || this == GET_CONSOLE;
     }
 
     int getMaxBodyBytes() {

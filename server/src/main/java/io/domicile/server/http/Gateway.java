@@ -21,6 +21,7 @@ import io.domicile.protocol.Digester;
 import io.domicile.protocol.MoveId;
 import io.domicile.server.audit.AuditLog;
 import io.domicile.server.audit.Order;
+import io.domicile.server.console.ConsoleSite;
 import io.domicile.server.json.MoveJson;
 import io.domicile.server.json.PlacementJson;
 import io.domicile.server.json.ScanPageJson;
@@ -32,6 +33,7 @@ import io.domicile.server.metrics.NodeMonitor;
 import io.domicile.transport.Identity;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +52,7 @@ final class Gateway implements RequestExecutor {
     private final AuditLog auditLog;
     private final NodeMonitor monitor;
     private final NodeMetrics metrics;
+    private final ConsoleSite console;
 
     record HomeJson(String home) {}
 
@@ -61,6 +64,7 @@ final class Gateway implements RequestExecutor {
         this.auditLog = auditLog;
         this.monitor = monitor;
         this.metrics = metrics;
+        this.console = new ConsoleSite(List.of(client.getJurisdiction()), _ -> client);
     }
 
     @Override
@@ -90,6 +94,10 @@ final class Gateway implements RequestExecutor {
                 client.getMove(getMoveId(head).toString()).thenApply(move -> createJsonResponse(OK, MoveJson.of(move)));
             case ABORT_MOVE ->
                 runOrder(caller, Order.describeAbort(getMoveId(head)), () -> client.abortMove(head.getResourceName()));
+            case GET_CONSOLE ->
+                console.findResource(head.getResourceName())
+                        .orElseThrow(() -> new RouteException(List.of()))
+                        .thenApply(Gateway::createConsoleResponse);
             case GET_HEALTH -> monitor.checkHealth().thenApply(Gateway::createProbeResponse);
             case GET_READINESS -> monitor.checkReadiness().thenApply(Gateway::createProbeResponse);
             case GET_METRICS ->
@@ -178,6 +186,12 @@ final class Gateway implements RequestExecutor {
                 createResponse(OK, "application/octet-stream", result.value().asReadOnlyByteBuffer());
         response.headers().set("Domicile-Jurisdiction", result.jurisdiction());
         return addEntityTag(response, result.version());
+    }
+
+    private static FullHttpResponse createConsoleResponse(ConsoleSite.Resource resource) {
+        FullHttpResponse response = createResponse(OK, resource.contentType(), ByteBuffer.wrap(resource.body()));
+        ConsoleSite.HEADERS.forEach(response.headers()::set);
+        return response;
     }
 
     private static FullHttpResponse addEntityTag(FullHttpResponse response, long version) {

@@ -81,7 +81,7 @@ final class RequestHead {
         return customerId;
     }
 
-    /** Returns the record key or the move id. */
+    /** Returns the record key, the move id or the name of the console's resource. */
     String getResourceName() {
         return resourceName;
     }

@@ -16,6 +16,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,6 +61,17 @@ public final class NodeMetrics {
      */
     public NodeMetrics(int regionIndex) {
         this.regionIndex = regionIndex;
+    }
+
+    /** Returns the inclusive upper bounds, in seconds, of the latency buckets. One more bucket is unbounded. */
+    public static List<Double> listLatencyBounds() {
+        return Arrays.stream(LATENCY_BUCKETS_SECONDS).boxed().toList();
+    }
+
+    /** Returns the index of the latency bucket that counts a duration of {@code seconds}. */
+    public static int findLatencyBucket(double seconds) {
+        int index = Arrays.binarySearch(LATENCY_BUCKETS_SECONDS, seconds);
+        return index < 0 ? -index - 1 : index;
     }
 
     public void setCertificateState(Map<String, Instant> expiries, boolean hasRejectedFiles) {

@@ -5,14 +5,13 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
 import io.domicile.server.audit.RequestAuditor;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
 import io.domicile.transport.Identity;
 import io.netty.channel.EventLoop;
-import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
-import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -34,8 +33,8 @@ final class ClientSessions {
     private final EventLoop loop;
     private final ShardInput shard;
     private final RequestAuditor auditor;
-    private final DistributionDataPoint readLatency;
-    private final DistributionDataPoint writeLatency;
+    private final LatencyRecorder readLatency;
+    private final LatencyRecorder writeLatency;
     private final List<ClientSession> sessions = new ArrayList<>();
     private final ArrayDeque<ClientSession> runQueue = new ArrayDeque<>();
     private final ArrayDeque<ClientSession> flushQueue = new ArrayDeque<>();
@@ -48,8 +47,8 @@ final class ClientSessions {
         this.auditor = auditor;
         this.loop = loop;
         this.shard = shard;
-        this.readLatency = metrics.getRequestLatency(shardIndex, false);
-        this.writeLatency = metrics.getRequestLatency(shardIndex, true);
+        this.readLatency = new LatencyRecorder(metrics.getRequestLatency(shardIndex, false));
+        this.writeLatency = new LatencyRecorder(metrics.getRequestLatency(shardIndex, true));
     }
 
     ConnectionListener acceptClient(Connection connection) {
@@ -130,15 +129,31 @@ final class ClientSessions {
                     request, user, responder, this::postOrder, audited -> shard.receiveRequest(request, role, audited));
             return;
         }
+        if (request.hasGetShardStatus()) {
+            requestCount++;
+            shard.receiveRequest(request, role, response -> responder.respond(addLatencyCounts(response)));
+            return;
+        }
         if (requestCount++ % LATENCY_SAMPLE_INTERVAL != 0) {
             shard.receiveRequest(request, role, responder);
             return;
         }
         long startNanos = System.nanoTime();
         shard.receiveRequest(request, role, response -> {
-            (isWrite ? writeLatency : readLatency).observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
+            (isWrite ? writeLatency : readLatency).recordDuration(System.nanoTime() - startNanos);
             responder.respond(response);
         });
+    }
+
+    private Response addLatencyCounts(Response response) {
+        if (!response.hasShardStatus()) {
+            return response;
+        }
+        return response.toBuilder()
+                .setShardStatus(response.getShardStatus().toBuilder()
+                        .addAllReadLatencyCounts(readLatency.listCounts())
+                        .addAllWriteLatencyCounts(writeLatency.listCounts()))
+                .build();
     }
 
     /** Any thread may call it. */

@@ -1,0 +1,135 @@
+package io.domicile.testing.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.domicile.cli.connection.Router;
+import io.domicile.cli.deploy.ClusterDirectory;
+import io.domicile.cli.viewer.ConsoleViewer;
+import io.domicile.protocol.Role;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Checks who can read the web console, and what its responses hold. */
+class ConsoleIT {
+    private static final List<String> RESOURCES =
+            List.of("", "console.js", "console.css", "settings.json", "sample-eu.json");
+
+    @RegisterExtension
+    private static final ClusterExtension CLUSTER = new ClusterExtension();
+
+    private Router router;
+    private ConsoleViewer viewer;
+    private String nodeUrl;
+
+    @BeforeEach
+    void startViewer() throws IOException {
+        Path root = Path.of(CLUSTER.readStatus().required("directory").asText());
+        router = Router.connectDirectory(ClusterDirectory.open(root), null, Role.ADMIN, UnaryOperator.identity());
+        viewer = new ConsoleViewer(router, 0);
+        nodeUrl = CLUSTER.getNodeField("eu-1", "http_url") + "/console/";
+    }
+
+    @AfterEach
+    void stopViewer() {
+        viewer.close();
+        router.close();
+    }
+
+    @Test
+    void requiresTheTokenOrAnAdminCertificateOfTheJurisdiction() throws IOException {
+        URI url = URI.create(viewer.getUrl());
+        assertThat(url.getHost()).isEqualTo("127.0.0.1");
+        try (ConsoleViewer other = new ConsoleViewer(router, 0)) {
+            URI otherToken = url.resolve(URI.create(other.getUrl()).getPath());
+            for (String name : RESOURCES) {
+                assertThat(fetchResponse(url + name))
+                        .startsWith("HTTP/1.1 200")
+                        .containsIgnoringCase("Content-Security-Policy: default-src 'none'");
+                assertThat(fetchResponse(url.resolve("/") + name)).startsWith("HTTP/1.1 403");
+                assertThat(fetchResponse(otherToken + name)).startsWith("HTTP/1.1 403");
+
+                assertThat(fetchFromNode(name, "eu-2", "admin"))
+                        .startsWith("HTTP/1.1 200")
+                        .containsIgnoringCase("Content-Security-Policy: default-src 'none'");
+                assertThat(fetchFromNode(name, "eu-2", "app")).startsWith("HTTP/1.1 403");
+                assertThat(fetchFromNode(name, "us-1", "admin")).isEmpty();
+                assertThat(fetchResponse(nodeUrl + name, "--cacert", getCaFile()))
+                        .isEmpty();
+            }
+        }
+        assertThat(fetchResponse(url.toString(), "--request", "POST")).startsWith("HTTP/1.1 405");
+        assertThat(fetchResponse(url + "sample-us.json")).startsWith("HTTP/1.1 200");
+        assertThat(fetchFromNode("sample-us.json", "eu-2", "admin")).startsWith("HTTP/1.1 404");
+    }
+
+    @Test
+    void showsLeadersAndReceiptsWithoutContents() throws IOException {
+        String marker = "confidential";
+        String customerId = "eu:" + marker;
+        Curl admin = new Curl(CLUSTER, "eu-1", "admin");
+        admin.createCustomer(customerId);
+        admin.putRecord(customerId, marker, marker);
+        // The move cannot finish before a sample lists it, because it waits for the paused node.
+        CLUSTER.runLocal("pause", "eu-3");
+        String moveId = admin.sendRequest("POST", customerId + "/moves", "--data", Curl.formatHome("us-1"))
+                .requireStatus(202)
+                .getField("move_id");
+        List<String> responses = new ArrayList<>();
+
+        JsonNode degraded = waitForSample(responses, moveId, "\"waiting_for\":[\"eu-3-0\"]", "[0,0,0],\"nodes\":[]");
+        assertThat(degraded.at("/regions/2/nodes")).isEmpty();
+        assertThat(degraded.at("/regions/0/nodes/0/requests").asLong()).isPositive();
+        assertThat(degraded.at("/regions/0/nodes/0/write_latency_counts")).isNotEmpty();
+        CLUSTER.startAllNodes();
+        JsonNode finished = waitForSample(responses, "\"state\":\"done\"");
+
+        assertThat(finished.at("/moves/0/holders").findValuesAsText("node"))
+                .containsExactlyInAnyOrder("eu-1-0", "eu-2-0", "eu-3-0");
+        assertThat(finished.at("/regions/2/leader_counts/2")).isEqualTo(finished.required("groups_per_home"));
+        responses.add(fetchResponse(viewer.getUrl() + "sample-us.json"));
+        responses.add(fetchFromNode("sample-eu.json", "eu-1", "admin"));
+        assertThat(responses)
+                .allSatisfy(response -> assertThat(response).contains("regions").doesNotContain(marker));
+    }
+
+    /** Polls until a sample of eu has all {@code expectedTexts}, and adds every response to {@code responses}. */
+    private JsonNode waitForSample(List<String> responses, String... expectedTexts) throws IOException {
+        ClusterExtension.waitUntil("a sample has " + List.of(expectedTexts), () -> {
+            responses.add(fetchResponse(viewer.getUrl() + "sample-eu.json"));
+            return List.of(expectedTexts).stream().allMatch(responses.getLast()::contains);
+        });
+        return ClusterExtension.MAPPER.readTree(responses.getLast().split("\r\n\r\n", 2)[1]);
+    }
+
+    private String fetchFromNode(String name, String region, String role) {
+        return fetchResponse(
+                nodeUrl + name,
+                "--cacert",
+                getCaFile(),
+                "--cert",
+                CLUSTER.getCredentialFile(region, role, "cert").toString(),
+                "--key",
+                CLUSTER.getCredentialFile(region, role, "key").toString());
+    }
+
+    private static String getCaFile() {
+        return CLUSTER.getCredentialFile("eu-1", "admin", "ca").toString();
+    }
+
+    /** Returns the status line, headers and body, or the empty string if the TLS handshake fails. */
+    private static String fetchResponse(String url, String... options) {
+        List<String> command =
+                new ArrayList<>(List.of("curl", "--silent", "--include", "--noproxy", "*", "--max-time", "30", url));
+        command.addAll(List.of(options));
+        return CommandResult.runCommand(command).stdout();
+    }
+}
