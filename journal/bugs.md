@@ -68,3 +68,16 @@ fits the same pattern, but named a customer who had been erased 1.5 s earlier; i
 | A move kept every key that its customer changed while the destination was silent. | The source's memory grew for as long as another jurisdiction was down. | Reading the code after the two-regions-down run | After 10 s of silence and 16 chunks of new delta, the stream is dropped and starts again (`BlockedMoveTest`). |
 | `node.json` was written in place. | `local status` could read half of a new node's file. | Reading the code | Written by a rename. |
 | No test kept contents out of the border schema, or takeover independent of the number of homes. | | Listing the promises | `BorderRulesTest`, `TakeoverCostTest`. |
+
+## Four stalls in 56,000 seeds
+
+- Seed 242909: a learner had the newest log, so it refused the only voter with a joint membership, and it did not campaign
+  itself. With the third voter recovering, nobody could win. Any replica with a log now campaigns, a non-voter after 500 ms.
+- Seed 214428: a drained node got a new disk just before it was removed. The disk became a holder of a replica that had
+  already been replaced, and the removed node could not release it. A replaced replica's disk is no longer added.
+- Seed 200121: a voter that had never received an entry restarted after the other initial replicas had moved. It could not
+  derive the initial membership again and declared itself empty, so the next region loss stopped the jurisdiction. It now
+  keeps the membership that it already has.
+- Seed 226049: `node remove` accepted a node that one partition had not released. The first guess, that the nodes which
+  listed its disk were not known to be live, did not fix the seed. A restarted replica without a leader reports the holder
+  set of its last checkpoint. A removal now needs a caught-up report of every partition.

@@ -98,14 +98,12 @@ final class OperatorCommands {
         ReplicaReport.Builder report = ReplicaReport.newBuilder()
                 .setPartition(partition.getIndex())
                 .setReplicaId(localId)
-                .setWorkCount(partition.getWorkCount());
+                .setWorkCount(partition.getWorkCount())
+                .setLagging(!partition.getGroups().stream()
+                        .allMatch(group -> describe(partition, group).getCaughtUp()));
         if (memberships.stream().allMatch(membership -> membership.getVersion() > 0)) {
             for (int region = 0; region < Topology.REGION_COUNT; region++) {
-                int voterId = Integer.MAX_VALUE;
-                for (Membership membership : memberships) {
-                    voterId = Math.min(voterId, membership.getVoters(region).getReplicaId());
-                }
-                report.addVoterIds(voterId);
+                report.addVoterIds(partition.getOldestVoterId(region));
             }
             report.setVoting(!partition.isRecovering()
                     && memberships.stream()
