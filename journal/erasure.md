@@ -30,12 +30,14 @@ The figures and the machine are in `docs/erasure.md`, and the choice of store is
   during the outage, 15,000 moves still copying when the replica returned, and 118,336 misses among 4 M other requests. Each
   new leader asks again for every statement and repeats every decision, so 292,000 statements were signed where 201,000
   were needed. Limiting the settlements in progress, or signing statements in batches, was not tried.
-- **550 moves/s can collapse.** A repeat on a later commit (Shenandoah, paced polls, the step queue) fell behind in its first
-  seconds. Each waiting move adds the generator's payments and polls, so goodput stayed at 0 with up to 60,000 moves in
-  progress, which all finished once no new ones came. **Unexplained:** afterwards 8 customers resided in another jurisdiction
-  than the generator expected (8 `unverified_customer`, and 24 `foreign_copy`, which is three replicas each). Our guess is
-  that a `startMove` with an unknown outcome, which the generator repeats without an idempotency key, took effect
-  after the customer had left and returned. A wrong `done` is not excluded.
+- **550 moves/s can collapse.** Four repeats on later commits (one with ZGC and without the step queue) fell behind in
+  their first seconds, with all six cores busy. Each waiting move adds the generator's payments and polls, so goodput stayed at 0 with up to 60,000 moves in
+  progress, which all finished once no new ones came.
+- **A late `startMove` moves a customer again. Not fixed.** After two of those runs, 8 and 36 customers resided in another
+  jurisdiction than the generator expected, which it reported as violations. We read the tombstones of 15. Each had an
+  extra move with the destination and home of an earlier one, begun within seconds of the customer's return. So attempts of
+  the earlier request, which the generator repeats without an idempotency key, were executed up to 110 s late. An unknown
+  outcome allows that for as long as request ids are valid, 120 s. A key on the move, or an expected epoch, should prevent it.
 - **Bytes per erasure were not isolated** on the cluster. Ten times the data cost 1.15x the bytes at the device, but
   that includes the traffic, and in 45 s the larger store had not begun to clean. The store's own benchmark counts 22 KB
   and 12 KB per erased customer.
