@@ -63,7 +63,7 @@ public final class NodeCommand {
     }
 
     static final class AddOptions {
-        @Parameters(paramLabel = "NODE", description = "A name that the cluster has never used.")
+        @Parameters(paramLabel = "NODE", description = "An unused name that starts with 'REGION-' or 'JURISDICTION-'.")
         String name;
 
         @Option(names = "--region", required = true, paramLabel = "REGION", description = "The node's region.")

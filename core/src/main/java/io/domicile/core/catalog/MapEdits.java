@@ -8,9 +8,11 @@ import io.domicile.protocol.Topology.NodeState;
 import io.domicile.protocol.Topology.Region;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The operator's changes to a map, as pure functions. Each returns the next version of the map, or the same version if
@@ -32,6 +34,7 @@ public final class MapEdits {
             return location.jurisdiction();
         }
         requireUsableAddress(topology, address);
+        requireOwnName(topology, location.jurisdiction(), address.name());
         nodes.add(address.createNode(allocateNodeId(topology, location.jurisdiction())));
         return setRegion(topology, location, new Region(regionName, List.copyOf(nodes)));
     }
@@ -86,6 +89,9 @@ public final class MapEdits {
             return replacement.jurisdiction();
         }
         Location location = locateRegion(topology, oldName);
+        if (!newName.equals(oldName)) {
+            requireOwnName(topology, location.jurisdiction(), newName);
+        }
         List<Node> oldNodes = location.getRegion().nodes();
         for (Node node : oldNodes) {
             require(
@@ -144,6 +150,29 @@ public final class MapEdits {
                                 + voter.name() + " is down too; restart one of the two nodes");
             }
         }
+    }
+
+    /**
+     * Names are unique in the cluster, but jurisdictions add them without coordination. So a new name belongs to the
+     * jurisdiction that has its longest prefix among the names of all jurisdictions and regions.
+     */
+    private static void requireOwnName(Topology topology, Jurisdiction map, String name) {
+        boolean owned = topology.jurisdictions().stream()
+                .flatMap(MapEdits::streamPrefixes)
+                .filter(name::startsWith)
+                .max(Comparator.comparingInt(String::length))
+                .filter(longest -> streamPrefixes(map).anyMatch(longest::equals))
+                .isPresent();
+        require(
+                owned,
+                "name '" + name + "' could also be chosen outside jurisdiction " + map.name()
+                        + "; start it with one of " + streamPrefixes(map).toList()
+                        + ", and not with the name of a foreign jurisdiction or region");
+    }
+
+    private static Stream<String> streamPrefixes(Jurisdiction map) {
+        return Stream.concat(Stream.of(map.name()), map.regions().stream().map(Region::name))
+                .map(name -> name + "-");
     }
 
     private static void requireUsableAddress(Topology topology, NodeAddress address) {

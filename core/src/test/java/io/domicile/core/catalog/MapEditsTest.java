@@ -2,11 +2,13 @@ package io.domicile.core.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.Topology.Jurisdiction;
 import io.domicile.protocol.Topology.Node;
 import io.domicile.protocol.Topology.NodeState;
+import io.domicile.protocol.Topology.Region;
 import io.domicile.protocol.wire.NodeReport;
 import java.util.List;
 import java.util.function.Function;
@@ -21,7 +23,7 @@ class MapEditsTest {
     void addedNodeGetsIdOfItsJurisdictionAndNoReplica() {
         Node node = cluster.addNode(0);
         Topology abroad =
-                cluster.topology.withJurisdiction(MapEdits.addNode(cluster.topology, "us-0", cluster.createAddress()));
+                cluster.topology.withJurisdiction(MapEdits.addNode(cluster.topology, "us-0", createAddress("us-new")));
 
         assertThat(node.id()).isEqualTo(1_000_000);
         assertThat(cluster.addNode(1).id()).isEqualTo(1_000_001);
@@ -54,11 +56,13 @@ class MapEditsTest {
     @CsvSource({
         "eu-9, new, new.example, 1, no region named 'eu-9'",
         "eu-0, us-0-0, new.example, 1, never reused",
+        "eu-0, new, new.example, 1, could also be chosen outside jurisdiction eu",
+        "eu-0, us-0-9, new.example, 1, could also be chosen outside jurisdiction eu",
         "eu-0, eu-1, new.example, 1, is used twice",
-        "eu-0, New, new.example, 1, lowercase letters",
-        "eu-0, new, eu-0-0.example, 1, already uses one of the ports",
-        "eu-0, new, new.example, 2, three different ports",
-        "us-0, new, new.example, 1, cannot change jurisdiction us"
+        "eu-0, eu-New, new.example, 1, lowercase letters",
+        "eu-0, eu-new, eu-0-0.example, 1, already uses one of the ports",
+        "eu-0, eu-new, new.example, 2, three different ports",
+        "us-0, us-new, new.example, 1, cannot change jurisdiction us"
     })
     void refusesIllegalNode(String region, String name, String host, int port, String expectedMessage) {
         assertRefused(
@@ -111,20 +115,54 @@ class MapEditsTest {
         stopNodes("eu-1-0");
         ClusterView partlyDown = cluster.observeNodes();
         assertRefused(
-                topology -> MapEdits.replaceRegion(topology, "eu-1", "new", addresses, partlyDown),
+                topology -> MapEdits.replaceRegion(topology, "eu-1", "eu-new", addresses, partlyDown),
                 "eu-1-1 is running");
 
         stopNodes("eu-1-1");
         ClusterView lost = cluster.observeNodes();
         for (int attempt = 0; attempt < 2; attempt++) {
-            cluster.editMap(topology -> MapEdits.replaceRegion(topology, "eu-1", "new", addresses, lost));
+            cluster.editMap(topology -> MapEdits.replaceRegion(topology, "eu-1", "eu-new", addresses, lost));
         }
         cluster.runUntilStable();
 
-        assertThat(cluster.getMap().regions().get(1).name()).isEqualTo("new");
+        assertThat(cluster.getMap().regions().get(1).name()).isEqualTo("eu-new");
         assertThat(cluster.getMap().regions().get(1).nodes())
                 .map(cluster::countReplicas)
                 .containsExactly(0, 0, 4, 4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"eu-a, eu", "eu-0-a, eu", "us-a, us", "ams-1, us", "eu-west-1, us", "eu-western, eu", "ams, ''", "a, ''"
+    })
+    void givesEachNewNameToAtMostOneJurisdiction(String name, String expectedOwner) {
+        Jurisdiction us = cluster.topology.findJurisdiction("us").orElseThrow();
+        List<Region> regions = List.of(
+                us.regions().get(0),
+                new Region("ams", us.regions().get(1).nodes()),
+                new Region("eu-west", us.regions().get(2).nodes()));
+        Topology topology = cluster.topology.withJurisdiction(new Jurisdiction("us", regions, 1, us.replicas()));
+
+        for (String jurisdiction : List.of("eu", "us")) {
+            Throwable refusal =
+                    catchThrowable(() -> MapEdits.addNode(topology, jurisdiction + "-0", createAddress(name)));
+            assertThat(refusal == null)
+                    .as("%s accepts the name", jurisdiction)
+                    .isEqualTo(jurisdiction.equals(expectedOwner));
+        }
+    }
+
+    @Test
+    void refusesRegionNameThatAnotherJurisdictionCouldChoose() {
+        stopNodes("eu-1-0", "eu-1-1");
+        ClusterView lost = cluster.observeNodes();
+
+        assertRefused(
+                topology -> MapEdits.replaceRegion(topology, "eu-1", "muc", List.of(createAddress("muc-0")), lost),
+                "name 'muc' could also be chosen outside jurisdiction eu");
+    }
+
+    private static NodeAddress createAddress(String name) {
+        return new NodeAddress(name, name + ".example", 1, 2, 3);
     }
 
     private void stopNodes(String... names) {

@@ -139,7 +139,7 @@ final class ModelCluster implements Clock {
     }
 
     NodeAddress createAddress() {
-        String name = "added-" + nextNodeNumber++;
+        String name = "eu-added-" + nextNodeNumber++;
         return new NodeAddress(name, name + ".example", 1, 2, 3);
     }
 
