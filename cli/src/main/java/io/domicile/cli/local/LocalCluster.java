@@ -133,7 +133,10 @@ public final class LocalCluster {
 
     /** Stops all nodes, paused ones included, and keeps their data. */
     public void stop() {
-        List<NodeProcess> nodes = listProcesses();
+        stopNodes(listProcesses());
+    }
+
+    private void stopNodes(List<NodeProcess> nodes) {
         sendSignal(Signal.TERM, nodes);
         sendSignal(Signal.CONT, nodes);
         if (!Polling.waitUntil(
@@ -166,12 +169,18 @@ public final class LocalCluster {
         sendSignal(Signal.CONT, selectLiveNodes(target));
     }
 
-    /** Kills the processes that exist, starts all nodes of {@code target}, and returns once they listen. */
+    /**
+     * Stops the running nodes of {@code target} gracefully, starts all its nodes, and returns once they listen. A paused
+     * node is killed, since it has no leadership left to hand over.
+     */
     public void restart(String target) throws IOException {
         List<NodeProcess> selected = selectNodes(target);
         CommandException.requireArgument(
                 !listMembers(selected).isEmpty(), "node " + target + " has been removed and cannot start again");
-        killNodes(selected);
+        killNodes(selected.stream()
+                .filter(node -> node.readState() != ProcessState.RUNNING)
+                .toList());
+        stopNodes(selected);
         launchNodes(listMembers(selected));
     }
 

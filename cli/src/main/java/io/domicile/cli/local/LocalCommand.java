@@ -128,7 +128,7 @@ public final class LocalCommand {
         printTarget(options, options.target);
     }
 
-    @Command(name = "restart", description = "Kill nodes if they run, start them, and return once they listen.")
+    @Command(name = "restart", description = "Stop running nodes gracefully, start them, and return once they listen.")
     void restartTarget(@Mixin TargetOptions options) throws IOException {
         openCluster(options).restart(options.target);
         printTarget(options, options.target);

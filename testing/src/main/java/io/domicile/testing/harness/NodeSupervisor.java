@@ -120,6 +120,8 @@ final class NodeSupervisor {
             return;
         }
         try {
+            // A node that still runs must crash, not stop gracefully.
+            processes.kill(target);
             processes.restart(target);
         } catch (CommandException e) {
             String node = corruptedNode;

@@ -181,6 +181,7 @@ class PhysicalErasureIT {
         cluster.waitUntilSettled();
         assertThat(sumCounter("customers_copied")).isPositive();
         overwriteDocuments();
+        cluster.kill("eu");
         cluster.restart("eu");
         cluster.waitUntilSettled();
         overwriteDocuments();
