@@ -99,6 +99,16 @@ groups:
           summary: "Frames to another jurisdiction are dropped."
           action: "The log names the unreachable node. Check its border port and foreign_ca_files."
 
+      - alert: DomicileDiskFilling
+        expr: >-
+          domicile_disk_free_bytes / domicile_disk_size_bytes < 0.2
+          or predict_linear(domicile_disk_free_bytes[1h], 4 * 3600) < 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The data volume has less than 20% free space, or will be full within 4 hours."
+          action: "Enlarge the volume, or add a node to the region. Never delete files in the data directory."
+
       - alert: DomicileMapOutdated
         expr: >-
           domicile_map_version < on (job, map) group_left () max by (job, map) (domicile_map_version offset 2m)

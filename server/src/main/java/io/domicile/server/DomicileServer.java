@@ -82,6 +82,7 @@ public final class DomicileServer implements AutoCloseable {
         this.removedNodes = new RemovedNodeFilter(holder);
         this.timers = new NodeTimers(setup, metrics);
         metrics.registerAuditFailures(auditLog::getFailureCount);
+        metrics.registerDiskSpace(setup.config.dataDirectory().toFile());
     }
 
     /**

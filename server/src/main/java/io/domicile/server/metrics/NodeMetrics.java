@@ -7,12 +7,14 @@ import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -84,6 +86,20 @@ public final class NodeMetrics {
                 .name("domicile_audit_write_failures_total")
                 .help("Lines that the audit log could not write")
                 .callback(callback -> callback.call((double) failureCount.getAsLong()))
+                .register(registry);
+    }
+
+    /** Exports the space of the file system that holds the data directory. */
+    public void registerDiskSpace(File dataDirectory) {
+        GaugeWithCallback.builder()
+                .name("domicile_disk_free_bytes")
+                .help("Space that the node can still use on the data volume")
+                .callback(callback -> callback.call((double) dataDirectory.getUsableSpace()))
+                .register(registry);
+        GaugeWithCallback.builder()
+                .name("domicile_disk_size_bytes")
+                .help("Size of the data volume")
+                .callback(callback -> callback.call((double) dataDirectory.getTotalSpace()))
                 .register(registry);
     }
 
