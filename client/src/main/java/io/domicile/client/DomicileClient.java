@@ -7,6 +7,7 @@ import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.Empty;
+import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.MoveReference;
 import io.domicile.protocol.wire.Rehome;
@@ -267,6 +268,16 @@ public final class DomicileClient implements AutoCloseable {
         return sendToAllShards(Request.newBuilder()
                 .setRetireDisk(
                         Holder.newBuilder().setNodeId(nodeId).setDiskId(diskId).setRetired(true))
+                .build());
+    }
+
+    /**
+     * Lets a partition's only surviving replica fill the given empty disks, <b>which can lose acknowledged writes</b>.
+     * For Domicile's own tools; needs role admin. The permission lasts 10 s, so repeat the call until every group serves.
+     */
+    public CompletableFuture<List<ShardReport>> forceRebuild(List<Holder> disks) {
+        return sendToAllShards(Request.newBuilder()
+                .setForceRebuild(ForcedRebuild.newBuilder().addAllDisks(disks))
                 .build());
     }
 

@@ -5,6 +5,7 @@ import io.domicile.core.move.MoveDriver;
 import io.domicile.core.partition.HolderRegistry;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
+import io.domicile.core.partition.SurvivorRebuild;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
@@ -29,12 +30,19 @@ final class OperatorCommands {
     private final ShardContext context;
     private final Partitions partitions;
     private final HolderRegistry holders;
+    private final SurvivorRebuild rebuild;
     private final MoveDriver driver;
 
-    OperatorCommands(ShardContext context, Partitions partitions, HolderRegistry holders, MoveDriver driver) {
+    OperatorCommands(
+            ShardContext context,
+            Partitions partitions,
+            HolderRegistry holders,
+            SurvivorRebuild rebuild,
+            MoveDriver driver) {
         this.context = context;
         this.partitions = partitions;
         this.holders = holders;
+        this.rebuild = rebuild;
         this.driver = driver;
     }
 
@@ -55,6 +63,17 @@ final class OperatorCommands {
                                 "disk " + Long.toHexString(disk.getDiskId()) + " is in use by a running node"));
             }
             holders.attestRetirement(disk.getNodeId(), disk.getDiskId());
+        }
+        if (request.hasForceRebuild()) {
+            List<Holder> disks = request.getForceRebuild().getDisksList();
+            int nodeCount = context.getTopology().listNodes().size();
+            if (disks.size() > nodeCount) {
+                return Response.newBuilder()
+                        .setFailure(Requests.createFailure(
+                                FailureCode.FAILURE_CODE_INVALID_ARGUMENT,
+                                "force_rebuild lists " + disks.size() + " disks for " + nodeCount + " nodes"));
+            }
+            rebuild.permitDisks(disks);
         }
         return Response.newBuilder().setShardStatus(getStatus());
     }

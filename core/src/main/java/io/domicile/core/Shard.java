@@ -19,6 +19,7 @@ import io.domicile.core.partition.PartitionListener;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.partition.ReplicaLifecycle;
 import io.domicile.core.partition.Router;
+import io.domicile.core.partition.SurvivorRebuild;
 import io.domicile.core.partition.WaitList;
 import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.Peers;
@@ -61,6 +62,7 @@ public final class Shard {
     private final Border border;
     private final Heartbeats heartbeats;
     private final HolderRegistry holders;
+    private final SurvivorRebuild survivorRebuild;
     private final Checkpointer checkpointer;
     private final CatchUp catchUp;
     private final MoveDriver moveDriver;
@@ -91,13 +93,14 @@ public final class Shard {
                 wiring,
                 replicas -> new Partition(context, replicas, customers, waitList, wiring));
         holders = new HolderRegistry(context, partitions, peers, lifecycle);
+        survivorRebuild = new SurvivorRebuild(context, partitions);
         catchUp = new CatchUp(context, customers, checkpointer);
         Router router = new Router(context, partitions, customers, waitList, heartbeats);
         border = new Border(context);
         moveDriver = new MoveDriver(context, partitions, customers, router, border, peers, checkpointer);
         locator = new Locator(context, border);
         borderInbox = new BorderInbox(context, router, border, moveDriver, locator);
-        operatorCommands = new OperatorCommands(context, partitions, holders, moveDriver);
+        operatorCommands = new OperatorCommands(context, partitions, holders, survivorRebuild, moveDriver);
         requests = new RequestHandler(
                 context, session, partitions, customers, router, moveDriver, locator, operatorCommands::execute);
         decoder = new FrameDecoder(partitions, borderInbox);
@@ -235,6 +238,7 @@ public final class Shard {
         waitList.wakeAll();
         heartbeats.updateLinks();
         holders.tick();
+        survivorRebuild.tick();
         locator.tick();
         requests.tick();
         partitions.getAll().forEach(Partition::fillGaps);

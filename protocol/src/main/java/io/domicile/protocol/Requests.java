@@ -37,7 +37,7 @@ public final class Requests {
 
     public static boolean needsAdmin(Request request) {
         return switch (request.getCommandCase()) {
-            case START_MOVE, GET_MOVE, ABORT_MOVE, GET_SHARD_STATUS, RETIRE_DISK -> true;
+            case START_MOVE, GET_MOVE, ABORT_MOVE, GET_SHARD_STATUS, RETIRE_DISK, FORCE_REBUILD -> true;
             default -> getDigest(request).isCatalog();
         };
     }

@@ -1,9 +1,12 @@
 package io.domicile.cli.operator;
 
+import io.domicile.cli.connection.ConnectionOptions;
+import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.deploy.TopologyFile;
 import io.domicile.core.catalog.NodeAddress;
+import io.domicile.protocol.Role;
 import java.io.IOException;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -14,7 +17,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code region} commands. */
-@Command(name = "region", description = "Replace a lost region.")
+@Command(name = "region", description = "Replace a lost region, or recover from the loss of two.")
 public final class RegionCommand {
     private static final Pattern NODE =
             Pattern.compile("(?<name>[^=]+)=(?:\\[(?<ipv6>[^\\]]+)]|(?<host>[^:]+))(?::(?<port>\\d{1,5}))?");
@@ -31,7 +34,10 @@ public final class RegionCommand {
                     + " same jurisdiction. The customers at home in OLD are then at home in NEW.")
     void replaceRegion(
             @Parameters(paramLabel = "OLD", description = "The lost region.") String oldName,
-            @Parameters(paramLabel = "NEW", description = "The new region. It may have the same name.") String newName,
+            @Parameters(
+                            paramLabel = "NEW",
+                            description = "The new region: OLD again, or a name that starts with 'JURISDICTION-'.")
+                    String newName,
             @Option(
                             names = "--node",
                             required = true,
@@ -44,6 +50,22 @@ public final class RegionCommand {
         List<NodeAddress> addresses =
                 nodes.stream().map(RegionCommand::parseNode).toList();
         options.printNodes(console, options.createInstaller().replaceRegion(oldName, newName, addresses));
+    }
+
+    @Command(
+            name = "recover",
+            description = "Rebuild two regions whose disks are lost from the third. It can lose acknowledged writes."
+                    + " Start the nodes of the two regions with empty disks first.")
+    void recoverRegions(
+            @Parameters(paramLabel = "SURVIVOR", description = "The region that still has its disks.") String survivor,
+            @Option(names = "--accept-data-loss", description = "Without it, only state what may be lost.")
+                    boolean acceptsDataLoss,
+            @Mixin ConnectionOptions connection) {
+        try (Router router = connection.connect(Role.ADMIN)) {
+            RegionRecovery.Result result =
+                    new RegionRecovery(router, console, survivor).recoverRegions(acceptsDataLoss);
+            console.printResult(result, result::formatText);
+        }
     }
 
     private static NodeAddress parseNode(String text) {

@@ -126,7 +126,7 @@ public abstract class Call {
     }
 
     final boolean canChangeState() {
-        return requestId != null || request.hasAbortMove() || request.hasRetireDisk();
+        return requestId != null || request.hasAbortMove() || request.hasRetireDisk() || request.hasForceRebuild();
     }
 
     final void extendResidence(long expiryNanos) {

@@ -85,7 +85,7 @@ public final class RaftGroup {
         return List.copyOf(others);
     }
 
-    List<RemoteReplica> listOtherVoters() {
+    public List<RemoteReplica> listOtherVoters() {
         return Quorums.listVoters(state.getMembership()).stream()
                 .filter(voter -> voter.getNodeId() != context.getIdentity().nodeId())
                 .map(replicas::resolve)

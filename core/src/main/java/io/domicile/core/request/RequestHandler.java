@@ -78,7 +78,10 @@ public final class RequestHandler {
             task.accept(Failures.create(FailureCode.FAILURE_CODE_PERMISSION_DENIED, "the request needs role admin"));
             return;
         }
-        if (request.hasGetShardStatus() || request.hasRetireDisk() || request.hasGetTopology()) {
+        if (request.hasGetShardStatus()
+                || request.hasRetireDisk()
+                || request.hasForceRebuild()
+                || request.hasGetTopology()) {
             task.accept(operatorCommands.apply(request));
             return;
         }

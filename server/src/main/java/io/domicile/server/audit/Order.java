@@ -6,6 +6,7 @@ import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Request;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * An operation that is audited. No field repeats text from the request, which could be contents.
  *
  * @param destination null unless the topology has the region
+ * @param disks the targets of a forced rebuild, each as {@code <node id>/<disk id>}
  */
 public record Order(
         String action,
@@ -20,9 +22,10 @@ public record Order(
         @Nullable String moveId,
         @Nullable String destination,
         @Nullable Integer diskNodeId,
-        @Nullable String diskId) {
+        @Nullable String diskId,
+        @Nullable List<String> disks) {
     public static boolean isOrder(Request request) {
-        return request.hasStartMove() || request.hasAbortMove() || request.hasRetireDisk();
+        return request.hasStartMove() || request.hasAbortMove() || request.hasRetireDisk() || request.hasForceRebuild();
     }
 
     /** Describes a request for which {@link #isOrder} holds. */
@@ -31,7 +34,14 @@ public record Order(
         if (request.hasRetireDisk()) {
             String diskId = HexFormat.of().toHexDigits(request.getRetireDisk().getDiskId());
             return new Order(
-                    "retire_disk", null, null, null, request.getRetireDisk().getNodeId(), diskId);
+                    "retire_disk", null, null, null, request.getRetireDisk().getNodeId(), diskId, null);
+        } else if (request.hasForceRebuild()) {
+            List<String> disks = request.getForceRebuild().getDisksList().stream()
+                    // The shard refuses a longer list.
+                    .limit(topology.listNodes().size())
+                    .map(disk -> disk.getNodeId() + "/" + HexFormat.of().toHexDigits(disk.getDiskId()))
+                    .toList();
+            return new Order("force_rebuild", null, null, null, null, null, disks);
         } else if (request.hasAbortMove()) {
             return describeAbort(new MoveId(digest, request.getAbortMove().getAttempt()));
         } else if (request.getStartMove().getDestinationJurisdiction().isEmpty()) {
@@ -50,14 +60,14 @@ public record Order(
 
     public static Order describeMove(Digest digest, Optional<Topology.Location> destination) {
         String region = destination.map(location -> location.getRegion().name()).orElse(null);
-        return new Order("move", digest.toString(), null, region, null, null);
+        return new Order("move", digest.toString(), null, region, null, null, null);
     }
 
     public static Order describeErasure(Digest digest) {
-        return new Order("erase", digest.toString(), null, null, null, null);
+        return new Order("erase", digest.toString(), null, null, null, null, null);
     }
 
     public static Order describeAbort(MoveId moveId) {
-        return new Order("abort", moveId.digest().toString(), moveId.toString(), null, null, null);
+        return new Order("abort", moveId.digest().toString(), moveId.toString(), null, null, null, null);
     }
 }

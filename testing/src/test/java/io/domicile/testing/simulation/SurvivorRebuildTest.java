@@ -1,0 +1,147 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.FaultScript.US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.protocol.wire.ForcedRebuild;
+import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Request;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two regions lose their disks, and an operator orders the rebuild from the third. */
+class SurvivorRebuildTest {
+    private static final int ORDER_INTERVAL_MILLIS = 3_000;
+    private static final int OBSERVATION_MILLIS = 15_000;
+
+    @Test
+    void sendsNothingUnlessOrderNamesBothDisks() {
+        FaultScript.run(script -> {
+            List<SimulatedNode> emptied = replaceTwoDisks(script);
+            script.runForMillis(OBSERVATION_MILLIS);
+            sendOrder(script, emptied.subList(0, 1));
+            script.runForMillis(OBSERVATION_MILLIS);
+
+            assertEmpty(script, emptied);
+        });
+    }
+
+    @Test
+    void expiredOrderHasNoEffect() {
+        FaultScript.run(script -> {
+            List<SimulatedNode> emptied = replaceTwoDisks(script);
+            emptied.forEach(node -> node.holdDown(false));
+            sendOrder(script, emptied);
+            script.runForMillis(OBSERVATION_MILLIS);
+            emptied.forEach(SimulatedNode::release);
+            script.runForMillis(OBSERVATION_MILLIS);
+
+            assertEmpty(script, emptied);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20, 50, 80, 110, 150, 200, 300, 450, 700, 1_200})
+    void rebuildsAfterPowerLossAndMakesBothDisksHolders(int crashDelayMillis) {
+        for (int region = 0; region < 3; region++) {
+            int crashedRegion = region;
+            FaultScript.run(script -> {
+                List<SimulatedNode> emptied = replaceTwoDisks(script);
+                script.runForMillis(ORDER_INTERVAL_MILLIS);
+                sendOrder(script, emptied);
+                script.runForMillis(crashDelayMillis);
+                script.getNode(EU, crashedRegion).crash(true);
+                repeatOrderUntilSettled(script, emptied);
+
+                for (SimulatedNode node : script.cluster.listNodes(EU)) {
+                    assertThat(node.findShard(0).getStatus().getHoldersList())
+                            .containsAll(emptied.stream()
+                                    .map(SurvivorRebuildTest::createHolder)
+                                    .toList());
+                }
+                script.getNode(EU, 2).holdDown(true);
+                assertThat(script.read(EU, "key")).isEqualTo("old");
+                script.write(EU, "key", "new");
+            });
+        }
+    }
+
+    /** The simulator's erasure check searches the new disks at the moment at which the move is done. */
+    @Test
+    void moveThatWasErasingFinishesAfterRebuild() {
+        FaultScript.run(script -> {
+            int attempt = script.startMove(EU, US);
+            script.waitForMove(attempt, MoveState.MOVE_STATE_ERASING);
+            script.runForMillis(500);
+            List<SimulatedNode> emptied = replaceTwoDisks(script);
+            repeatOrderUntilSettled(script, emptied);
+
+            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
+            assertThat(script.read(US, "key")).isEqualTo("old");
+        });
+    }
+
+    @Test
+    void moveWaitsForRebuiltDisk() {
+        FaultScript.run(script -> {
+            List<SimulatedNode> emptied = replaceTwoDisks(script);
+            repeatOrderUntilSettled(script, emptied);
+            SimulatedNode stopped = emptied.getLast();
+            stopped.holdDown(true);
+            int attempt = script.startMove(EU, US);
+            script.runForMillis(OBSERVATION_MILLIS);
+            assertThat(script.getMove(EU, attempt).getWaitingForList()).containsExactly(stopped.machine.name);
+
+            stopped.release();
+            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
+        });
+    }
+
+    private static List<SimulatedNode> replaceTwoDisks(FaultScript script) {
+        // The survivor receives the last write.
+        script.runForMillis(300);
+        List<SimulatedNode> nodes = List.of(script.getNode(EU, 0), script.getNode(EU, 1));
+        nodes.forEach(node -> node.holdDown(true));
+        nodes.forEach(node -> node.replaceDevice(true));
+        nodes.forEach(SimulatedNode::release);
+        return nodes;
+    }
+
+    private static void repeatOrderUntilSettled(FaultScript script, List<SimulatedNode> emptied) {
+        for (int count = 0; count < 2; count++) {
+            script.runForMillis(ORDER_INTERVAL_MILLIS);
+            sendOrder(script, emptied);
+        }
+        script.waitUntilSettled();
+    }
+
+    private static void sendOrder(FaultScript script, List<SimulatedNode> targets) {
+        Request request = Request.newBuilder()
+                .setForceRebuild(ForcedRebuild.newBuilder()
+                        .addAllDisks(targets.stream()
+                                .map(SurvivorRebuildTest::createHolder)
+                                .toList()))
+                .build();
+        assertThat(script.await(script.askNode(script.getNode(EU, 2), request)).hasShardStatus())
+                .isTrue();
+    }
+
+    private static Holder createHolder(SimulatedNode node) {
+        return Holder.newBuilder()
+                .setNodeId(node.nodeId)
+                .setDiskId(node.getDevice().diskId)
+                .build();
+    }
+
+    private static void assertEmpty(FaultScript script, List<SimulatedNode> nodes) {
+        for (SimulatedNode node : nodes) {
+            assertThat(node.getDevice().containsMarker(script.customer)).isFalse();
+            assertThat(script.listGroups(node)).allMatch(GroupStatus::getRecovering);
+        }
+    }
+}
