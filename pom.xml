@@ -328,6 +328,12 @@
 
   <profiles>
     <profile>
+      <id>comparison</id>
+      <modules>
+        <module>comparison</module>
+      </modules>
+    </profile>
+    <profile>
       <id>lint</id>
       <properties>
         <errorprone.disabledChecks>-Xep:MissingSummary:OFF -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:EnumOrdinal:OFF -Xep:InvalidParam:OFF -Xep:InvalidBlockTag:OFF -Xep:InvalidInlineTag:OFF -Xep:EscapedEntity:OFF -Xep:UnrecognisedJavadocTag:OFF -Xep:NotJavadoc:OFF -Xep:StringSplitter:OFF -Xep:InlineMeSuggester:OFF -Xep:AddressSelection:OFF -Xep:ByteBufferBackingArray:OFF -Xep:JavaDurationGetSecondsToToSeconds:OFF -Xep:AssignmentExpression:OFF -Xep:BooleanLiteral:OFF -Xep:SameNameButDifferent:OFF -Xep:BadImport:OFF</errorprone.disabledChecks>

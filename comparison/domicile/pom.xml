@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.domicile</groupId>
+    <artifactId>domicile-comparison</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+
+  <artifactId>domicile-comparison-domicile</artifactId>
+  <description>The kv adapter for Domicile.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.domicile</groupId>
+      <artifactId>domicile-comparison-driver</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.domicile</groupId>
+      <artifactId>domicile-client</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** The kv adapter for Domicile. */
+package io.domicile.comparison.domicile;

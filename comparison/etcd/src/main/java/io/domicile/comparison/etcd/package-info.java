@@ -1,0 +1,2 @@
+/** The kv adapter for etcd. */
+package io.domicile.comparison.etcd;

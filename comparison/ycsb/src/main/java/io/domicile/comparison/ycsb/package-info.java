@@ -1,0 +1,2 @@
+/** The YCSB binding for Domicile. */
+package io.domicile.comparison.ycsb;
