@@ -43,7 +43,7 @@ import picocli.CommandLine.Parameters;
                     + "skipped, and the exit code is then 1."
         })
 public final class ImportCommand implements Callable<Integer> {
-    private static final int CONCURRENT_BATCHES = 1024;
+    private static final int CONCURRENT_BATCHES = 4096;
 
     private final Console console;
 
