@@ -81,3 +81,6 @@ fits the same pattern, but named a customer who had been erased 1.5 s earlier; i
 - Seed 226049: `node remove` accepted a node that one partition had not released. The first guess, that the nodes which
   listed its disk were not known to be live, did not fix the seed. A restarted replica without a leader reports the holder
   set of its last checkpoint. A removal now needs a caught-up report of every partition.
+- Found by a benchmark run with 7 million customers: two of nine nodes stopped with a `FillerElement` in place of a live
+  object, which is heap corruption by generational Shenandoah (Temurin 25, 4 GiB heaps). We had chosen that collector for its
+  short pauses. The nodes stopped before they gave a wrong answer, but nothing guarantees that. They use G1 now.

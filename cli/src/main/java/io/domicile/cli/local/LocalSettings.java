@@ -44,8 +44,8 @@ record LocalSettings(
             "--sun-misc-unsafe-memory-access=allow",
             "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
             // A collection pause counts against the leases and against the latency of every request.
-            "-XX:+UseShenandoahGC",
-            "-XX:ShenandoahGCMode=generational",
+            "-XX:+UseG1GC",
+            "-XX:MaxGCPauseMillis=10",
             "-XX:+UseTransparentHugePages",
             "-XX:+UseCompactObjectHeaders",
             // The default initial heap is 1/64 of the machine's memory for each node.
