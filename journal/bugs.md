@@ -66,6 +66,7 @@ fits the same pattern, but named a customer who had been erased 1.5 s earlier; i
 | Bug | Consequence | Found by | Fix |
 |---|---|---|---|
 | A move kept every key that its customer changed while the destination was silent. | The source's memory grew for as long as another jurisdiction was down. | Reading the code after the two-regions-down run | After 10 s of silence and 16 chunks of new delta, the stream is dropped and starts again (`BlockedMoveTest`). |
+| The stored `topology.json` had no checksum. | One flipped bit in a digit gave a valid but wrong map, which the node would follow and, with a higher version, pass on. | The harness flipped a bit in a field name of that file, which was refused; a digit was not checked | A checksum (`TopologyHolderTest.refusesEveryFlippedBit`). |
 | `node.json` was written in place. | `local status` could read half of a new node's file. | Reading the code | Written by a rename. |
 | No test kept contents out of the border schema, or takeover independent of the number of homes. | | Listing the promises | `BorderRulesTest`, `TakeoverCostTest`. |
 

@@ -21,6 +21,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +35,8 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(TopologyHolder.class);
 
-    record StoredTopology(int formatVersion, Topology topology) {}
+    /** One changed digit is still a valid map, by which the node would erase replicas and inform its peers. */
+    record StoredTopology(int formatVersion, long checksum, Topology topology) {}
 
     private final Path file;
     private final int nodeId;
@@ -161,21 +163,37 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
         }
         try {
             // Read first, because another version may have other fields.
-            JsonNode version = StrictJson.parseFile(file, JsonNode.class).path("format_version");
+            JsonNode document = StrictJson.parseFile(file, JsonNode.class);
+            JsonNode version = document.path("format_version");
             if (version.asInt() != FORMAT_VERSION) {
                 throw new IOException(
                         file + " has format_version " + version + ", but this release reads only " + FORMAT_VERSION);
             }
+            if (document.path("checksum").asLong() != computeChecksum(document.path("topology"))) {
+                throw new IOException(describeDamage(file, "its checksum does not match"));
+            }
             return Optional.of(StrictJson.parseFile(file, StoredTopology.class).topology());
         } catch (InvalidJsonException e) {
-            throw new IOException(
-                    file + " is damaged (" + e.getMessage() + "); replace it with the same file of another node", e);
+            throw new IOException(describeDamage(file, String.valueOf(e.getMessage())), e);
         }
+    }
+
+    private static String describeDamage(Path file, String cause) {
+        return file + " is damaged (" + cause + "); replace it with the same file of another node";
+    }
+
+    /** A topology and the JSON tree of its encoding have the same checksum. */
+    private static long computeChecksum(Object topology) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(StrictJson.encode(topology));
+        return checksum.getValue();
     }
 
     private void writeFile(Topology topology) throws IOException {
         DataDirectory.replaceFile(
                 file,
-                new String(StrictJson.encode(new StoredTopology(FORMAT_VERSION, topology)), StandardCharsets.UTF_8));
+                new String(
+                        StrictJson.encode(new StoredTopology(FORMAT_VERSION, computeChecksum(topology), topology)),
+                        StandardCharsets.UTF_8));
     }
 }

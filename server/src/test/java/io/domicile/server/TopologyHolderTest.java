@@ -92,6 +92,22 @@ class TopologyHolderTest {
         assertThatThrownBy(() -> openHolder(initial)).hasMessageContaining("is damaged");
     }
 
+    @Test
+    void refusesEveryFlippedBit() throws IOException {
+        openHolder(initial).close();
+        assertThat(TopologyHolder.readStoredTopology(directory)).contains(initial);
+        Path file = directory.resolve("topology.json");
+        byte[] bytes = Files.readAllBytes(file);
+        for (int offset = 0; offset < bytes.length; offset++) {
+            byte[] damaged = bytes.clone();
+            damaged[offset] ^= 1;
+            Files.write(file, damaged);
+            assertThatThrownBy(() -> TopologyHolder.readStoredTopology(directory))
+                    .as("offset %d", offset)
+                    .isInstanceOf(IOException.class);
+        }
+    }
+
     private TopologyHolder openHolder(Topology configured) throws IOException {
         return new TopologyHolder(directory, configured, 0);
     }
