@@ -9,7 +9,6 @@ extended the fault harness, and ran it. The bugs are in [bugs.md](bugs.md). All 
 | Commit | Options | Result |
 |---|---|---|
 | 8aa9ce3 | `--duration 1800 --seed 101` | Stopped after 300 s with three false `file_residency` reports; see bugs.md. |
-RUNS
 
 ## Two regions down
 
