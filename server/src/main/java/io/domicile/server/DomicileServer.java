@@ -264,7 +264,9 @@ public final class DomicileServer implements AutoCloseable {
                     }
                     return accept.apply(
                             shards.get(connection.getHello().getShardIndex()).getConnections(), connection);
-                });
+                },
+                (connection, activation) ->
+                        shards.get(connection.getHello().getShardIndex()).admitConnection(connection, activation));
         bindPort(name, port, address -> acceptor.bind(handshakeLoops, address));
     }
 

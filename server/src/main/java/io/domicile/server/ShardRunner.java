@@ -11,6 +11,7 @@ import io.domicile.protocol.Clock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.server.audit.RequestAuditor;
@@ -19,6 +20,7 @@ import io.domicile.server.net.LinkContext;
 import io.domicile.server.net.ShardConnections;
 import io.domicile.server.net.ShardInput;
 import io.domicile.storage.DataDirectory;
+import io.domicile.transport.Connection;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -47,6 +49,7 @@ final class ShardRunner implements ShardInput {
     private final ShardConnections connections;
     private final ShardStorage storage;
     private final Shard shard;
+    private final StartupGate startupGate;
     private final Runnable flushTask = this::flushBatch;
     private boolean isFlushPending;
     private boolean closed;
@@ -88,6 +91,9 @@ final class ShardRunner implements ShardInput {
             storage.close();
             throw e;
         }
+        startupGate = new StartupGate(
+                System::nanoTime,
+                () -> shard.getStatus().getGroupsList().stream().allMatch(GroupStatus::getCaughtUp));
     }
 
     EventLoop getLoop() {
@@ -109,6 +115,11 @@ final class ShardRunner implements ShardInput {
                     () -> runEvent(this::tick), Shard.TICK_MILLIS, Shard.TICK_MILLIS, TimeUnit.MILLISECONDS);
         });
         return durable;
+    }
+
+    /** Completes a handshake now or later. It must be called on the loop. */
+    void admitConnection(Connection connection, Runnable activation) {
+        startupGate.admit(connection.getHello(), connection.getPeer().role(), activation);
     }
 
     void distrustDisk() {
@@ -184,6 +195,7 @@ final class ShardRunner implements ShardInput {
     private void tick() {
         connections.tick();
         shard.tick();
+        startupGate.tick();
     }
 
     private void flushBatch() {

@@ -24,6 +24,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.slf4j.Logger;
@@ -43,19 +44,39 @@ public final class Acceptor {
     private final ByteString clusterSecret;
     private final IntFunction<EventLoop> shardLoops;
     private final Function<Connection, ConnectionListener> listenerFactory;
+    private final BiConsumer<Connection, Runnable> admission;
 
-    /**
-     * Creates an acceptor.
-     *
-     * @param shardLoops returns the event loop of a shard index
-     * @param listenerFactory called on the shard's loop for each accepted connection
-     */
+    /** Creates an acceptor that completes every handshake at once. */
     public Acceptor(
             TlsContexts tls,
             TopologySource topologySource,
             byte[] clusterSecret,
             IntFunction<EventLoop> shardLoops,
             Function<Connection, ConnectionListener> listenerFactory) {
+        this(
+                tls,
+                topologySource,
+                clusterSecret,
+                shardLoops,
+                listenerFactory,
+                (connection, activation) -> activation.run());
+    }
+
+    /**
+     * Creates an acceptor.
+     *
+     * @param shardLoops returns the event loop of a shard index
+     * @param listenerFactory called on the shard's loop for each accepted connection
+     * @param admission called on that loop before; it runs the action there, now or later, to complete the handshake
+     */
+    public Acceptor(
+            TlsContexts tls,
+            TopologySource topologySource,
+            byte[] clusterSecret,
+            IntFunction<EventLoop> shardLoops,
+            Function<Connection, ConnectionListener> listenerFactory,
+            BiConsumer<Connection, Runnable> admission) {
+        this.admission = admission;
         this.tls = tls;
         this.topologySource = topologySource;
         this.clusterSecret = ByteString.copyFrom(clusterSecret);
@@ -198,7 +219,8 @@ public final class Acceptor {
                     .addListener(deregistered -> shardLoops
                             .apply(hello.getShardIndex())
                             .register(channel)
-                            .addListener(registered -> activateConnection(connection, welcome)));
+                            .addListener(registered ->
+                                    admission.accept(connection, () -> activateConnection(connection, welcome))));
         }
 
         @Override
