@@ -33,11 +33,13 @@ The figures and the machine are in `docs/erasure.md`, and the choice of store is
 - **550 moves/s can collapse.** Four repeats on later commits (one with ZGC and without the step queue) fell behind in
   their first seconds, with all six cores busy. Each waiting move adds the generator's payments and polls, so goodput stayed at 0 with up to 60,000 moves in
   progress, which all finished once no new ones came.
-- **A late `startMove` moves a customer again. Not fixed.** After two of those runs, 8 and 36 customers resided in another
+- **A late `startMove` moved a customer again.** After two of those runs, 8 and 36 customers resided in another
   jurisdiction than the generator expected, which it reported as violations. We read the tombstones of 15. Each had an
   extra move with the destination and home of an earlier one, begun within seconds of the customer's return. So attempts of
   the earlier request, which the generator repeats without an idempotency key, were executed up to 110 s late. An unknown
-  outcome allows that for as long as request ids are valid, 120 s. A key on the move, or an expected epoch, should prevent it.
+  outcome allows that for as long as request ids are valid, 120 s.
+  A request that is older than the customer's return from the same move is now refused. Our first fix compared it with the
+  start of the earlier move and refused nothing, because the late attempts were repeats, created after that start.
 - **Bytes per erasure were not isolated** on the cluster. Ten times the data cost 1.15x the bytes at the device, but
   that includes the traffic, and in 45 s the larger store had not begun to clean. The store's own benchmark counts 22 KB
   and 12 KB per erased customer.

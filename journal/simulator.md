@@ -32,6 +32,9 @@ an unused version; and one that creates a record which nothing deletes cannot pr
 - A suspended machine and a wall clock step never occur in one seed. A lease notices a suspension only by the wall clock.
 - A restore brings back data that was erased after the snapshot. Such a disk is exempt for those customers until the final
   check, by which it must be clean again.
+- An unflagged restore needs a peer that has received a durable position after the snapshot's. In seed 16768 a leader
+  synced and committed one entry, and was rolled back 4 ms later, before its next frame. Its peers saw the same as after a
+  power loss before the sync, and the entry was lost. Only `--restored` covers that case.
 - A corrupted disk counts as unrecovered for the rest of the run, because a flipped bit may not have been read yet.
 - A client's request is checked when it is sent, not when it arrives. That is the paused-client exemption.
 

@@ -143,7 +143,7 @@ final class CommandExecutor {
         return switch (request.getCommandCase()) {
             case CREATE_CUSTOMER -> placements.create(customer, request.getCreateCustomer(), change);
             case REHOME -> placements.rehome(customer, request.getRehome(), change);
-            case START_MOVE -> placements.startMove(customer, request.getStartMove(), change);
+            case START_MOVE -> placements.startMove(customer, request, change);
             default -> {
                 long version = customer.getLatestHeader().getVersion() + 1;
                 TransactionEvaluator evaluator = new TransactionEvaluator(customer::getLatestRecord, version);

@@ -15,6 +15,7 @@ import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.PlacementOrBuilder;
 import io.domicile.protocol.wire.PlacementResult;
 import io.domicile.protocol.wire.Rehome;
+import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
@@ -72,7 +73,8 @@ final class PlacementCommands {
         return describe(placement);
     }
 
-    Response.Builder startMove(OwnedCustomer customer, StartMove command, Change.Builder change) {
+    Response.Builder startMove(OwnedCustomer customer, Request request, Change.Builder change) {
+        StartMove command = request.getStartMove();
         String destination = command.getDestinationJurisdiction();
         if (destination.equals(context.getJurisdiction().name())) {
             return Failures.createInvalid("the customer already resides in " + destination + "; use rehome");
@@ -85,6 +87,12 @@ final class PlacementCommands {
         Move undecided = Moves.findUndecided(placement);
         if (undecided != null) {
             return isSameMove(undecided, command) ? describeMove(customer, undecided) : refuseDuringMove();
+        }
+        if (isSuperseded(placement, request)) {
+            context.count(Counter.MOVE_REQUESTS_SUPERSEDED);
+            return Failures.create(
+                    FailureCode.FAILURE_CODE_MOVING,
+                    "the request is older than the customer's return from the same move");
         }
         if (!destination.isEmpty()
                 && placement.getMovesList().stream()
@@ -142,6 +150,16 @@ final class PlacementCommands {
         Moves.abort(change, customer.getPlacement(), move);
         return describeMove(
                 customer, change.getHeader().getPlacement().getMovesList().getLast());
+    }
+
+    /**
+     * A caller repeats a move request whose outcome is unknown, and any of the repeats may arrive after the customer has
+     * left and returned. The refusal is retryable, so a caller whose clock is behind is only delayed.
+     */
+    private static boolean isSuperseded(Placement placement, Request request) {
+        return request.getRequestId().getCreatedAtMillis() < placement.getReturnedAtMillis()
+                && placement.getMovesList().stream()
+                        .anyMatch(move -> Moves.isCommitted(move) && isSameMove(move, request.getStartMove()));
     }
 
     private static boolean isSameMove(Move move, StartMove command) {

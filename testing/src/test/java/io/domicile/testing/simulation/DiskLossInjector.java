@@ -8,7 +8,9 @@ import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Request;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 
@@ -95,6 +97,8 @@ final class DiskLossInjector {
         Device device = node.getDevice();
         SimulatedDisk.Snapshot snapshot = device.disk.takeSnapshot();
         Topology topology = device.topology;
+        Map<SimulatedShard, Long> snapshotPositions = new LinkedHashMap<>();
+        node.getShards().forEach(shard -> snapshotPositions.put(shard, shard.log.getDurablePosition()));
         int peerStartCount = countPeerStarts(node);
         boolean wasUntrusted = node.isUntrusted();
         int delayMillis = drawLogUniform(random, 200, 6_000);
@@ -115,7 +119,8 @@ final class DiskLossInjector {
                 // A peer sees the rollback only if it remembers what the node told it, and is reachable at the start.
                 if (countPeerStarts(node) != peerStartCount
                         || active.countFaults(jurisdiction) > (cutsPeer ? 1 : 0)
-                        || !areAllRunning(jurisdiction)) {
+                        || !areAllRunning(jurisdiction)
+                        || isProgressUnreported(snapshotPositions)) {
                     return;
                 }
                 active.reserveJurisdiction(jurisdiction, downMillis + DETECTION_MILLIS);
@@ -132,6 +137,14 @@ final class DiskLossInjector {
                 events.scheduleMillis(downMillis + DETECTION_MILLIS, () -> isolatePair(node.machine, lagging));
             }
         });
+    }
+
+    /** To its peers, a rollback over unreported syncs is the same as a power loss before them. */
+    private static boolean isProgressUnreported(Map<SimulatedShard, Long> snapshotPositions) {
+        return !snapshotPositions.isEmpty()
+                && snapshotPositions.entrySet().stream()
+                        .noneMatch(entry ->
+                                entry.getKey().isStopped() || entry.getKey().reportedPosition > entry.getValue());
     }
 
     /** Leaves the two replicas that lack the latest writes alone, so that they could elect a leader. */

@@ -12,7 +12,10 @@ import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.MoveReference;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.StartMove;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -172,6 +175,29 @@ class KnownPlacementFaultsTest {
             script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
             assertThat(script.call(EU, script.createCustomer(0)).getFailure().getCode())
                     .isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_EXISTS);
+        });
+    }
+
+    @Test
+    void delayedRepeatOfAMoveRequestDoesNotMoveAReturnedCustomer() {
+        FaultScript.run(script -> {
+            int attempt = script.startMove(EU, US);
+            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
+            Request delayed = script.customer
+                    .createRequest()
+                    .setRequestId(RequestId.newBuilder()
+                            .setCreatedAtMillis(
+                                    script.getNode(EU, 0).machine.clock.getWallMillis()))
+                    .setStartMove(StartMove.newBuilder().setDestinationJurisdiction("us"))
+                    .build();
+            script.waitForMove(script.startMove(US, EU), MoveState.MOVE_STATE_DONE);
+
+            assertThat(script.await(script.askNode(script.getNode(EU, 0), delayed))
+                            .getFailure()
+                            .getCode())
+                    .isEqualTo(FailureCode.FAILURE_CODE_MOVING);
+            script.write(EU, "key", "new");
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
         });
     }
 

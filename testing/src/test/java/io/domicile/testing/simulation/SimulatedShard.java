@@ -33,6 +33,9 @@ final class SimulatedShard implements Network {
     final RecordStore store;
     final WriteAheadLog log;
 
+    /** The highest durable position of this shard that a peer has received. */
+    long reportedPosition;
+
     private final Cluster cluster;
     private final Environment environment;
     private final SimulatedNode node;
@@ -168,6 +171,7 @@ final class SimulatedShard implements Network {
         environment.hashEvent(text.hashCode() + to.id);
         cluster.monitor.residency.checkMessage(machine, to, text);
         cluster.traffic.recordMessage(TrafficMeter.Kind.SHARD_FRAMES, machine, to);
+        long durablePosition = log.getDurablePosition();
         cluster.network.sendFrame(machine, to, lane, () -> {
             SimulatedShard receiver = target.findShard(index);
             // The host refuses the connection of a node that is not in its topology.
@@ -184,6 +188,7 @@ final class SimulatedShard implements Network {
                 if (crossesBorder) {
                     receiver.shard.receiveBorderFrame(node.nodeId, frame);
                 } else {
+                    reportedPosition = Math.max(reportedPosition, durablePosition);
                     receiver.shard.receivePeerFrame(node.nodeId, frame);
                 }
             });
