@@ -34,3 +34,17 @@ Eleven nodes of 1 core per region, `bank-steady` with 30,000 customers, 10,000 o
 eleven nodes of `eu-1` were frozen for 25 s. No violation and no missed request; the longest write outage was 664 ms, and
 all 1,610 moves reached `done`. An idle node had 15 sockets and sent 78 peer frames per second; the catalog's leader had 48
 and sent 147.
+
+## Takeover with 7 million homes
+
+One machine of 8 cores and 32 GiB held all nine nodes (4 GiB heaps) and the generator. All customers had their home in
+`eu-1`, which was paused under load.
+
+| Homes | Longest write outage | Syncs | Peer messages | Vote messages |
+|---|---|---|---|---|
+| 70,000 | 1,050 ms | 16 | 99 | 63 |
+| 7,000,000 | 1,803 ms | 16 | 92 | 56 |
+
+The counts are medians of takeovers without load. Neither run had a violation, but the larger one misses the target of
+1.5 s. Two repeats with generational Shenandoah were overloaded (outages of 7.8 and 10.6 s), and in one of them the
+collector corrupted two heaps (`bugs.md`).
