@@ -85,3 +85,5 @@ fits the same pattern, but named a customer who had been erased 1.5 s earlier; i
 - Found by a benchmark run with 7 million customers: two of nine nodes stopped with a `FillerElement` in place of a live
   object, which is heap corruption by generational Shenandoah (Temurin 25, 4 GiB heaps). We had chosen that collector for its
   short pauses. The nodes stopped before they gave a wrong answer, but nothing guarantees that. They use G1 now.
+- Found by `bench` under overload: a delayed repeat of a move request moved a customer who had since returned
+  (`erasure.md`). The simulator's clients do not repeat a move request that late.

@@ -40,6 +40,9 @@ The figures and the machine are in `docs/erasure.md`, and the choice of store is
   outcome allows that for as long as request ids are valid, 120 s.
   A request that is older than the customer's return from the same move is now refused. Our first fix compared it with the
   start of the earlier move and refused nothing, because the late attempts were repeats, created after that start.
+  Four overloaded runs with the second fix had no violation; in one of them the nodes refused 27 attempts.
+- With 24 cores for the servers and 20,000 ops/s, one run at 550 moves/s kept up: 49,242 moves, `done` p99 3.0 s, stall p99
+  315 ms. Its generator lagged by 610 ms at p99, so its request latencies failed.
 - **Bytes per erasure were not isolated** on the cluster. Ten times the data cost 1.15x the bytes at the device, but
   that includes the traffic, and in 45 s the larger store had not begun to clean. The store's own benchmark counts 22 KB
   and 12 KB per erased customer.
