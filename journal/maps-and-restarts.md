@@ -39,3 +39,31 @@ the machine varied too much to attribute a gain to that change alone, and one of
 A handover takes about 40 ms between warm processes. The first guess was that class loading dominates a failback, but only
 about 80 classes were loaded at that point. The remaining suspect is interpreted code that competes with the compiler for
 CPU. Not tried: returning groups one at a time, and an ahead-of-time cache with method profiles.
+
+### The stall was before the failback
+
+On a quiet 8-core machine (5,000 customers, 2,000 operations/s, a minute of warm-up), the slowest request took 497 ms.
+The suspicion of the failback was wrong: the slow windows were the two seconds after a node began to listen, before it led
+anything. A stack sampler showed the shard's thread busy for 1.8 to 1.9 s there, with class loading and the first TLS
+connections. Clients reconnected at once, and sent their residence probes to that replica because it is the nearest. The
+maximum matches the client's 400 ms of silence detection.
+
+`StartupGate` now delays the handshakes of applications until the shard has caught up. Returning groups one at a time was
+therefore not built.
+
+| Machine | Slowest request without the gate | With it |
+|---|---|---|
+| A | 497 ms; 442 ms with the sampler | 148 ms, 138 ms |
+| B | 371 ms | 477 ms, 477 ms |
+| C | | Saturated (load average 33), 35 to 45 s per restart, not finished |
+| Three machines, two cores per node | | 135 ms |
+
+The speed of B and C varied widely between runs: a restart on B took 5 to 19 s. B shows no gain. Its first run with the
+gate had twice the usual p99 throughout, and the cause in the second was not found.
+
+### A false `foreign_copy`
+
+The 138 ms run reported one `foreign_copy` in a log segment of `br-2-0`. The bytes were `VKGE00018`, an 8-byte sector
+header that began with `6a8`, and then `tsl`. The header had cut the marker `VKGE00018tsl` of a resident customer, and
+spelled `VKGE000186a8`, which is the valid marker of a foreign one. That string occurred once on the node, and not on the
+other two replicas. The benchmark's two check digits make this rare but not impossible, and the search is unchanged.

@@ -64,10 +64,55 @@ Without load, a killed region was replaced by two new nodes. It then formed the 
 the receipt of a later move listed the retired disks. With the disks of two regions wiped, the jurisdiction stayed
 unavailable, although the rule for unanimous elections had suggested that the survivor would win and serve.
 
+## Separating the cost of a move from that of a new JVM
+
+| Setup | Result |
+|---|---|
+| One 8-core machine. New nodes start on two cores of their own and join the other six after 12 s; 1,500 operations/s | Failed to separate them. Write p99 per 6 s went from about 36 ms to 376 ms, with nine elections. In a second run, a stack sampler showed busy shard threads getting 10 to 15% of a core: the six cores were saturated. |
+| Three machines, two cores per node, 2,000 operations/s | No election. Write p99 per 5 s went from 31 ms to at most 55 ms while growing, and 54 ms while shrinking. One run. |
+
+So the earlier misses were contention for cores, and the balancer was left unchanged.
+
+## Rebuild rate
+
+An empty node copied 26 to 39 MB/s, against 1,500 MB/s of its disk. The rate was lowest in the region with the longest
+round trips, as expected from one 512 KiB request in flight per shard. Several requests in flight were not tried.
+
+The first 10-minute outage did not exercise the merge: at 1,000 operations/s the leaders still had the missed entries in
+memory. A second run forced it with 1,500 writes/s on an eighth of the customers.
+
+## Names without coordination
+
+Two disconnected jurisdictions could add the same node or region name, and then refused each other's maps for good.
+Scoping names by jurisdiction would have changed about 30 look-ups, the directory layout and every command that takes a
+name. Instead a new name belongs to the jurisdiction with its longest prefix among all jurisdiction and region names. The
+cost is that a node added later cannot have an arbitrary name. The names given to `init` are free.
+
+## Rebuilding from one survivor
+
+Two empty replicas elect the survivor, but it cannot commit their disks as holders, so it sends nothing.
+
+The first sketch only let the leader send to listed disks for a while. That is unsafe: a rebuilt replica can take over
+before anyone has proposed its disk, and a leader never adds its own, so a move could finish without that disk's erasure.
+The survivor therefore appends the holders to all three logs first, and sends once they are durable. No replica becomes
+trusted without copying those entries. `SurvivorRebuildTest` cuts each node's power at 11 points of the rebuild.
+
+The order is not in the random fault campaigns, because the checkers there assume that no acknowledged write is lost.
+
+## Running the runbook
+
+| Procedure | Observation |
+|---|---|
+| One, then two full ext4 volumes | Writes continued, then failed; reads continued. Service resumed within 10 s of freeing space. The runbook was wrong that erasures continue: one waited for the node that had fallen behind. A refused write takes about 4 s, because the client retries. |
+| Block-level snapshot, `--restored` | The node recovered, and then served the newest value with one other region. |
+| `move abort` with the destination down | The source accepted writes at once. The move stayed `aborting` until the destination returned. |
+| `region recover` on about 200 MB | Serving after 8 s. A later move waited for both new disks, and finished. |
+
 ## Known limits
 
 - A node is listed once per partition. If a move's target dies and the source is the region's only other node, the move
   stays listed until the target returns or a third node is added. The source keeps voting meanwhile.
 - The balancer knows neither the size of a replica nor free disk space.
-- Two jurisdictions that cannot reach each other could each add a node of the same name from separate copies of the
-  cluster directory. Each would then refuse the other's map.
+- After `region recover`, a customer stays unavailable if the survivor has a change from its new group but not the
+  re-home before it. Nothing can fill that gap, and the held change also keeps that log from being truncated. This follows
+  from the gap rule and was not reproduced.
