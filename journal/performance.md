@@ -43,7 +43,8 @@ They missed the release: a lint warning in `ChannelFile` stopped the merge. The 
 
 | Attempt | Result |
 |---|---|
-| ZGC without a pre-touched heap | The generator fell 8-10 s behind at 100,000/s, in both runs. The likely cause is page faults in its shared-memory heap, which had no huge pages; the host was also at its busiest. Pre-touched ZGC was not tried. |
+| ZGC without a pre-touched heap | The generator fell 8-10 s behind at 100,000/s, in both runs. The likely cause is page faults in its shared-memory heap, which had no huge pages; the host was also at its busiest. |
+| The released code at 25,000/s, pre-touched, on a busy host | With G1 (10 ms goal), pauses averaged 11 ms and read p99 was 21 ms. With ZGC, node pauses were under 1 ms, but read p99 was 61 ms. Generator lag was 20 and 60 ms of that. |
 | G1 with a young generation of 1 GiB | Node pauses averaged 17 ms at 100,000/s and 29 ms at 300,000/s, up to 135 ms. They covered 0.4% and 1.3% of a node's time; a p99 allows 1% for all causes. |
 | Generational Shenandoah | Pauses averaged under 1 ms, and it gave every good tail here. In a separate run with 7 M customers it corrupted the heap of two nodes, so the default is G1 with a 10 ms goal. |
 | An idle-priority busy loop on each core, to avoid the wake-up latency of halted virtual CPUs | Worse in both pairs: write p99 14 to 18 ms, and 12 to 17 ms. One run at 250,000/s collapsed. |
@@ -55,9 +56,9 @@ fixed a false report of that kind. We did not keep the examples. No later run re
 ## Remaining distance
 
 1. **The generator stalls.** In the full run at 50,000/s its lag p99 was 129 ms, while a probe on the same cores was
-   never more than 4 ms late in a sample of 12 s, and safepoints were at most 3 ms. The cause is unknown; Shenandoah's
-   allocation pacing is a suspect. Windows without a stall had a read p99 of 3-5 ms and a write p99 of 8-9 ms.
-2. **A collector with short pauses.** Pre-touched ZGC is the next to try.
+   never more than 4 ms late in a sample of 12 s, and safepoints were at most 3 ms. The cause is unknown; it lags
+   with all three collectors. Windows without a stall had a read p99 of 3-5 ms and a write p99 of 8-9 ms.
+2. **A collector with short pauses.** Pre-touched ZGC is the candidate; it needs a run on a quiet host.
 3. **Failback to a cold JVM** raises the read p99 of `eu-1` to 33-70 ms for 10 to 20 s. Staggered handovers should help.
 4. **The fixed cost** of about 7 cores, in small frames, wake-ups and cold caches. The profile is flat.
 5. **Two shards per node** use at most 18 of 24 cores. Three were not tried.
