@@ -9,6 +9,8 @@ extended the fault harness, and ran it. The bugs are in [bugs.md](bugs.md). All 
 | Commit | Options | Result |
 |---|---|---|
 | 8aa9ce3 | `--duration 1800 --seed 101` | Stopped after 300 s with three false `file_residency` reports; see bugs.md. |
+| 5d86d22 or a close ancestor, with the harness of a3b483a | `--duration 1800 --seed 101 --nodes-per-region 2 --membership` | Passed: 826,135 calls, 424 faults, 117 membership changes, 6,572 moves done, 55 directories audited. |
+| d8a8176 | `--duration 780 --seed 102 --membership`, full JIT | Passed: 213,626 calls, 126 faults, 41 membership changes, 2,386 moves done, 26 directories audited. |
 
 ## Two regions down
 
@@ -29,7 +31,7 @@ too.** The table gives the range of the read p99 over the floor, in ms, over the
 In run 4 the heap after a collection was 29-41 MB on the sampled `us` and `br` nodes before the fault, and 30-43 MB during
 it. Their resident memory rose by at most 5 MB, and their file descriptors by about ten. A customer who moves into `eu`
 just before or after the outage is refused as retryable for longer than `move_stall_millis`, so that limit can fail too.
-Runs 1 to 3 also counted 6 or 7 elections outside the fault; in run 2 `us` had stalled for a second. Whether the limits
+Runs 1 and 2 used ZGC, and runs 3 and 4 generational Shenandoah; the product now uses G1. Runs 1 to 3 also counted 6 or 7 elections outside the fault; in run 2 `us` had stalled for a second. Whether the limits
 hold on a machine that keeps them without a fault is not measured.
 
 ## Review of changes to tests
@@ -45,10 +47,12 @@ hold on a machine that keeps them without a fault is not measured.
 | 3e9ad0f | The heap test no longer requires the resident customer's markers after the move | As strict on the erased customer. The same search must still find markers before the move. |
 | 26faa80 | `bin/test` runs 14 of the 23 planted bugs | Less coverage by default; a property runs the rest. |
 | 074d121 | Restores overlap other faults, with 400 ms instead of 1 s to detect them; `ONE_LEADER` | Stricter. |
+| e181db5 | The simulator skips an unflagged restore if no peer has received a later durable position | **Milder**, and within the design: no peer can see that rollback, so it needs `--restored`. The promises page states the assumption. |
+| c9980a1 | The harness kills a node before it restarts it | The same fault as before, now that `local restart` is graceful. |
 | e211c57 | A corrupted node's exit is excused only if it reports corruption | Stricter. |
 | 7775fbe | The proxy verifies no certificates, and refuses early for a node that is down | No check changed. |
 
-The other commits under `testing/` up to d8a8176 add checks or only restructure code.
+The other commits under `testing/` up to e181db5 add checks or only restructure code.
 
 The check's own changes to tests: the marker suffix, the exemption of HTTP ports and of a paused gateway from
 `traffic_residency`, a shorter dead node delay, C1-only node JVMs, the slower stall probes, and `exempt_regions`.
