@@ -86,4 +86,4 @@ fits the same pattern, but named a customer who had been erased 1.5 s earlier; i
   object, which is heap corruption by generational Shenandoah (Temurin 25, 4 GiB heaps). We had chosen that collector for its
   short pauses. The nodes stopped before they gave a wrong answer, but nothing guarantees that. They use G1 now.
 - Found by `bench` under overload: a delayed repeat of a move request moved a customer who had since returned
-  (`erasure.md`). The simulator's clients do not repeat a move request that late.
+  (`erasure.md`). The simulator accepts any move that commits, so it could not find this.

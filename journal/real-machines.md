@@ -35,6 +35,14 @@ eleven nodes of `eu-1` were frozen for 25 s. No violation and no missed request;
 all 1,610 moves reached `done`. An idle node had 15 sockets and sent 78 peer frames per second; the catalog's leader had 48
 and sent 147.
 
+## 999 nodes
+
+111 nodes of 1 core per region at e181db5, with C1 only and the serial collector, and the same load for 70 s. All 111 nodes
+of `eu-1` were frozen for 25 s. No violation and no missed request; the longest write outage was 865 ms, and all 1,394
+moves reached `done`. Reads took 56 ms at the median and 202 ms at p99; we did not find out why. Of the idle nodes of
+`eu-1`, 107 had 15 to 27 sockets and sent 73 to 81 peer frames per second, and three had about 33 and sent up to 187. The
+catalog's leader had 364 and sent 306.
+
 ## Takeover with 7 million homes
 
 One machine of 8 cores and 32 GiB held all nine nodes (4 GiB heaps) and the generator. All customers had their home in

@@ -55,3 +55,11 @@ undetected old disk, and a late chunk. A stale read shows in a history only if t
 record, so reads are now checked against elections, and every election triggers reads. An old disk does harm only if the
 third replica lags, so a restore now cuts a peer off. Chunks rarely overtook an abort until borders got noise of their own.
 The stronger faults then found two more real bugs within 5,000 seeds.
+
+## The campaign of 100,000 seeds
+
+At e181db5, seed 42161 failed `LIVENESS`; the other 99,999 passed. Its move copies 300 chunks of 420 bytes, one per round
+trip of 155 ms. Fifteen seconds after the faults healed, the balancer moved the source's leader, and the copy began again
+at its first chunk. In a diagnostic run with a longer limit, the move was `done` 64 s after the faults healed. The limit is
+unchanged and the seed still fails. The fix is a window of several chunks, or a copy that resumes under a new leader; the
+first would also speed up large moves.
