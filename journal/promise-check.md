@@ -1,10 +1,27 @@
 # The independent promise check
 
 A model that wrote neither the product nor its first tests listed the promises ([docs/promises.md](../docs/promises.md)),
-extended the fault harness, and ran it. The bugs are in [bugs.md](bugs.md). All runs are on 8-core virtual machines with
-32 GiB.
+extended the fault harness, and ran it. The bugs are in [bugs.md](bugs.md). The final runs had 8 cores each of a shared
+32-core virtual machine. The others ran on 8-core virtual machines with 32 GiB.
 
-## Fault harness runs
+## The final check
+
+Commit `e181db5`, two runs of `bin/fault-test --duration 1800 --membership`. **Both passed with no violation.**
+
+| | `--seed 201 --nodes-per-region 2` | `--seed 202`, full JIT |
+|---|---|---|
+| Calls, failed ones included | 557,360 | 343,618 |
+| Faults | 371 | 275 |
+| Membership changes; region losses during them | 115; 62 | 75; 32 |
+| Moves done; aborted | 6,592; 2,010 | 5,266; 1,483 |
+| Erasures done | 819 | 716 |
+| Data directories audited, with no finding | 57 | 31 |
+| Longest wait for a recovery | 31 s | 46 s |
+
+The load is light (200 to 300 calls/s), so the runs say nothing about faults at peak load. The harness does not run
+`region replace` or `region recover`.
+
+## Earlier fault harness runs
 
 | Commit | Options | Result |
 |---|---|---|
