@@ -73,3 +73,8 @@ The other commits under `testing/` up to e181db5 add checks or only restructure 
 
 The check's own changes to tests: the marker suffix, the exemption of HTTP ports and of a paused gateway from
 `traffic_residency`, a shorter dead node delay, C1-only node JVMs, the slower stall probes, and `exempt_regions`.
+A second reader checked the suffix, the exemptions, the probes and `exempt_regions`. The suffix finds every whole marker.
+The exemptions cover clients only, and a test shows that a paused node's own frames are still reported. The probes are
+slower only while a destination has no quorum, which makes that load lighter. Only `two-regions-down.json` exempts regions,
+and only from limits, not from violations. `RecordedWorkload`'s parity bit keeps one flipped bit from spelling another
+marker, and is as strict.
