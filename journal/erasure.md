@@ -41,6 +41,7 @@ The figures and the machine are in `docs/erasure.md`, and the choice of store is
   A request that is older than the customer's return from the same move is now refused. Our first fix compared it with the
   start of the earlier move and refused nothing, because the late attempts were repeats, created after that start.
   Four overloaded runs with the second fix had no violation; in one of them the nodes refused 27 attempts.
+- 550 moves/s with 5,000 ops/s needs about 7.6 cores, which explains the collapses on 6. On 13 it held for 7 minutes.
 - With 24 cores for the servers and 20,000 ops/s, one run at 550 moves/s kept up: 49,242 moves, `done` p99 3.0 s, stall p99
   315 ms. Its generator lagged by 610 ms at p99, so its request latencies failed.
 - **Bytes per erasure were not isolated** on the cluster. Ten times the data cost 1.15x the bytes at the device, but

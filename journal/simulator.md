@@ -63,3 +63,5 @@ trip of 155 ms. Fifteen seconds after the faults healed, the balancer moved the 
 at its first chunk. In a diagnostic run with a longer limit, the move was `done` 64 s after the faults healed. The limit is
 unchanged and the seed still fails. The fix is a window of several chunks, or a copy that resumes under a new leader; the
 first would also speed up large moves.
+
+At that commit all 24 planted bugs are caught, `OLD_DISK_UNDETECTED` included, so the narrower restore fault still finds it.
