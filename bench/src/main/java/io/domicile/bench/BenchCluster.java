@@ -3,6 +3,7 @@ package io.domicile.bench;
 import io.domicile.client.DomicileClient;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.List;
 
@@ -11,7 +12,7 @@ public interface BenchCluster {
     Topology getTopology();
 
     /** Returns a new client with the certificate of {@code region} and {@code role}. The caller closes it. */
-    DomicileClient openClient(String region, Role role, int ioThreadCount) throws IOException;
+    DomicileClient openClient(String region, Role role, EventLoopGroup loops) throws IOException;
 
     /** Returns the number of cores that this process and the local nodes may use together. */
     int countCores() throws IOException;

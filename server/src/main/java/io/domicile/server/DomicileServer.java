@@ -76,7 +76,11 @@ public final class DomicileServer implements AutoCloseable {
         this.holder = holder;
         this.tls = setup.certificates.getTls();
         this.metrics = new NodeMetrics(setup.location.regionIndex());
-        this.shardLoops = EventLoops.createPacedGroup("shard", setup.topology.shardCount(), ShardRunner.POLL_INTERVAL);
+        this.shardLoops = EventLoops.createPacedGroup(
+                "shard",
+                setup.topology.shardCount(),
+                ShardRunner.POLL_INTERVAL,
+                ShardRunner.MIN_READY_COUNT_FOR_POLL_INTERVAL);
         this.httpLoops = EventLoops.createGroup("http", Math.ceilDiv(setup.topology.shardCount(), 2));
         this.gossip = new MapGossip(handshakeLoops.next(), holder, setup::applyDialOverrides, tls);
         this.removedNodes = new RemovedNodeFilter(holder);

@@ -16,11 +16,19 @@ public final class EventLoops {
         return createGroup(name, threadCount, EpollIoHandler.newFactory());
     }
 
-    /** Returns such loops that, under load, poll their sockets at most once per {@code pollInterval}. */
-    public static EventLoopGroup createPacedGroup(String name, int threadCount, Duration pollInterval) {
+    /**
+     * Returns such loops that poll their sockets at most once per {@code pollInterval}.
+     *
+     * @param minMeanReadyCount the interval applies only while recent polls found this many ready sockets on average;
+     *     with a value above 1, a single connection is never delayed
+     */
+    public static EventLoopGroup createPacedGroup(
+            String name, int threadCount, Duration pollInterval, double minMeanReadyCount) {
         IoHandlerFactory epoll = EpollIoHandler.newFactory();
         return createGroup(
-                name, threadCount, executor -> new PacedIoHandler(epoll.newHandler(executor), pollInterval.toNanos()));
+                name,
+                threadCount,
+                executor -> new PacedIoHandler(epoll.newHandler(executor), pollInterval.toNanos(), minMeanReadyCount));
     }
 
     private static EventLoopGroup createGroup(String name, int threadCount, IoHandlerFactory handlerFactory) {

@@ -7,23 +7,23 @@ import io.netty.channel.IoRegistration;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Keeps a minimum interval between the polls of a loop that several connections keep busy, like interrupt coalescing
- * in a network card. The loop then handles larger batches, and senders need not wake it. A loop that finds one ready
- * socket per poll is never delayed, since it has nothing to batch.
+ * Keeps a minimum interval between the polls of a busy loop, like interrupt coalescing in a network card. The loop then
+ * handles larger batches, and senders need not wake it.
  */
 final class PacedIoHandler implements IoHandler {
-    private static final double MIN_MEAN_READY_COUNT = 1.25;
     private static final double SMOOTHING_FACTOR = 1.0 / 32;
 
     private final IoHandler delegate;
     private final long intervalNanos;
+    private final double minMeanReadyCount;
 
     /** The exponential moving average of ready sockets, over the polls that found any. */
     private double meanReadyCount = 1;
 
     private long nextPollNanos = System.nanoTime();
 
-    PacedIoHandler(IoHandler delegate, long intervalNanos) {
+    PacedIoHandler(IoHandler delegate, long intervalNanos, double minMeanReadyCount) {
+        this.minMeanReadyCount = minMeanReadyCount;
         this.delegate = delegate;
         this.intervalNanos = intervalNanos;
     }
@@ -31,7 +31,7 @@ final class PacedIoHandler implements IoHandler {
     @Override
     public int run(IoHandlerContext context) {
         long nowNanos = System.nanoTime();
-        if (meanReadyCount >= MIN_MEAN_READY_COUNT && nextPollNanos - nowNanos > 0) {
+        if (meanReadyCount >= minMeanReadyCount && nextPollNanos - nowNanos > 0) {
             LockSupport.parkNanos(nextPollNanos - nowNanos);
             nowNanos = System.nanoTime();
         }

@@ -10,6 +10,7 @@ import io.domicile.bench.report.LimitCheck;
 import io.domicile.bench.report.StatisticsCollector;
 import io.domicile.bench.workload.Workload;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -19,6 +20,9 @@ import java.util.stream.IntStream;
 public final class BenchRun implements AutoCloseable {
     private static final int RATE_PER_WORKER = 75_000;
     private static final int WORKERS_PER_IO_THREAD = 4;
+
+    /** It spares the workers a wake-up of an I/O thread per request. The wait counts toward the latency. */
+    private static final Duration OPEN_LOOP_POLL_INTERVAL = Duration.ofNanos(300_000);
 
     /** A lower bound of the model's size, by which a run that cannot fit is refused before it loads anything. */
     private static final long HEAP_BYTES_PER_CUSTOMER = 512;
@@ -70,7 +74,10 @@ public final class BenchRun implements AutoCloseable {
 
     /** Runs all phases. {@code initialNotes} start the report's notes. */
     public BenchReport execute(List<String> initialNotes) throws IOException, InterruptedException {
-        clients.openClients(cluster, Math.ceilDiv(workerCount, WORKERS_PER_IO_THREAD));
+        clients.openClients(
+                cluster,
+                Math.ceilDiv(workerCount, WORKERS_PER_IO_THREAD),
+                workload.concurrency() > 0 ? Duration.ZERO : OPEN_LOOP_POLL_INTERVAL);
         Population population = new Population(workload, contents, regions, random);
         long loadStartNanos = System.nanoTime();
         CustomerSweep.visitCustomers(

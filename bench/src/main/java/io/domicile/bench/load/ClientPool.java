@@ -3,24 +3,32 @@ package io.domicile.bench.load;
 import io.domicile.bench.BenchCluster;
 import io.domicile.client.DomicileClient;
 import io.domicile.protocol.Role;
+import io.domicile.transport.EventLoops;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** The clients of each region. All threads share them, so that requests form large batches. */
 final class ClientPool implements AutoCloseable {
     private final RegionMap regions;
     private final List<DomicileClient> appClients = new ArrayList<>();
     private final List<DomicileClient> adminClients = new ArrayList<>();
+    private final List<EventLoopGroup> loopGroups = new ArrayList<>();
 
     ClientPool(RegionMap regions) {
         this.regions = regions;
     }
 
-    void openClients(BenchCluster cluster, int ioThreadCount) throws IOException {
+    /** Opens the clients, on {@code ioThreadCount} threads per region that poll at most once per interval. */
+    void openClients(BenchCluster cluster, int ioThreadCount, Duration pollInterval) throws IOException {
         for (String region : regions.getRegionNames()) {
-            appClients.add(cluster.openClient(region, Role.APP, ioThreadCount));
-            adminClients.add(cluster.openClient(region, Role.ADMIN, 1));
+            EventLoopGroup loops = EventLoops.createPacedGroup("client", ioThreadCount, pollInterval, 1);
+            loopGroups.add(loops);
+            appClients.add(cluster.openClient(region, Role.APP, loops));
+            adminClients.add(cluster.openClient(region, Role.ADMIN, loops.next()));
         }
     }
 
@@ -38,8 +46,10 @@ final class ClientPool implements AutoCloseable {
     }
 
     @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The threads are daemons, and have no work left.
     public void close() {
         appClients.forEach(DomicileClient::close);
         adminClients.forEach(DomicileClient::close);
+        loopGroups.forEach(loops -> loops.shutdownGracefully(0, 0, TimeUnit.SECONDS));
     }
 }

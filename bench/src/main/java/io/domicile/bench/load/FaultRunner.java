@@ -92,6 +92,9 @@ final class FaultRunner {
 
     /** Plays the timeline, brings back what it left stopped, and returns once every catch-up has ended. */
     void playTimeline() throws IOException, InterruptedException {
+        // The first status loads protobuf descriptors on the I/O threads for about 100 ms, which belongs in the
+        // warm-up.
+        requestAllReports().forEach(CompletableFuture::join);
         clock.sleepUntil(0);
         List<CompletableFuture<List<ShardReport>>> reports = requestAllReports();
         for (int jurisdiction = 0; jurisdiction < reports.size(); jurisdiction++) {

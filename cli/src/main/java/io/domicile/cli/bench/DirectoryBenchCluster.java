@@ -8,6 +8,7 @@ import io.domicile.cli.local.LocalCluster;
 import io.domicile.client.DomicileClient;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +26,10 @@ public record DirectoryBenchCluster(
     }
 
     @Override
-    public DomicileClient openClient(String region, Role role, int ioThreadCount) {
+    public DomicileClient openClient(String region, Role role, EventLoopGroup loops) {
         return directory
                 .createClientBuilder(region, role)
-                .setIoThreadCount(ioThreadCount)
+                .setEventLoopGroup(loops)
                 .build();
     }
 

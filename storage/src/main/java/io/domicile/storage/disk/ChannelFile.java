@@ -7,9 +7,13 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A real file. */
 final class ChannelFile implements DiskFile {
+    /** A write past this amount also syncs, because log commits wait in the device queue behind a larger burst. */
+    private static final int MAX_UNSYNCED_BYTES = 512 << 10;
+
     /** Caps each system call, and with it the native staging buffer that the JDK caches per thread. */
     private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
@@ -21,6 +25,7 @@ final class ChannelFile implements DiskFile {
 
     private final Path path;
     private final FileChannel channel;
+    private final AtomicLong unsyncedBytes = new AtomicLong();
 
     ChannelFile(Path path, FileChannel channel) {
         this.path = path;
@@ -65,6 +70,9 @@ final class ChannelFile implements DiskFile {
         } catch (IOException e) {
             throw describeFailure("write", e);
         }
+        if (unsyncedBytes.addAndGet(nextOffset - offset) >= MAX_UNSYNCED_BYTES) {
+            sync();
+        }
     }
 
     @Override
@@ -77,6 +85,7 @@ final class ChannelFile implements DiskFile {
 
     @Override
     public void sync() {
+        unsyncedBytes.set(0);
         try {
             channel.force(false);
         } catch (IOException e) {

@@ -6,6 +6,9 @@ package io.domicile.storage.segment;
  */
 final class MergePolicy {
     private static final int SIZE_RATIO = 2;
+    /** A run of at most this fraction of a block is always merged. */
+    private static final int SMALL_RUN_DIVISOR = 4;
+
     /** The oldest run is also merged once this fraction of it is known to be shadowed. */
     private static final int SHADOWED_DIVISOR = 4;
 
@@ -33,8 +36,8 @@ final class MergePolicy {
             if (newerBytes + runBytes > maxInputBytes) {
                 break;
             }
-            // Rewriting two blocks is cheaper than searching one more run on every read.
-            boolean small = runBytes <= Math.max(SIZE_RATIO * newerBytes, 2L * settings.blockBytes());
+            // Rewriting a small run is cheaper than searching one more run on every read.
+            boolean small = runBytes <= Math.max(SIZE_RATIO * newerBytes, settings.blockBytes() / SMALL_RUN_DIVISOR);
             boolean shadowed = runStart == 0 && SHADOWED_DIVISOR * shadowedBytes >= runBytes;
             if (newerBytes > 0 && (small || shadowed)) {
                 selectedIndex = runStart;
