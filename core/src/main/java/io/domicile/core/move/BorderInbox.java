@@ -87,7 +87,9 @@ public final class BorderInbox {
         @Override
         protected boolean execute(OwnedCustomer customer) {
             switch (message.getBodyCase()) {
-                case CHUNK -> destination.receiveChunk(customer, message);
+                case CHUNK -> {
+                    return destination.receiveChunk(customer, message);
+                }
                 case DECISION -> destination.receiveDecision(customer, message);
                 default -> locator.receiveQuery(customer, message);
             }

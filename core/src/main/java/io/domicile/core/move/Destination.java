@@ -30,7 +30,8 @@ final class Destination {
         this.border = border;
     }
 
-    void receiveChunk(OwnedCustomer customer, BorderMessage message) {
+    /** Returns false if the chunk has overtaken an earlier one of its window, and must wait for it. */
+    boolean receiveChunk(OwnedCustomer customer, BorderMessage message) {
         MoveChunk chunk = message.getChunk();
         Placement placement = customer.getPlacement();
         int generation = customer.getAppliedHeader().getGeneration();
@@ -40,13 +41,16 @@ final class Destination {
                 || Customers.isResident(customer.getAppliedHeader())
                 || placement.getErased()
                 || chunk.getStream() < stagedStream
-                || chunk.getIndex() > expectedIndex) {
+                || chunk.getIndex() >= expectedIndex + ChunkWindow.MAX_CHUNK_COUNT) {
             context.count(Counter.MOVE_CHUNKS_REFUSED);
+        } else if (chunk.getIndex() > expectedIndex) {
+            return false;
         } else if (chunk.getIndex() < expectedIndex) {
             acknowledgeChunk(message, expectedIndex);
         } else if (context.hasCapacity() && !context.isBacklogged()) {
             stage(customer, message);
         }
+        return true;
     }
 
     void receiveDecision(OwnedCustomer customer, BorderMessage message) {

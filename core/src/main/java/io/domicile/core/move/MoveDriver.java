@@ -70,7 +70,7 @@ public final class MoveDriver {
     private final StepQueue transferSteps = new StepQueue();
 
     private final StepQueue otherSteps = new StepQueue();
-    private final Map<String, Integer> transferCounts = new HashMap<>();
+    private final Map<String, List<Transfer>> transfersByDestination = new HashMap<>();
     private int streamCount;
 
     public MoveDriver(
@@ -230,24 +230,33 @@ public final class MoveDriver {
     }
 
     private long advanceTransfer(OwnedCustomer customer, Progress progress, Move move) {
+        List<Transfer> transfers =
+                transfersByDestination.computeIfAbsent(move.getDestinationJurisdiction(), _ -> new ArrayList<>());
         if (progress.transfer == null) {
             boolean frozen = move.getState() == MoveState.MOVE_STATE_CUTTING_OVER;
-            String destination = move.getDestinationJurisdiction();
-            if (!frozen && transferCounts.getOrDefault(destination, 0) >= MAX_TRANSFERS_PER_DESTINATION) {
+            if (!frozen && transfers.size() >= MAX_TRANSFERS_PER_DESTINATION) {
                 return context.drawDeadline(2 * POLL_MILLIS) - context.getNowMillis();
             }
             context.count(Counter.MOVE_STREAMS_RESTARTED, frozen ? 1 : 0);
-            transferCounts.merge(destination, 1, Integer::sum);
             // No release happens during a move, so one group's terms order all its streams.
             long stream = customer.getGroup().getState().getTerm() << 32 | Integer.toUnsignedLong(++streamCount);
             progress.transfer = new Transfer(context, border, move, stream, customers.openExport(customer.getDigest()));
+            transfers.add(progress.transfer);
         }
-        return progress.transfer.advance(customer, move);
+        // The transfers to one destination share a link, so they also share the bytes of one full window.
+        long maxWindowBytes =
+                (long) ChunkWindow.MAX_CHUNK_COUNT * context.getSettings().chunkBytes();
+        for (Transfer other : transfers) {
+            maxWindowBytes -= other.equals(progress.transfer) ? 0 : other.getUnacknowledgedBytes();
+        }
+        return progress.transfer.advance(customer, move, maxWindowBytes);
     }
 
     private void closeTransfer(Progress progress) {
         if (progress.transfer != null) {
-            transferCounts.merge(progress.transfer.getDestination(), -1, Integer::sum);
+            transfersByDestination
+                    .getOrDefault(progress.transfer.getDestination(), List.of())
+                    .remove(progress.transfer);
             progress.transfer.close();
             progress.transfer = null;
         }

@@ -14,8 +14,8 @@ import io.domicile.protocol.wire.MoveState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One leader's stream of chunks for an undecided move: pre-copy, freeze, last delta, commit. One chunk is in flight at a
- * time, which paces a large customer.
+ * One leader's stream of chunks for an undecided move: pre-copy, freeze, last delta, commit. A {@link ChunkWindow}
+ * paces a large customer.
  *
  * <p>A cutover that takes too long is thawed instead of aborted, so a move outlasts the loss of a region on either side.
  * It commits only on the acknowledgement of a final chunk that was read during the freeze still in force.
@@ -38,15 +38,16 @@ final class Transfer {
     private final Move begunMove;
     private final long stream;
     private final Export export;
+    private final ChunkWindow window = new ChunkWindow();
     private long nextIndex;
     private int deltaChunkCount;
     private long roundStartChangedBytes;
     private boolean throttlesWriter;
-    private @Nullable MoveChunk unacknowledged;
-    private int sendCount;
-    private long resendMillis;
-    private long firstSendMillis;
-    private long firstSendChangedBytes;
+
+    /** The time of the last acknowledgement or of the first chunk after it, and the size of the delta then. */
+    private long progressMillis;
+
+    private long progressChangedBytes;
 
     /** When to thaw. It starts in the past, so a freeze by an earlier leader is thawed at once. */
     private long freezeDeadlineMillis = -1;
@@ -70,18 +71,29 @@ final class Transfer {
         return move != null && move.getAttempt() == begunMove.getAttempt() && export.isOpen();
     }
 
+    long getUnacknowledgedBytes() {
+        return window.getByteCount();
+    }
+
     void close() {
         export.close();
     }
 
     void receiveReply(int attempt, ChunkReply reply) {
-        if (attempt == begunMove.getAttempt() && reply.getStream() == stream && reply.getNextIndex() == nextIndex) {
-            unacknowledged = null;
+        if (attempt == begunMove.getAttempt()
+                && reply.getStream() == stream
+                && reply.getNextIndex() <= nextIndex
+                && window.acknowledgeChunks(reply.getNextIndex(), context.getNowMillis())) {
+            recordProgress();
         }
     }
 
-    /** Takes the next step. Returns the delay until the one after it, or {@link MoveDriver#PROPOSED}. */
-    long advance(OwnedCustomer customer, Move move) {
+    /**
+     * Takes the next step. Returns the delay until the one after it, or {@link MoveDriver#PROPOSED}.
+     *
+     * @param maxWindowBytes the unacknowledged bytes from which no chunk is added; one chunk is always allowed
+     */
+    long advance(OwnedCustomer customer, Move move, long maxWindowBytes) {
         long nowMillis = context.getNowMillis();
         boolean frozen = move.getState() == MoveState.MOVE_STATE_CUTTING_OVER;
         if (frozen && nowMillis > freezeDeadlineMillis) {
@@ -90,42 +102,57 @@ final class Transfer {
             nextFreezeMillis = nowMillis + THAW_MILLIS;
             return proposeFrozen(customer, move, false);
         }
-        if (unacknowledged != null && !frozen && isOutgrown(nowMillis)) {
+        if (!window.isEmpty() && !frozen && isOutgrown(nowMillis)) {
             // The driver starts a new stream, so the changed keys do not pile up while the destination is down.
             context.count(Counter.MOVE_STREAMS_RESTARTED);
             export.close();
             return POLL_MILLIS;
         }
-        if (unacknowledged == null) {
+        if (window.isEmpty()) {
             if (finalChunkSent) {
                 context.count(Counter.MOVES_COMMITTED);
                 customer.propose(
                         Moves.commit(customer.createChange(), customer.getPlacement(), move), Completion.IGNORE);
                 return MoveDriver.PROPOSED;
             }
-            if (!frozen && isNearlyCopied() && nowMillis >= nextFreezeMillis) {
+            if (!frozen && isFreezeDue(nowMillis)) {
                 freezeDeadlineMillis = nowMillis + FREEZE_TIMEOUT_MILLIS;
                 return proposeFrozen(customer, move, true);
             }
-            if (frozen || !export.isComplete()) {
-                unacknowledged = readChunk(customer.getAppliedHeader(), frozen);
-                sendCount = 0;
-                resendMillis = nowMillis;
-                firstSendMillis = nowMillis;
-                firstSendChangedBytes = export.getChangedBytes();
-            }
+            recordProgress();
         }
-        if (unacknowledged != null && nowMillis >= resendMillis) {
-            border.sendChunk(customer, unacknowledged, sendCount++);
-            resendMillis = nowMillis + Border.getRetryMillis(sendCount);
+        while (hasNextChunk(frozen, nowMillis) && hasRoom(maxWindowBytes)) {
+            window.addChunk(readChunk(customer.getAppliedHeader(), frozen));
         }
+        context.count(
+                Counter.MOVE_CHUNKS_REPEATED,
+                window.sendDueChunks(nowMillis, (chunk, retryCount) -> border.sendChunk(customer, chunk, retryCount)));
         return POLL_MILLIS;
     }
 
+    /** The window drains before a freeze, so that writes wait only for the last delta. */
+    private boolean hasNextChunk(boolean frozen, long nowMillis) {
+        return frozen ? !finalChunkSent : !export.isComplete() && !isFreezeDue(nowMillis);
+    }
+
+    private boolean hasRoom(long maxWindowBytes) {
+        return window.isEmpty()
+                || (window.hasRoom(context.getSettings().chunkBytes()) && window.getByteCount() < maxWindowBytes);
+    }
+
+    private void recordProgress() {
+        progressMillis = context.getNowMillis();
+        progressChangedBytes = export.getChangedBytes();
+    }
+
     private boolean isOutgrown(long nowMillis) {
-        return nowMillis - firstSendMillis > SILENCE_TIMEOUT_MILLIS
-                && export.getChangedBytes() - firstSendChangedBytes
+        return nowMillis - progressMillis > SILENCE_TIMEOUT_MILLIS
+                && export.getChangedBytes() - progressChangedBytes
                         > (long) DELTA_ROUND_CHUNKS * context.getSettings().chunkBytes();
+    }
+
+    private boolean isFreezeDue(long nowMillis) {
+        return isNearlyCopied() && nowMillis >= nextFreezeMillis;
     }
 
     private boolean isNearlyCopied() {

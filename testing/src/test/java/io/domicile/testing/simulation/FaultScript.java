@@ -3,6 +3,7 @@ package io.domicile.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.GroupStatus;
@@ -45,7 +46,7 @@ final class FaultScript {
     private final Recorder recorder = new Recorder(environment);
     private final List<Runnable> linkRepairs = new ArrayList<>();
 
-    private FaultScript() {
+    private FaultScript(ShardSettings settings) {
         SplittableRandom random = environment.createRandom("customers");
         customer = Stream.generate(() -> Customer.drawCustomers(random, 1).getFirst())
                 .filter(candidate -> candidate.issuer() == EU)
@@ -53,6 +54,7 @@ final class FaultScript {
                 .orElseThrow();
         Scenario scenario = ScaleSimulation.createScenario(
                 ScaleSimulation.createTopology(1, PARTITION_COUNT),
+                settings,
                 new Scenario.Load(1, 0, 1, 1, 0, 0, 0, 0, 0),
                 List.of(EU));
         cluster = new Cluster(environment, scenario, new Monitor(environment, List.of(customer)));
@@ -60,7 +62,11 @@ final class FaultScript {
 
     /** Runs {@code steps} on a settled cluster in which the customer does not exist yet. */
     static void runWithoutCustomer(Consumer<FaultScript> steps) {
-        FaultScript script = new FaultScript();
+        runWithoutCustomer(ShardSettings.DEFAULT, steps);
+    }
+
+    private static void runWithoutCustomer(ShardSettings settings, Consumer<FaultScript> steps) {
+        FaultScript script = new FaultScript(settings);
         LogCapture.runCapturing(_ -> {}, () -> {
             script.cluster.nodes.forEach(SimulatedNode::start);
             script.waitUntilSettled();
@@ -72,11 +78,28 @@ final class FaultScript {
 
     /** Runs {@code steps} on a settled cluster in which the customer's record "key" has the value "old". */
     static void run(Consumer<FaultScript> steps) {
-        runWithoutCustomer(script -> {
+        run(ShardSettings.DEFAULT, steps);
+    }
+
+    static void run(ShardSettings settings, Consumer<FaultScript> steps) {
+        runWithoutCustomer(settings, script -> {
             assertThat(script.call(EU, script.createCustomer(0)).hasPlacement()).isTrue();
             script.write(EU, "key", "old");
             steps.accept(script);
         });
+    }
+
+    /** Returns the default settings with another chunk size. */
+    static ShardSettings createSettings(int chunkBytes) {
+        ShardSettings defaults = ShardSettings.DEFAULT;
+        return new ShardSettings(
+                defaults.supportMillis(),
+                defaults.checkpointBytes(),
+                defaults.retainedLogBytes(),
+                chunkBytes,
+                defaults.maxPendingRequests(),
+                defaults.idempotencyRetentionMillis(),
+                defaults.homeFollowMillis());
     }
 
     /** Returns the first node of a region. */

@@ -104,9 +104,14 @@ final class ScaleSimulation {
 
     /** Returns a scenario with production timers and no faults, in which {@code spareJurisdictions} have spare nodes. */
     static Scenario createScenario(Topology topology, Scenario.Load load, List<Integer> spareJurisdictions) {
+        return createScenario(topology, ShardSettings.DEFAULT, load, spareJurisdictions);
+    }
+
+    static Scenario createScenario(
+            Topology topology, ShardSettings settings, Scenario.Load load, List<Integer> spareJurisdictions) {
         return new Scenario(
                 topology,
-                ShardSettings.DEFAULT,
+                settings,
                 new SegmentStoreSettings(32_768, 4_096, 512, 16_384, 4, 1 << 20),
                 SimulatedDisk.Settings.DEFAULT,
                 0,
