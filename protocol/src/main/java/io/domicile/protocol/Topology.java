@@ -1,6 +1,9 @@
 package io.domicile.protocol;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -33,16 +36,32 @@ public record Topology(
      * @param regions three; the index of a region in the list is the {@code home} of wire messages
      * @param version rises with every change; 0 for the initial map
      * @param replicas by partition, each list in ascending id order; empty for the initial placement
+     * @param revokedUsers the applications and operators whose certificates are refused
      */
-    public record Jurisdiction(String name, List<Region> regions, long version, List<List<Replica>> replicas) {
+    public record Jurisdiction(
+            String name,
+            List<Region> regions,
+            long version,
+            List<List<Replica>> replicas,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+            List<User> revokedUsers) {
         public Jurisdiction {
             replicas = replicas == null ? List.of() : List.copyOf(replicas);
+            revokedUsers = List.copyOf(revokedUsers);
+        }
+
+        public Jurisdiction(String name, List<Region> regions, long version, List<List<Replica>> replicas) {
+            this(name, regions, version, replicas, List.of());
         }
 
         public Jurisdiction(String name, List<Region> regions) {
             this(name, regions, 0, List.of());
         }
     }
+
+    /** The subject of a client certificate. A renewed certificate has the same one. */
+    public record User(String region, String name) {}
 
     /** A failure domain with at least one node. Removed nodes stay listed, so that their names are never reused. */
     public record Region(String name, List<Node> nodes) {}

@@ -49,6 +49,6 @@ final class Addresses {
                 .map(region -> new Topology.Region(
                         region.name(), region.nodes().stream().map(replace).toList()))
                 .toList();
-        return new Topology.Jurisdiction(map.name(), regions, map.version(), map.replicas());
+        return new Topology.Jurisdiction(map.name(), regions, map.version(), map.replicas(), map.revokedUsers());
     }
 }

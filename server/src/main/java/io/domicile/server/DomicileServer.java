@@ -14,7 +14,7 @@ import io.domicile.server.metrics.NodeMonitor;
 import io.domicile.server.net.LinkContext;
 import io.domicile.server.net.MapGossip;
 import io.domicile.server.net.NodeTls;
-import io.domicile.server.net.RemovedNodeFilter;
+import io.domicile.server.net.RevocationFilter;
 import io.domicile.server.net.ShardConnections;
 import io.domicile.storage.DataDirectory;
 import io.domicile.transport.Acceptor;
@@ -56,7 +56,7 @@ public final class DomicileServer implements AutoCloseable {
     private final TopologyHolder holder;
     private final NodeTls tls;
     private final MapGossip gossip;
-    private final RemovedNodeFilter removedNodes;
+    private final RevocationFilter revocations;
     private final NodeMetrics metrics;
     private final AuditLog auditLog;
     private final NodeTimers timers;
@@ -83,7 +83,7 @@ public final class DomicileServer implements AutoCloseable {
                 ShardRunner.MIN_READY_COUNT_FOR_POLL_INTERVAL);
         this.httpLoops = EventLoops.createGroup("http", Math.ceilDiv(setup.topology.shardCount(), 2));
         this.gossip = new MapGossip(handshakeLoops.next(), holder, setup::applyDialOverrides, tls);
-        this.removedNodes = new RemovedNodeFilter(holder);
+        this.revocations = new RevocationFilter(holder);
         this.timers = new NodeTimers(setup, metrics);
         metrics.registerAuditFailures(auditLog::getFailureCount);
         metrics.registerDiskSpace(setup.config.dataDirectory().toFile());
@@ -234,7 +234,7 @@ public final class DomicileServer implements AutoCloseable {
         if (borderTls != null) {
             bindShardPort("border_port", setup.node.borderPort(), borderTls, ShardConnections::acceptBorderConnection);
         }
-        HttpApi api = new HttpApi(tls.local(), removedNodes, client, setup.clusterSecret, auditLog, monitor, metrics);
+        HttpApi api = new HttpApi(tls.local(), revocations, client, setup.clusterSecret, auditLog, monitor, metrics);
         httpApi = api;
         bindPort("http_port", setup.node.httpPort(), address -> api.bind(httpLoops, address));
         gossip.start();
@@ -243,7 +243,7 @@ public final class DomicileServer implements AutoCloseable {
 
     private void handleTopologyChange(Topology topology) {
         metrics.setMapVersions(topology);
-        removedNodes.closeRemoved(topology);
+        revocations.closeRevoked(topology);
         gossip.announceChange();
         if (topology.getNode(setup.node.id()).state() == Topology.NodeState.REMOVED) {
             LOG.error("Stopping: {}", TopologyHolder.describeRemoval(setup.node));
@@ -263,8 +263,8 @@ public final class DomicileServer implements AutoCloseable {
                 setup.clusterSecret,
                 shardIndex -> shards.get(shardIndex).getLoop(),
                 connection -> {
-                    if (!removedNodes.admitChannel(connection.getChannel(), connection.getPeer())) {
-                        throw new IllegalStateException("the node was removed during the handshake");
+                    if (!revocations.admitChannel(connection.getChannel(), connection.getPeer())) {
+                        throw new IllegalStateException(connection.getPeer().describeRevocation());
                     }
                     return accept.apply(
                             shards.get(connection.getHello().getShardIndex()).getConnections(), connection);

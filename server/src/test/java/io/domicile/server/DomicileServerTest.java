@@ -15,36 +15,16 @@ import io.domicile.server.pki.Receipts;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Runs whole nodes in this process, on loopback. */
-@Timeout(120)
-class DomicileServerTest {
+class DomicileServerTest extends ClusterFixture {
     private static final String CUSTOMER = "/v1/customers/eu:SECRET";
     private static final String PAYMENT = """
             {"operations": [{"op": "add", "key": "SECRET/balance", "amount": -300, "min": 0}]}""";
-
-    private TestCluster cluster;
-    private RunningCluster nodes;
-
-    @BeforeEach
-    void createCluster(@TempDir Path directory) throws IOException {
-        cluster = new TestCluster(directory);
-        nodes = new RunningCluster(cluster);
-    }
-
-    @AfterEach
-    void stopCluster() throws IOException, InterruptedException {
-        nodes.stopAll();
-    }
 
     @Test
     void refusesTheDataDirectoryOfAnotherNodeBeforeBinding() {

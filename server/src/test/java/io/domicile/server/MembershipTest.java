@@ -4,33 +4,31 @@ import static io.domicile.server.RunningCluster.HOST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.domicile.client.BlockingClient;
+import io.domicile.client.Contents;
+import io.domicile.client.DomicileClient;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ScanQuery;
 import io.domicile.core.catalog.Catalog;
+import io.domicile.core.catalog.MapEdits;
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig.AddressOverride;
 import io.domicile.server.pki.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Function;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Adds and removes node eu-1-1 among whole nodes. */
-@Timeout(120)
-class MembershipTest {
+/** Changes the map of whole nodes: adds and removes node eu-1-1, and revokes a user. */
+class MembershipTest extends ClusterFixture {
     private static final String NEW_NODE = "eu-1-1";
 
-    private TestCluster cluster;
-    private RunningCluster nodes;
     private Topology.Node newNode;
 
     @BeforeEach
-    void createCluster(@TempDir Path directory) throws IOException {
-        cluster = new TestCluster(directory);
-        nodes = new RunningCluster(cluster);
+    void createNewNode() throws IOException {
         cluster.issueNodeCertificate(NEW_NODE, CertificateAuthority.DEFAULT_VALIDITY);
         AddressOverride address = nodes.reserveAddress(NEW_NODE);
         // A draining node receives no replica, so the balancer leaves the map alone.
@@ -42,11 +40,6 @@ class MembershipTest {
                 address.borderPort(),
                 address.httpPort(),
                 Topology.NodeState.DRAINING);
-    }
-
-    @AfterEach
-    void stopCluster() throws IOException, InterruptedException {
-        nodes.stopAll();
     }
 
     @Test
@@ -91,6 +84,31 @@ class MembershipTest {
         // With an empty disk and its old topology file, the node learns of its removal from a peer.
         Files.move(cluster.getFile(NEW_NODE), cluster.getFile("old-disk"));
         assertThatThrownBy(nodes.startNode(NEW_NODE)::awaitTermination).hasMessageContaining("eu-1-1 was removed");
+    }
+
+    @Test
+    void refusesARevokedUserOnOpenAndNewConnectionsAndAfterARestart() throws IOException, InterruptedException {
+        nodes.startJurisdictions("eu");
+        BlockingClient revoked = nodes.openClient("eu-app").asBlocking();
+        revoked.createCustomer("eu:1", "eu-1");
+        DomicileClient admin = nodes.openClient("eu-admin");
+        Catalog catalog = new Catalog(new ClientCatalogStore(admin));
+
+        editMap(catalog, topology -> MapEdits.revokeUser(topology, new Topology.User("eu-1", "app")));
+        editMap(catalog, topology -> MapEdits.revokeUser(topology, new Topology.User("eu-2", "admin")));
+
+        for (String node : List.of("eu-1-0", "eu-2-0", "eu-3-0")) {
+            awaitMapVersion("eu-admin@" + node, 2);
+            assertThatThrownBy(() -> nodes.sendRequest("eu-app@" + node, "GET", "/healthz", ""))
+                    .isInstanceOf(IOException.class);
+        }
+        assertThatThrownBy(() -> revoked.put("eu:1", "key", Contents.ofUtf8("value")))
+                .isInstanceOf(DomicileException.class);
+        assertThat(admin.asBlocking().scan("eu:1", ScanQuery.ofPrefix("")).records())
+                .isEmpty();
+        nodes.stopNode("eu-1-0");
+        nodes.startNode("eu-1-0");
+        assertThatThrownBy(() -> nodes.openClient("eu-app")).hasMessageContaining("app of region eu-1 was revoked");
     }
 
     private Topology editMap(Catalog catalog, Function<Topology, Topology.Jurisdiction> edit) {

@@ -11,27 +11,17 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Compares the alert rules and the documented metrics with what a running node exports. */
-@Timeout(120)
-class MonitoringFilesTest {
+class MonitoringFilesTest extends ClusterFixture {
     @Test
-    void namesOnlyExportedMetricsAndDocumentsAllOfThem(@TempDir Path directory)
-            throws IOException, InterruptedException {
-        RunningCluster nodes = new RunningCluster(new TestCluster(directory));
-        String metrics;
-        try {
-            nodes.formatDirectory("eu-1-0", "eu-1-0");
-            nodes.startNode("eu-1-0");
-            nodes.sendRequest("eu-app", "GET", "/healthz", "");
-            metrics = nodes.pollUntil(
-                            "eu-app", "/metrics", response -> response.body().contains("certificate="))
-                    .body();
-        } finally {
-            nodes.stopAll();
-        }
+    void namesOnlyExportedMetricsAndDocumentsAllOfThem() throws IOException, InterruptedException {
+        nodes.formatDirectory("eu-1-0", "eu-1-0");
+        nodes.startNode("eu-1-0");
+        nodes.sendRequest("eu-app", "GET", "/healthz", "");
+        String metrics = nodes.pollUntil(
+                        "eu-app", "/metrics", response -> response.body().contains("certificate="))
+                .body();
         String expressions = String.join(
                 "\n",
                 new YAMLMapper().readTree(new File("../deploy/alerts.yml")).findValuesAsText("expr"));

@@ -10,35 +10,15 @@ import io.domicile.server.pki.CertificateAuthority;
 import io.domicile.server.pki.PemFiles;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.cert.CertificateEncodingException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(120)
-class NodeCertificatesTest {
-    private TestCluster cluster;
-    private RunningCluster nodes;
-
-    @BeforeEach
-    void createCluster(@TempDir Path directory) throws IOException {
-        cluster = new TestCluster(directory);
-        nodes = new RunningCluster(cluster);
-    }
-
-    @AfterEach
-    void stopCluster() throws IOException, InterruptedException {
-        nodes.stopAll();
-    }
-
+class NodeCertificatesTest extends ClusterFixture {
     @Test
     void signsWithTheLastValidFiles() throws IOException, CertificateEncodingException {
         NodeCertificates certificates = new NodeSetup(nodes.createConfig("eu-1-0")).certificates;

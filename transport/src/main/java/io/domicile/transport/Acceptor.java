@@ -123,7 +123,7 @@ public final class Acceptor {
     }
 
     private static void checkMembership(Topology topology, Identity peer, Hello hello) throws HandshakeException {
-        require(!peer.isRemovedNode(topology), "node " + peer.name() + " was removed from the cluster");
+        require(!peer.isRevoked(topology), peer.describeRevocation());
         Topology.Location location = topology.findRegion(peer.region())
                 .filter(each -> each.jurisdiction().name().equals(peer.jurisdiction()))
                 .orElseThrow(() -> new HandshakeException(
@@ -142,7 +142,7 @@ public final class Acceptor {
      */
     private Welcome exchangeMaps(Topology topology, Identity peer, Hello hello) throws HandshakeException {
         require(peer.role() == Role.NODE, "only a node can exchange maps, and " + peer.name() + " is none");
-        if (!peer.isRemovedNode(topology) && hello.getMaps().getMapsJsonCount() > 0) {
+        if (!peer.isRevoked(topology) && hello.getMaps().getMapsJsonCount() > 0) {
             topologySource.offerMaps(MapOffers.parseMaps(hello.getMaps(), peer, tls.getIdentity()));
         }
         return WELCOME.toBuilder()

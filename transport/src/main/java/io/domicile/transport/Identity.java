@@ -36,12 +36,26 @@ public record Identity(String clusterId, String jurisdiction, String region, Rol
                 getAttribute(subject, "CN"));
     }
 
-    /** Returns whether this is the certificate of a node that {@code topology} lists as removed. */
-    public boolean isRemovedNode(Topology topology) {
+    /**
+     * Returns whether {@code topology} refuses this certificate: that of a removed node, of a revoked user, or of a user
+     * whose region has been replaced.
+     */
+    public boolean isRevoked(Topology topology) {
+        if (role == Role.NODE) {
+            return topology.findNode(name)
+                    .filter(node -> node.state() == Topology.NodeState.REMOVED)
+                    .isPresent();
+        }
+        return topology.findRegion(region)
+                .map(location -> location.jurisdiction().revokedUsers().contains(new Topology.User(region, name)))
+                .orElse(true);
+    }
+
+    /** Returns the reason to give when {@link #isRevoked} holds. */
+    public String describeRevocation() {
         return role == Role.NODE
-                && topology.findNode(name)
-                        .filter(node -> node.state() == Topology.NodeState.REMOVED)
-                        .isPresent();
+                ? "node " + name + " was removed from the cluster"
+                : "user " + name + " of region " + region + " was revoked, or the region was replaced";
     }
 
     private static String getAttribute(List<Rdn> subject, String type) {

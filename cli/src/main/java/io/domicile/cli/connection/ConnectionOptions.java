@@ -7,6 +7,8 @@ import io.domicile.cli.deploy.ClusterDirectory;
 import io.domicile.cli.deploy.CredentialFiles;
 import io.domicile.client.ClientBuilder;
 import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -99,6 +101,14 @@ public final class ConnectionOptions {
     public Optional<Path> findDirectory() {
         // An option on the command line overrides the environment variable of the other way to connect.
         return root == null || (endpoints != null && !isOnCommandLine("--dir")) ? Optional.empty() : Optional.of(root);
+    }
+
+    /** Records a changed map in the cluster directory, if the command uses one. */
+    public void saveTopology(Topology updated) throws IOException {
+        Path directory = findDirectory().orElse(null);
+        if (directory != null) {
+            ClusterDirectory.open(directory).saveTopology(updated);
+        }
     }
 
     private void requireAbsent(List<String> options, String reason) {

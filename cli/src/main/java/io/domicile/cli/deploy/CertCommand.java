@@ -2,9 +2,12 @@ package io.domicile.cli.deploy;
 
 import static io.domicile.cli.console.CommandException.requireArgument;
 
+import io.domicile.cli.connection.ConnectionOptions;
+import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Table;
+import io.domicile.core.catalog.MapEdits;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.server.pki.CertificateAuthority;
@@ -23,7 +26,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code cert} commands. */
-@Command(name = "cert", description = "Issue and renew certificates.")
+@Command(name = "cert", description = "Issue, renew and revoke certificates.")
 public final class CertCommand {
     private static final int MAX_VALIDITY_DAYS = 3650;
 
@@ -32,6 +35,8 @@ public final class CertCommand {
     private record Result(String subject, String expiresAt, Path ca, Path cert, Path key) {}
 
     private record Renewals(List<CertificateRenewer.Renewal> certificates) {}
+
+    private record Revocation(String jurisdiction, long mapVersion, List<Topology.User> revokedUsers) {}
 
     static class AuthorityOptions {
         @Option(
@@ -92,12 +97,14 @@ public final class CertCommand {
 
     @Command(name = "issue", description = "Issue a certificate from the authority of a jurisdiction.")
     void issueCertificate(@Mixin IssueOptions options) throws IOException {
-        requireArgument(
-                options.name.matches("[A-Za-z0-9][A-Za-z0-9@._-]{0,63}") && !options.name.equals("ca"),
-                "--name must be 1 to 64 letters, digits and '@._-', start with a letter or digit, and not be 'ca'");
+        requireValidName(options.name);
         Duration validity = options.getValidity();
         ClusterDirectory directory = ClusterDirectory.open(options.root);
         Topology.Location location = locateSubject(directory, options);
+        String region = location.getRegion().name();
+        requireArgument(
+                !location.jurisdiction().revokedUsers().contains(new Topology.User(region, options.name)),
+                "user %s of region %s was revoked; choose another --name".formatted(options.name, region));
         CertificateAuthority authority =
                 directory.readAuthority(location.jurisdiction().name());
 
@@ -111,7 +118,6 @@ public final class CertCommand {
                         || PemFiles.readCertificate(files.ca()).equals(authority.getCertificate()),
                 files.ca() + " is the certificate of another authority; choose another --out");
 
-        String region = location.getRegion().name();
         Credential credential = options.role == Role.NODE
                 ? authority.issueNodeCredential(region, options.name, listHosts(directory, options), validity)
                 : authority.issueUserCredential(region, options.role, options.name, validity);
@@ -143,6 +149,37 @@ public final class CertCommand {
         console.printResult(
                 new Renewals(renewals),
                 () -> table + "\n\nCopy each file to where it is used. A running node reloads its certificate.");
+    }
+
+    @Command(name = "revoke", description = "Refuse all app and admin certificates of one user, for good.")
+    void revokeUser(
+            @Parameters(index = "0", paramLabel = "REGION", description = "The certificate's region (L).")
+                    String region,
+            @Parameters(index = "1", paramLabel = "NAME", description = "The certificate's name (CN).") String name,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
+        requireValidName(name);
+        try (Router router = connection.connect(Role.ADMIN)) {
+            String jurisdiction = router.getJurisdictionOfRegion(region);
+            CatalogSession session = new CatalogSession(router.getClient(jurisdiction));
+            requireArgument(
+                    session.readTopology().findNode(name).isEmpty(),
+                    name + " is a node; 'node remove' revokes its certificate");
+            Topology updated =
+                    session.updateMap(topology -> MapEdits.revokeUser(topology, new Topology.User(region, name)));
+            connection.saveTopology(updated);
+            Topology.Jurisdiction map = updated.findJurisdiction(jurisdiction).orElseThrow();
+            console.printResult(
+                    new Revocation(jurisdiction, map.version(), map.revokedUsers()),
+                    () -> "Revoked user %s of region %s. Each node refuses it once it has version %d of the map of %s."
+                            .formatted(name, region, map.version(), jurisdiction));
+        }
+    }
+
+    private static void requireValidName(String name) {
+        requireArgument(
+                name.matches("[A-Za-z0-9][A-Za-z0-9@._-]{0,63}") && !name.equals("ca"),
+                "the name must be 1 to 64 letters, digits and '@._-', start with a letter or digit, and not be 'ca'");
     }
 
     private static Topology.Location locateSubject(ClusterDirectory directory, IssueOptions options) {

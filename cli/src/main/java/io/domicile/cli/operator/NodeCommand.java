@@ -9,7 +9,6 @@ import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Polling;
 import io.domicile.cli.console.ProgressThrottle;
 import io.domicile.cli.deploy.CatalogSession;
-import io.domicile.cli.deploy.ClusterDirectory;
 import io.domicile.cli.deploy.TopologyFile;
 import io.domicile.core.catalog.ClusterView;
 import io.domicile.core.catalog.MapEdits;
@@ -18,7 +17,6 @@ import io.domicile.core.catalog.Obstacles;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -150,10 +148,7 @@ public final class NodeCommand {
             CatalogSession session = openSession(router, name);
             ClusterView view = session.waitForLiveness();
             Topology updated = session.updateMap(topology -> MapEdits.removeNode(topology, name, view, dead));
-            Path directory = connection.findDirectory().orElse(null);
-            if (directory != null) {
-                ClusterDirectory.open(directory).saveTopology(updated);
-            }
+            connection.saveTopology(updated);
             printResult(Result.create(updated, name, view));
         }
     }

@@ -7,9 +7,11 @@ import io.domicile.protocol.Topology.Region;
 import io.domicile.protocol.Topology.Replica;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** A mutable copy of a jurisdiction's map, with the initial placement written out. */
 final class MapDraft {
@@ -17,6 +19,7 @@ final class MapDraft {
     private final Jurisdiction original;
     private final List<Region> regions;
     private final List<List<Replica>> replicas = new ArrayList<>();
+    private final Set<Topology.User> revokedUsers;
     private final Map<Integer, Node> nodesById = new HashMap<>();
     private boolean changed;
 
@@ -24,6 +27,7 @@ final class MapDraft {
         this.topology = topology;
         this.original = original;
         this.regions = new ArrayList<>(original.regions());
+        this.revokedUsers = new LinkedHashSet<>(original.revokedUsers());
         regions.forEach(this::indexNodes);
         for (int partition = 0; partition <= topology.getCatalogPartition(); partition++) {
             replicas.add(new ArrayList<>(topology.listReplicas(original, partition)));
@@ -82,6 +86,10 @@ final class MapDraft {
         indexNodes(region);
     }
 
+    void revokeUser(Topology.User user) {
+        changed |= revokedUsers.add(user);
+    }
+
     void appendReplica(int partition, int nodeId, int region) {
         List<Replica> listed = getReplicas(partition);
         listed.add(new Replica(listed.getLast().id() + 1, nodeId, region));
@@ -103,7 +111,8 @@ final class MapDraft {
                 original.name(),
                 List.copyOf(regions),
                 original.version() + 1,
-                replicas.stream().map(List::copyOf).toList());
+                replicas.stream().map(List::copyOf).toList(),
+                List.copyOf(revokedUsers));
     }
 
     private void indexNodes(Region region) {

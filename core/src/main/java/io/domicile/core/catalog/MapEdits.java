@@ -110,6 +110,14 @@ public final class MapEdits {
         return locateRegion(edited, newName).jurisdiction();
     }
 
+    /** Refuses every certificate of {@code user} for good. */
+    public static Jurisdiction revokeUser(Topology topology, Topology.User user) {
+        MapDraft draft =
+                new MapDraft(topology, locateRegion(topology, user.region()).jurisdiction());
+        draft.revokeUser(user);
+        return draft.build();
+    }
+
     public static Node requireNode(Topology topology, String nodeName) {
         return topology.findNode(nodeName)
                 .orElseThrow(() -> new IllegalArgumentException("the cluster has no node named '" + nodeName + "'"));

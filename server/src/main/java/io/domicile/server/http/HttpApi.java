@@ -5,7 +5,7 @@ import io.domicile.server.audit.AuditLog;
 import io.domicile.server.http.HttpConnection.Drain;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.server.metrics.NodeMonitor;
-import io.domicile.server.net.RemovedNodeFilter;
+import io.domicile.server.net.RevocationFilter;
 import io.domicile.transport.HandshakeException;
 import io.domicile.transport.Identity;
 import io.domicile.transport.TlsContexts;
@@ -42,7 +42,7 @@ public final class HttpApi {
     private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
 
     private final TlsContexts tls;
-    private final RemovedNodeFilter removedNodes;
+    private final RevocationFilter revocations;
     private final Gateway gateway;
     private final NodeMetrics metrics;
     private final ChannelGroup listeners = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
@@ -53,14 +53,14 @@ public final class HttpApi {
     /** Creates the API of a node, whose {@code client} has the node's certificate. */
     public HttpApi(
             TlsContexts tls,
-            RemovedNodeFilter removedNodes,
+            RevocationFilter revocations,
             DomicileClient client,
             byte[] clusterSecret,
             AuditLog auditLog,
             NodeMonitor monitor,
             NodeMetrics metrics) {
         this.tls = tls;
-        this.removedNodes = removedNodes;
+        this.revocations = revocations;
         this.gateway = new Gateway(client, clusterSecret, auditLog, monitor, metrics);
         this.metrics = metrics;
     }
@@ -112,8 +112,8 @@ public final class HttpApi {
         public void userEventTriggered(ChannelHandlerContext context, Object event) throws HandshakeException {
             if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
                 Identity caller = tls.authenticatePeer(context.pipeline().get(SslHandler.class));
-                if (!removedNodes.admitChannel(context.channel(), caller)) {
-                    throw new HandshakeException("node " + caller.name() + " was removed from the cluster");
+                if (!revocations.admitChannel(context.channel(), caller)) {
+                    throw new HandshakeException(caller.describeRevocation());
                 }
                 new HttpConnection(caller, gateway, bodyByteBudget, metrics).addToPipeline(context.pipeline());
                 context.pipeline().remove(this);

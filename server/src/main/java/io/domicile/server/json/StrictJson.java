@@ -122,14 +122,15 @@ public final class StrictJson {
                 .build();
     }
 
-    /** Rejects a null or absent value for each record component that is not {@code @Nullable}. */
+    /** Rejects a null or absent value for each record component without {@code @Nullable} or {@code @JsonSetter}. */
     private static final class NullabilityIntrospector extends JacksonAnnotationIntrospector {
         private static final long serialVersionUID = 1L;
 
         @Override
         public JsonSetter.Value findSetterInfo(Annotated annotated) {
             if (annotated instanceof AnnotatedParameter parameter
-                    && parameter.getDeclaringClass().isRecord()) {
+                    && parameter.getDeclaringClass().isRecord()
+                    && !parameter.hasAnnotation(JsonSetter.class)) {
                 boolean nullable = parameter
                         .getDeclaringClass()
                         .getRecordComponents()[parameter.getIndex()]
