@@ -112,7 +112,8 @@ The order is not in the random fault campaigns, because the checkers there assum
 
 - A node is listed once per partition. If a move's target dies and the source is the region's only other node, the move
   stays listed until the target returns or a third node is added. The source keeps voting meanwhile.
-- The balancer knows neither the size of a replica nor free disk space.
+- The balancer knows only the mean size of a replica, and moves nothing off a node because its disk is filling. A rule of
+  10% free was rejected: it says nothing about whether a replica fits, and blocks small clusters on large shared volumes.
 - After `region recover`, a customer stays unavailable if the survivor has a change from its new group but not the
   re-home before it. Nothing can fill that gap, and the held change also keeps that log from being truncated. This follows
   from the gap rule and was not reproduced.

@@ -81,6 +81,7 @@ final class OperatorCommands {
     ShardStatus getStatus() {
         ShardStatus.Builder status = ShardStatus.newBuilder()
                 .setDiskId(context.getIdentity().diskId())
+                .setStoredBytes(context.getHost().store().getStoredBytes())
                 .addAllHolders(holders.listHolders())
                 .addAllMoves(driver.listUnfinishedMoves())
                 .putAllCounters(context.getCounts());

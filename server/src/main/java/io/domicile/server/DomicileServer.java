@@ -238,7 +238,8 @@ public final class DomicileServer implements AutoCloseable {
         httpApi = api;
         bindPort("http_port", setup.node.httpPort(), address -> api.bind(httpLoops, address));
         gossip.start();
-        timers.start(new ClientCatalogStore(client), new NodeCatalogHost(holder, monitor));
+        timers.start(
+                new ClientCatalogStore(client), new NodeCatalogHost(holder, monitor, setup.config.dataDirectory()));
     }
 
     private void handleTopologyChange(Topology topology) {

@@ -4,12 +4,13 @@ import io.domicile.core.catalog.CatalogHost;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.server.metrics.NodeMonitor;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The node as its catalog agent sees it. A node with a stalled shard writes no report. */
-record NodeCatalogHost(TopologyHolder holder, NodeMonitor monitor) implements CatalogHost {
+record NodeCatalogHost(TopologyHolder holder, NodeMonitor monitor, Path dataDirectory) implements CatalogHost {
     @Override
     public Topology getTopology() {
         return holder.getTopology();
@@ -20,6 +21,11 @@ record NodeCatalogHost(TopologyHolder holder, NodeMonitor monitor) implements Ca
         return monitor.collectStatuses()
                 .thenApply(
                         statuses -> statuses.stream().map(Optional::orElseThrow).toList());
+    }
+
+    @Override
+    public long getUsableDiskBytes() {
+        return dataDirectory.toFile().getUsableSpace();
     }
 
     @Override

@@ -91,6 +91,9 @@ public interface RecordStore extends AutoCloseable {
     /** Returns the size of the changes that await a checkpoint. */
     long getDirtyBytes();
 
+    /** Returns the approximate size of the store's files. */
+    long getStoredBytes();
+
     /** Returns false while the disk is too full for more changes. It becomes true again once there is space. */
     boolean hasCapacity();
 

@@ -156,6 +156,11 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public long getStoredBytes() {
+        return 0;
+    }
+
+    @Override
     public long getDirtyBytes() {
         return dirtyBytes;
     }

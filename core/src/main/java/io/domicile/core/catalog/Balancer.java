@@ -13,7 +13,7 @@ import java.util.Optional;
 
 /**
  * Computes the next map from the current one and the nodes' reports. The unfinished moves are listed in the map, so any
- * node can resume them. A replica only ever moves to a live, active node of its own region.
+ * node can resume them. A replica only ever moves to a live, active node of its own region that has room for it.
  *
  * <p>A move for balance must leave the target lighter than the source was, by a margin. Each such move lowers the sum
  * of the squared node weights, so no placement recurs under constant load, and the margin absorbs noise in the rates.
@@ -82,7 +82,8 @@ public final class Balancer {
                     continue;
                 }
                 List<Move> moves = listTargets(region).stream()
-                        .filter(targetId -> !isBusy(targetId) && !draft.isListed(partition, targetId))
+                        .filter(targetId ->
+                                !isBusy(targetId) && hasDiskSpace(targetId) && !draft.isListed(partition, targetId))
                         .map(targetId -> new Move(partition, source.id(), targetId))
                         .toList();
                 selectMove(moves, region).ifPresent(move -> loads.startMove(partition, region, move.targetId()));
@@ -125,7 +126,7 @@ public final class Balancer {
         List<Move> moves = new ArrayList<>();
         for (int targetId : targetIds) {
             double maxReplicaWeight = sourceWeight - loads.getWeight(targetId) - margin;
-            if (maxReplicaWeight < 1) {
+            if (maxReplicaWeight < 1 || !hasDiskSpace(targetId)) {
                 continue;
             }
             for (int partition : partitions) {
@@ -168,6 +169,10 @@ public final class Balancer {
 
     private boolean isBusy(int nodeId) {
         return loads.getMoveCount(nodeId) >= settings.maxMovesPerNode();
+    }
+
+    private boolean hasDiskSpace(int nodeId) {
+        return loads.computeMissingDiskBytes(nodeId) == 0;
     }
 
     /** A partition has one move at a time, unless that move's target is down and not expected to return. */

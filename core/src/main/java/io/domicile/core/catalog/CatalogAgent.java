@@ -75,7 +75,12 @@ public final class CatalogAgent {
     }
 
     private NodeReport createReport(List<ShardStatus> statuses) {
-        NodeReport.Builder report = NodeReport.newBuilder().setNodeId(nodeId).setMonotonicMillis(getNowMillis());
+        NodeReport.Builder report = NodeReport.newBuilder()
+                .setNodeId(nodeId)
+                .setMonotonicMillis(getNowMillis())
+                .setUsableDiskBytes(host.getUsableDiskBytes())
+                .setStoredBytes(
+                        statuses.stream().mapToLong(ShardStatus::getStoredBytes).sum());
         statuses.forEach(status -> report.addAllReplicas(status.getReplicasList()));
         statuses.stream()
                 .flatMap(status -> status.getHoldersList().stream())

@@ -11,6 +11,9 @@ public interface CatalogHost {
 
     CompletableFuture<List<ShardStatus>> getShardStatuses();
 
+    /** Returns the free space of the data volume. */
+    long getUsableDiskBytes();
+
     /** Makes a newer map durable and passes it to every shard. On completion, {@link #getTopology} includes it. */
     CompletableFuture<Void> installMap(Topology.Jurisdiction map);
 }

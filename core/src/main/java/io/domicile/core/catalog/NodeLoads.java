@@ -20,6 +20,7 @@ final class NodeLoads {
 
     private final MapDraft draft;
     private final ClusterView view;
+    private final DiskBudget diskBudget;
     private final double[] meanWorkRates = new double[Topology.REGION_COUNT];
     private final Map<Integer, Load> loads = new HashMap<>();
 
@@ -27,11 +28,13 @@ final class NodeLoads {
         final List<Integer> partitions = new ArrayList<>();
         double weight;
         int moveCount;
+        int incomingCount;
     }
 
     NodeLoads(MapDraft draft, ClusterView view) {
         this.draft = draft;
         this.view = view;
+        this.diskBudget = new DiskBudget(view);
         for (int region = 0; region < Topology.REGION_COUNT; region++) {
             double totalRate = 0;
             for (int partition = 0; partition < draft.getPartitionCount(); partition++) {
@@ -49,7 +52,9 @@ final class NodeLoads {
                 if (draft.isMoving(partition, replica.region())
                         && view.isLive(
                                 draft.getNewest(partition, replica.region()).nodeId())) {
-                    getLoad(replica.nodeId()).moveCount++;
+                    Load load = getLoad(replica.nodeId());
+                    load.moveCount++;
+                    load.incomingCount += replica.equals(draft.getNewest(partition, replica.region())) ? 1 : 0;
                 }
             }
         }
@@ -69,6 +74,11 @@ final class NodeLoads {
 
     int getMoveCount(int nodeId) {
         return getLoad(nodeId).moveCount;
+    }
+
+    /** Returns how much more free disk space the node needs to take another replica, or 0. */
+    long computeMissingDiskBytes(int nodeId) {
+        return diskBudget.computeMissingBytes(nodeId, getLoad(nodeId).incomingCount);
     }
 
     /** Returns how many replicas the node has on the shard of {@code partition}. */
@@ -97,6 +107,7 @@ final class NodeLoads {
         source.moveCount++;
         assignReplica(partition, region, targetId);
         getLoad(targetId).moveCount++;
+        getLoad(targetId).incomingCount++;
         draft.appendReplica(partition, targetId, region);
     }
 

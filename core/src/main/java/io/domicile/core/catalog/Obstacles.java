@@ -5,6 +5,8 @@ import io.domicile.protocol.Topology.Location;
 import io.domicile.protocol.Topology.Node;
 import io.domicile.protocol.Topology.NodeState;
 import io.domicile.protocol.Topology.Replica;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +23,7 @@ public final class Obstacles {
         if (partitions.isEmpty()) {
             return view.isHolder(node.id()) ? List.of(describeErasure(node, view)) : List.of();
         }
+        NodeLoads loads = new NodeLoads(draft, view);
         Set<String> obstacles = new LinkedHashSet<>();
         for (int partition : partitions) {
             Node target = draft.getNode(
@@ -32,9 +35,9 @@ public final class Obstacles {
                                 : "target node " + target.name()
                                         + ", which is not reporting, or a further node in region "
                                         + location.getRegion().name());
-            } else if (!hasLegalTarget(draft, location, partition, view)) {
-                obstacles.add("another running, active node in region "
-                        + location.getRegion().name() + ", because a replica never leaves its region");
+            } else {
+                obstacles.addAll(
+                        listTargetObstacles(listLegalTargets(draft, location, partition, view), location, loads));
             }
             for (Replica replica : draft.getReplicas(partition)) {
                 if (!view.isLive(replica.nodeId())
@@ -57,10 +60,26 @@ public final class Obstacles {
                 : "the node to return and erase its former replicas, or its disk to be retired";
     }
 
-    private static boolean hasLegalTarget(MapDraft draft, Location location, int partition, ClusterView view) {
+    private static List<String> listTargetObstacles(List<Node> targets, Location location, NodeLoads loads) {
+        String region = location.getRegion().name();
+        if (targets.isEmpty()) {
+            return List.of(
+                    "another running, active node in region " + region + ", because a replica never leaves its region");
+        }
+        Node target =
+                Collections.min(targets, Comparator.comparingLong(node -> loads.computeMissingDiskBytes(node.id())));
+        long missingMib = Math.ceilDiv(loads.computeMissingDiskBytes(target.id()), 1 << 20);
+        return missingMib == 0
+                ? List.of()
+                : List.of("free disk space in region " + region + ": node " + target.name() + " needs " + missingMib
+                        + " MiB more for the next replica");
+    }
+
+    private static List<Node> listLegalTargets(MapDraft draft, Location location, int partition, ClusterView view) {
         return location.getRegion().nodes().stream()
-                .anyMatch(other -> other.state() == NodeState.ACTIVE
+                .filter(other -> other.state() == NodeState.ACTIVE
                         && view.isLive(other.id())
-                        && !draft.isListed(partition, other.id()));
+                        && !draft.isListed(partition, other.id()))
+                .toList();
     }
 }

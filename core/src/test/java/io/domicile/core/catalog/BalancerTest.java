@@ -165,6 +165,37 @@ class BalancerTest {
     }
 
     @Example
+    void drainWaitsForDiskSpaceAndSaysHowMuch() {
+        ModelCluster cluster = new ModelCluster(1, 1, 5, 1);
+        Node target = cluster.addNode(1);
+        cluster.diskSizes.put(target.id(), 40L << 30);
+        cluster.editMap(topology -> MapEdits.drainNode(topology, "eu-1-0"));
+        cluster.runUntilStable();
+        Node drained = cluster.getNode("eu-1-0");
+
+        assertThat(cluster.countReplicas(target)).isEqualTo(3);
+        assertThat(Obstacles.listObstacles(cluster.topology, drained, cluster.observeNodes()))
+                .containsExactly("free disk space in region eu-1: node " + target.name()
+                        + " needs 5120 MiB more for the next replica");
+
+        cluster.diskSizes.put(target.id(), 100L << 30);
+        cluster.runUntilStable();
+        assertThat(cluster.countReplicas(drained)).isZero();
+    }
+
+    @Example
+    void balancesAroundANearlyFullDisk() {
+        ModelCluster cluster = new ModelCluster(1, 1, 11, 1);
+        Node nearlyFull = cluster.addNode(1);
+        cluster.diskSizes.put(nearlyFull.id(), ModelCluster.REPLICA_BYTES);
+        Node spacious = cluster.addNode(1);
+        cluster.runUntilStable();
+
+        assertThat(cluster.countReplicas(nearlyFull)).isZero();
+        assertThat(cluster.countReplicas(spacious)).isEqualTo(6);
+    }
+
+    @Example
     void repairsBeforeItDrains() {
         ModelCluster cluster = new ModelCluster(2, 1, 3, 1);
         Node dead = cluster.getNode("eu-2-0");

@@ -30,10 +30,15 @@ import java.util.stream.IntStream;
  */
 final class ModelCluster implements Clock {
     static final BalancerSettings SETTINGS = BalancerSettings.DEFAULT.withDeadNodeDelayMillis(30_000);
+    static final long REPLICA_BYTES = 10L << 30;
 
     final InMemoryCatalogStore store = new InMemoryCatalogStore();
     final Catalog catalog = new Catalog(store);
     final Set<Integer> stoppedNodeIds = new HashSet<>();
+
+    /** In bytes, by node id. Other nodes have unlimited space. */
+    final Map<Integer, Long> diskSizes = new HashMap<>();
+
     Topology topology;
     IntToLongFunction workRates = _ -> 0;
     int balancerRegion;
@@ -67,8 +72,15 @@ final class ModelCluster implements Clock {
         }
 
         @Override
+        public long getUsableDiskBytes() {
+            long replicaCount = known.listPartitions(id).size();
+            return diskSizes.getOrDefault(id, Long.MAX_VALUE) - replicaCount * REPLICA_BYTES;
+        }
+
+        @Override
         public CompletableFuture<List<ShardStatus>> getShardStatuses() {
-            ShardStatus.Builder status = ShardStatus.newBuilder();
+            ShardStatus.Builder status = ShardStatus.newBuilder()
+                    .setStoredBytes(known.listPartitions(id).size() * REPLICA_BYTES);
             for (int partition : known.listPartitions(id)) {
                 Replica local = known.listReplicas(known.jurisdictions().getFirst(), partition).stream()
                         .filter(replica -> replica.nodeId() == id)

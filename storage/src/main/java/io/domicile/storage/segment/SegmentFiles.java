@@ -113,6 +113,11 @@ final class SegmentFiles implements AutoCloseable {
         }
     }
 
+    /** Returns the number of segment files, without spares. Any thread may call it. */
+    int getOpenCount() {
+        return handles.size();
+    }
+
     int getSpareCount() {
         return spareSlots.cardinality();
     }

@@ -208,6 +208,11 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public long getStoredBytes() {
+        return (long) storage.files().getOpenCount() * storage.settings().segmentBytes();
+    }
+
+    @Override
     public boolean hasCapacity() {
         return !pipeline.resumeIfStalled()
                 && storage.space().hasRoomFor(CHECKPOINT_SPACE_FACTOR * buffer.getDirtyBytes());

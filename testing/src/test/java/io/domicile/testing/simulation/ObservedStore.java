@@ -84,6 +84,11 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
+    public long getStoredBytes() {
+        return delegate.getStoredBytes();
+    }
+
+    @Override
     public long getDirtyBytes() {
         return delegate.getDirtyBytes();
     }

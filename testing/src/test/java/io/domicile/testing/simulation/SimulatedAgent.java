@@ -55,6 +55,11 @@ final class SimulatedAgent implements CatalogHost {
     }
 
     @Override
+    public long getUsableDiskBytes() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
     public CompletableFuture<List<ShardStatus>> getShardStatuses() {
         return CompletableFuture.completedFuture(
                 node.getShards().stream().map(SimulatedShard::getStatus).toList());
