@@ -29,6 +29,19 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <!-- The nodes of a local cluster get the launcher's JVM options. -->
+      <resource>
+        <directory>../bin</directory>
+        <includes>
+          <include>*.options</include>
+        </includes>
+        <targetPath>io/domicile/cli/local</targetPath>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

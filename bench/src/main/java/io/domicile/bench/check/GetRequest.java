@@ -4,14 +4,13 @@ import io.domicile.bench.workload.Cohort;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.Operation;
 import io.domicile.client.OperationResult;
-import io.domicile.client.RequestTrace;
 import io.domicile.client.TransactionResult;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one or more records of a customer at one point in time. */
-public final class GetRequest implements CheckedRequest<TransactionResult> {
+public final class GetRequest implements CheckedTransaction {
     /** Selects the balance instead of a mutable record. */
     public static final int BALANCE_SLOT = -1;
 
@@ -48,16 +47,6 @@ public final class GetRequest implements CheckedRequest<TransactionResult> {
                     slots[index] == BALANCE_SLOT ? GET_BALANCE : Operation.get(customer.formatRecordKey(slots[index]));
         }
         return client.transact(customer.getId(), Arrays.asList(operations));
-    }
-
-    @Override
-    public RequestTrace getTrace(TransactionResult result) {
-        return result.trace();
-    }
-
-    @Override
-    public String getJurisdiction(TransactionResult result) {
-        return result.jurisdiction();
     }
 
     @Override

@@ -6,14 +6,13 @@ import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.Operation;
 import io.domicile.client.RequestOptions;
-import io.domicile.client.RequestTrace;
 import io.domicile.client.TransactionResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Changes a balance under a minimum of 0 and inserts a ledger entry. Every attempt has the same idempotency key. */
-public final class PaymentRequest implements CheckedRequest<TransactionResult> {
+public final class PaymentRequest implements CheckedTransaction {
     private final Customer customer;
     private final Account account;
     private final Account.Snapshot snapshot;
@@ -41,16 +40,6 @@ public final class PaymentRequest implements CheckedRequest<TransactionResult> {
                         Operation.add(Cohort.BALANCE, account.getAmount(sequence), 0),
                         Operation.put(customer.formatLedgerKey(sequence), entry).withCondition(Condition.IF_ABSENT)),
                 RequestOptions.withIdempotencyKey(customer.formatIdempotencyKey('P', sequence)));
-    }
-
-    @Override
-    public RequestTrace getTrace(TransactionResult result) {
-        return result.trace();
-    }
-
-    @Override
-    public String getJurisdiction(TransactionResult result) {
-        return result.jurisdiction();
     }
 
     @Override

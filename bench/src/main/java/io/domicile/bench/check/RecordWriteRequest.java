@@ -4,7 +4,6 @@ import io.domicile.client.Condition;
 import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.Operation;
-import io.domicile.client.RequestTrace;
 import io.domicile.client.TransactionResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Puts or deletes one record. It has no idempotency key, so the attempt after an unknown outcome is a new write, with
  * its own value.
  */
-public final class RecordWriteRequest implements CheckedRequest<TransactionResult> {
+public final class RecordWriteRequest implements CheckedTransaction {
     private final Customer customer;
     private final int slot;
     private final boolean isConditional;
@@ -47,16 +46,6 @@ public final class RecordWriteRequest implements CheckedRequest<TransactionResul
                     write.isIfAbsent() ? Condition.IF_ABSENT : Condition.ifVersion(write.getIfVersion()));
         }
         return client.transact(customer.getId(), List.of(operation));
-    }
-
-    @Override
-    public RequestTrace getTrace(TransactionResult result) {
-        return result.trace();
-    }
-
-    @Override
-    public String getJurisdiction(TransactionResult result) {
-        return result.jurisdiction();
     }
 
     @Override

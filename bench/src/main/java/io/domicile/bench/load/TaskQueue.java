@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,7 @@ final class TaskQueue {
     private static final int MAX_TASKS_PER_POLL = 1024;
 
     private final RunClock clock;
-    private final Queue<Runnable> responses = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> responses = new MpscUnboundedArrayQueue<>(MAX_TASKS_PER_POLL);
     private final Queue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
 
     /** Receives the outcome of a client call on the worker's thread, with the time at which it arrived. */

@@ -23,6 +23,7 @@ final class Worker implements Runnable {
     private static final long BATCH_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
     private static final int MIN_OUTSTANDING_LIMIT = 4096;
+    private static final double WARMUP_RAMP_FRACTION = 0.75;
 
     private final RunClock clock;
     private final RandomGenerator random;
@@ -139,9 +140,15 @@ final class Worker implements Runnable {
     }
 
     private void addArrivals(double peakRate, DoubleUnaryOperator peakFraction, LongConsumer onArrival) {
+        DoubleUnaryOperator rampedFraction = seconds -> peakFraction.applyAsDouble(seconds) * getWarmupFactor(seconds);
         if (peakRate > 0) {
-            arrivals.add(new ArrivalProcess(peakRate, peakFraction, startNanos, endNanos, random, onArrival));
+            arrivals.add(new ArrivalProcess(peakRate, rampedFraction, startNanos, endNanos, random, onArrival));
         }
+    }
+
+    /** Rises from 0 to 1 early in the warm-up, so that code is compiled before it carries the whole load. */
+    private double getWarmupFactor(double seconds) {
+        return seconds >= 0 ? 1 : Math.min(1, (1 - seconds * 1e9 / startNanos) / WARMUP_RAMP_FRACTION);
     }
 
     private void startScheduledRequest(StreamGenerator generator, long scheduledNanos) {

@@ -1,10 +1,15 @@
 package io.domicile.cli.local;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sun.management.OperatingSystemMXBean;
 import io.domicile.cli.console.CommandException;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,25 +43,6 @@ record LocalSettings(
 
     /** Named, not referenced, because the main class depends on this package. */
     private static final String MAIN_CLASS = "io.domicile.cli.Main";
-
-    private static final List<String> FIXED_JAVA_OPTIONS = List.of(
-            "--enable-native-access=ALL-UNNAMED",
-            "--sun-misc-unsafe-memory-access=allow",
-            "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
-            // A collection pause counts against the leases and against the latency of every request.
-            "-XX:+UseG1GC",
-            "-XX:MaxGCPauseMillis=10",
-            "-XX:+UseTransparentHugePages",
-            "-XX:+UseCompactObjectHeaders",
-            // The default initial heap is 1/64 of the machine's memory for each node.
-            "-Xms128m",
-            "-XX:+ExitOnOutOfMemoryError",
-            // Dumps and the memory excerpts in crash reports would hold record contents.
-            "-XX:-HeapDumpOnOutOfMemoryError",
-            "-XX:-CreateCoredumpOnCrash",
-            "-XX:+SuppressFatalErrorMessage",
-            // The memory-mapped counters file lies outside the node's directory, and can block a safepoint on I/O.
-            "-XX:+PerfDisableSharedMem");
 
     LocalSettings {
         CommandException.requireArgument(
@@ -101,7 +87,10 @@ record LocalSettings(
         // launcher and ignores its terminal.
         List<String> command = new ArrayList<>(List.of("setsid", "prlimit", "--core=0", "taskset", "-c", cpuList));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(FIXED_JAVA_OPTIONS);
+        command.addAll(readJavaOptions("jvm.options"));
+        command.addAll(readJavaOptions("collector.options"));
+        // The default initial heap is 1/64 of the machine's memory for each node.
+        command.add("-Xms128m");
         command.add("-Xmx" + heapMib + "m");
         // Without it, each JVM sizes its compiler and collector threads for the whole CPU set.
         command.add("-XX:ActiveProcessorCount=" + Math.max(2, Math.ceilDiv(cpuCount, nodeCount)));
@@ -113,6 +102,17 @@ record LocalSettings(
                 .forEach(command::add);
         command.addAll(List.of("-cp", getAbsoluteClassPath(), MAIN_CLASS, "server", "--config", configFile.toString()));
         return command;
+    }
+
+    private static List<String> readJavaOptions(String resourceName) {
+        try (InputStream input = requireNonNull(LocalSettings.class.getResourceAsStream(resourceName), resourceName)) {
+            return new String(input.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static BitSet parseCpuList(String cpuList) {
