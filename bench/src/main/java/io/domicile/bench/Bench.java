@@ -26,7 +26,7 @@ public final class Bench {
      */
     public static BenchReport run(BenchCluster cluster, BenchOptions options, ProgressListener progress)
             throws IOException, InterruptedException {
-        int coreCount = cluster.countCores();
+        int coreCount = cluster.countCores() * options.share().count();
         Workload original = WorkloadReader.readWorkload(options.workload());
         Workload workload =
                 original.applyOverrides(coreCount, options.customers(), options.rate(), options.durationSeconds());
@@ -34,7 +34,7 @@ public final class Bench {
         if (original.getCoreFactor(coreCount) < 1) {
             notes.add(String.format(
                     Locale.ROOT,
-                    "This machine has %d cores and the workload is stated for %d, so customers and rates that were not"
+                    "The run has %d cores and the workload is stated for %d, so customers and rates that were not"
                             + " overridden are scaled by %.3f.",
                     coreCount,
                     original.referenceCores(),
@@ -47,7 +47,8 @@ public final class Bench {
                     "The fault timeline is scaled by %.3f.",
                     workload.durationSeconds() / original.durationSeconds()));
         }
-        try (BenchRun run = new BenchRun(cluster, workload, new SecureRandom().nextLong(), coreCount, progress)) {
+        try (BenchRun run =
+                new BenchRun(cluster, workload, options.share(), new SecureRandom().nextLong(), coreCount, progress)) {
             return run.execute(notes);
         }
     }

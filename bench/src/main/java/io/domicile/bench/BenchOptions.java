@@ -8,9 +8,17 @@ import org.jspecify.annotations.Nullable;
  * @param workload the name of a built-in workload, or the path of a workload file
  * @param rate operations per second
  * @param durationSeconds the measured time; windows, ramps and the fault timeline scale in proportion
+ * @param share this generator's part of the customers and rates, which are those of the whole run
  */
 public record BenchOptions(
         String workload,
         @Nullable Integer customers,
         @Nullable Double rate,
-        @Nullable Double durationSeconds) {}
+        @Nullable Double durationSeconds,
+        GeneratorShare share) {
+    /** The options of a run with one generator. */
+    public BenchOptions(
+            String workload, @Nullable Integer customers, @Nullable Double rate, @Nullable Double durationSeconds) {
+        this(workload, customers, rate, durationSeconds, GeneratorShare.ALL);
+    }
+}

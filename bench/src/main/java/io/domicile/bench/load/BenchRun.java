@@ -1,16 +1,19 @@
 package io.domicile.bench.load;
 
 import io.domicile.bench.BenchCluster;
+import io.domicile.bench.GeneratorShare;
 import io.domicile.bench.LocalNode;
 import io.domicile.bench.ProgressListener;
 import io.domicile.bench.check.ContentGenerator;
 import io.domicile.bench.check.ViolationLog;
 import io.domicile.bench.report.BenchReport;
-import io.domicile.bench.report.LimitCheck;
+import io.domicile.bench.report.RunResult;
 import io.domicile.bench.report.StatisticsCollector;
 import io.domicile.bench.workload.Workload;
+import io.domicile.client.DomicileException;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -29,6 +32,7 @@ public final class BenchRun implements AutoCloseable {
 
     private final BenchCluster cluster;
     private final Workload workload;
+    private final GeneratorShare share;
     private final int coreCount;
     private final int workerCount;
     private final ProgressListener progress;
@@ -43,27 +47,37 @@ public final class BenchRun implements AutoCloseable {
      *
      * @throws IllegalArgumentException if the workload does not fit the cluster
      */
-    public BenchRun(BenchCluster cluster, Workload workload, long seed, int coreCount, ProgressListener progress) {
+    public BenchRun(
+            BenchCluster cluster,
+            Workload workload,
+            GeneratorShare share,
+            long seed,
+            int coreCount,
+            ProgressListener progress) {
         workload.requireJurisdictions(cluster.getTopology());
         workload.faults().forEach(fault -> FaultRunner.Target.resolve(cluster.getTopology(), fault.target()));
         if (!workload.faults().isEmpty() && !cluster.canInjectFaults()) {
             throw new IllegalArgumentException("workload " + workload.name()
-                    + " has faults, which need a local cluster; use a workload without faults, such as bank-steady");
+                    + " has faults, which need a local cluster and one generator, or --external-faults;"
+                    + " or use a workload without faults, such as bank-steady");
         }
-        if (workload.customers() > Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CUSTOMER) {
-            throw new IllegalArgumentException(
-                    "the model of " + workload.customers() + " customers does not fit a heap of "
-                            + (Runtime.getRuntime().maxMemory() >> 20) + " MiB; lower customers or raise -Xmx");
+        int customerCount = workload.customers() / share.count();
+        if (customerCount > Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CUSTOMER) {
+            throw new IllegalArgumentException("the model of " + customerCount + " customers does not fit a heap of "
+                    + (Runtime.getRuntime().maxMemory() >> 20) + " MiB; lower customers or raise -Xmx");
         }
         this.cluster = cluster;
         this.workload = workload;
+        this.share = share;
         this.coreCount = coreCount;
         this.progress = progress;
         workerCount = workload.concurrency() > 0
                 ? Math.clamp(
-                        Runtime.getRuntime().availableProcessors() / 4, 1, Math.max(1, workload.concurrency() / 64))
+                        Runtime.getRuntime().availableProcessors() / 4,
+                        1,
+                        Math.max(1, workload.concurrency() / share.count() / 64))
                 : Math.clamp(
-                        (long) Math.ceil(workload.rate() / RATE_PER_WORKER),
+                        (long) Math.ceil(workload.rate() / share.count() / RATE_PER_WORKER),
                         1,
                         Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4));
         random = new SplittableRandom(seed);
@@ -78,7 +92,15 @@ public final class BenchRun implements AutoCloseable {
                 cluster,
                 Math.ceilDiv(workerCount, WORKERS_PER_IO_THREAD),
                 workload.concurrency() > 0 ? Duration.ZERO : OPEN_LOOP_POLL_INTERVAL);
-        Population population = new Population(workload, contents, regions, random);
+        GeneratorGroup group = new GeneratorGroup(clients.getAppClient(0), share, progress);
+        group.joinRun(workload);
+        RunResult result = measureShare(group, initialNotes);
+        return RunResult.createReport(exchangeResults(group, result), workload.limits());
+    }
+
+    private RunResult measureShare(GeneratorGroup group, List<String> initialNotes)
+            throws IOException, InterruptedException {
+        Population population = new Population(workload, contents, regions, share);
         long loadStartNanos = System.nanoTime();
         CustomerSweep.visitCustomers(
                 population.getCustomers(),
@@ -90,10 +112,13 @@ public final class BenchRun implements AutoCloseable {
         // The assignments take long to compute, so the clock starts after them.
         List<Worker.Assignment> assignments = IntStream.range(0, workerCount)
                 .parallel()
-                .mapToObj(index -> Worker.Assignment.create(workload, population, index, workerCount))
+                .mapToObj(index -> Worker.Assignment.create(workload, population, index, workerCount, share.count()))
                 .toList();
         StatisticsCollector collector = new StatisticsCollector(workload, regions.getRegionNames());
-        RunClock clock = new RunClock(System.nanoTime() + RunClock.toNanos(workload.warmupSeconds()));
+        Instant origin = group.agreeOnStart().plusNanos(RunClock.toNanos(workload.warmupSeconds()));
+        RunClock clock = new RunClock(
+                System.nanoTime() + Duration.between(Instant.now(), origin).toNanos());
+        progress.reportProgress("the measurement starts at " + origin);
         RunContext context = new RunContext(workload, clock, regions, clients, violations);
         List<Worker> workers = assignments.stream()
                 .map(assignment -> new Worker(context, assignment, collector, random.split()))
@@ -107,26 +132,15 @@ public final class BenchRun implements AutoCloseable {
         BenchReport.ByteSearch byteSearch =
                 localNodes.isEmpty() ? null : verifier.searchFiles(cluster.getTopology(), contents, localNodes);
 
-        BenchReport.Traffic traffic = collector.summarize();
-        BenchReport.Faults faults = measurement.summarizeFaults();
-        List<String> failedLimits = LimitCheck.listFailedLimits(workload.limits(), traffic, faults);
         List<String> notes = new ArrayList<>(initialNotes);
         if (localNodes.isEmpty()) {
             notes.add("The nodes are remote, so their files were not searched and their CPU time was not measured.");
         }
-        if (traffic.generatorLag().p99Millis() > workload.limits().readP99Millis() / 2) {
-            notes.add("The generator sent requests late, so the latencies include its own delay. Give it more cores.");
+        if (localNodes.isEmpty() && !workload.faults().isEmpty()) {
+            notes.add("The faults were external: the benchmark assumed that each step happened at its time.");
         }
-        double serverCpuSeconds = measurement.getServerCpuSeconds();
-        return new BenchReport(
-                BenchReport.FORMAT_VERSION,
-                failedLimits.isEmpty() && violations.getTotalCount() == 0,
-                traffic.total().goodputPerSecond(),
-                violations.getTotalCount(),
-                violations.getCounts(),
-                violations.getExamples(),
-                failedLimits,
-                notes,
+        return new RunResult(
+                RunResult.FORMAT_VERSION,
                 new BenchReport.Settings(
                         workload.name(),
                         workload.customers(),
@@ -135,15 +149,30 @@ public final class BenchRun implements AutoCloseable {
                         workload.warmupSeconds(),
                         workload.durationSeconds(),
                         coreCount,
-                        workerCount),
+                        workerCount,
+                        share.count()),
+                notes,
+                violations.getCounts(),
+                violations.getExamples(),
                 loadSeconds,
-                serverCpuSeconds > 0 ? serverCpuSeconds : null,
-                serverCpuSeconds > 0 ? traffic.total().answerCount() / serverCpuSeconds : null,
+                measurement.getServerCpuSeconds(),
                 measurement.getGeneratorCpuSeconds(),
-                measurement.summarizePlacements(),
-                faults,
+                measurement.collectPlacementStatistics(),
+                measurement.summarizeFaults(),
                 byteSearch,
-                traffic);
+                collector.collectStatistics());
+    }
+
+    /** If the exchange fails, this generator's own report goes to the progress listener, so that it is not lost. */
+    private List<RunResult> exchangeResults(GeneratorGroup group, RunResult result)
+            throws IOException, InterruptedException {
+        try {
+            return group.exchangeResults(result);
+        } catch (IOException | DomicileException error) {
+            progress.reportProgress("report of generator " + share.index() + " alone:\n"
+                    + RunResult.createReport(List.of(result), workload.limits()).renderText());
+            throw new IOException("cannot merge the generators' results: " + error.getMessage(), error);
+        }
     }
 
     @Override

@@ -36,7 +36,7 @@ final class CustomerLoader {
         CustomerLoader loader =
                 new CustomerLoader(customer, clients.getAppClient(RequestRunner.getHomeRegion(customer)));
         try {
-            loader.createCustomer();
+            createCustomer(loader.client, customer.getId());
             loader.writeRecords();
         } catch (DomicileException error) {
             throw new IOException(
@@ -46,11 +46,12 @@ final class CustomerLoader {
         }
     }
 
-    private void createCustomer() throws InterruptedException {
+    /** Creates a customer at home in the region of {@code client}, unless it exists. */
+    static void createCustomer(DomicileClient client, String customerId) throws InterruptedException {
         try {
-            CustomerSweep.callWithRetries(() -> client.createCustomer(customer.getId(), client.getRegion()));
+            CustomerSweep.callWithRetries(() -> client.createCustomer(customerId, client.getRegion()));
         } catch (DomicileException error) {
-            // Ids are new in every run, so only an earlier attempt with an unknown outcome can have created it.
+            // Ids are new in every run, so it comes from an attempt with an unknown outcome or another generator.
             if (error.getCode() != ErrorCode.CUSTOMER_EXISTS) {
                 throw error;
             }

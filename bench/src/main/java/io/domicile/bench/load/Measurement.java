@@ -75,10 +75,10 @@ final class Measurement {
         faults.closeIntervals();
     }
 
-    BenchReport.Placements summarizePlacements() {
+    PlacementStatistics collectPlacementStatistics() {
         PlacementStatistics total = new PlacementStatistics();
         workers.forEach(worker -> total.addAll(worker.getPlacementStatistics()));
-        return total.summarize();
+        return total;
     }
 
     BenchReport.Faults summarizeFaults() {

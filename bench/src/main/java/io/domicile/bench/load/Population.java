@@ -1,5 +1,6 @@
 package io.domicile.bench.load;
 
+import io.domicile.bench.GeneratorShare;
 import io.domicile.bench.check.ContentGenerator;
 import io.domicile.bench.check.Customer;
 import io.domicile.bench.check.Residence;
@@ -8,6 +9,7 @@ import io.domicile.bench.workload.WeightedSampler;
 import io.domicile.bench.workload.Workload;
 import io.domicile.protocol.Topology;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,17 +17,26 @@ import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** The customers of a run. Within a cohort, the order of indexes is the order of popularity. */
+/**
+ * One generator's customers. A customer's popularity rank in its cohort determines a position in [0, 1), and the
+ * position determines both its first home and its generator. So the population is the same for any number of
+ * generators, and each generator serves few regions, as an application server does.
+ */
 final class Population {
-    private final List<Customer> customers = new ArrayList<>();
-    private final Map<String, IndexRange> cohortRanges = new HashMap<>();
+    /** 2^64 divided by the golden ratio. Its multiples spread any prefix of the ranks evenly over the positions. */
+    private static final long POSITION_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-    private record IndexRange(int first, int end) {}
+    private final List<Customer> customers = new ArrayList<>();
+    private final Map<String, CohortShare> cohortShares = new HashMap<>();
+
+    /** The customers from index {@code firstIndex} on have {@code ranks}, which are from 1 to {@code cohortSize}. */
+    @SuppressWarnings("ArrayRecordComponent") // It has millions of elements, and the record is never compared.
+    private record CohortShare(int firstIndex, int[] ranks, int cohortSize) {}
 
     /**
      * One worker's customers of one cohort.
      *
-     * @param share the part of the cohort's traffic that goes to these customers
+     * @param share the part of the cohort's traffic, of all generators, that goes to these customers
      */
     record Slice(List<Customer> customers, WeightedSampler sampler, double share) {
         Customer sampleCustomer(RandomGenerator random) {
@@ -33,21 +44,22 @@ final class Population {
         }
     }
 
-    Population(Workload workload, ContentGenerator contents, RegionMap regions, RandomGenerator random) {
+    Population(Workload workload, ContentGenerator contents, RegionMap regions, GeneratorShare share) {
         int[] cohortSizes = workload.computeCohortSizes();
         for (int cohortIndex = 0; cohortIndex < cohortSizes.length; cohortIndex++) {
             Cohort cohort = workload.cohorts().get(cohortIndex);
-            var issuers = List.copyOf(cohort.jurisdictions().entrySet());
-            WeightedSampler issuerSampler = WeightedSampler.create(issuers, Map.Entry::getValue);
-            IndexRange range = new IndexRange(customers.size(), customers.size() + cohortSizes[cohortIndex]);
-            cohortRanges.put(cohort.name(), range);
-            for (int index = range.first(); index < range.end(); index++) {
-                String issuer = issuers.get(issuerSampler.sampleIndex(random.nextDouble()))
-                        .getKey();
-                int home = Objects.requireNonNullElseGet(cohort.home(), () -> random.nextInt(Topology.REGION_COUNT));
-                Residence residence =
-                        new Residence(regions.getJurisdictionNames().indexOf(issuer), home);
-                customers.add(new Customer(contents, index, cohort, issuer, residence));
+            int[] ranks = IntStream.rangeClosed(1, cohortSizes[cohortIndex])
+                    .filter(rank -> share.containsPosition(computePosition(rank)))
+                    .toArray();
+            cohortShares.put(cohort.name(), new CohortShare(customers.size(), ranks, cohortSizes[cohortIndex]));
+            List<String> issuers = regions.getJurisdictionNames();
+            double[] weights = issuers.stream()
+                    .mapToDouble(name -> cohort.jurisdictions().getOrDefault(name, 0.0))
+                    .toArray();
+            for (int rank : ranks) {
+                Residence residence = selectResidence(weights, computePosition(rank), cohort);
+                customers.add(new Customer(
+                        contents, customers.size(), cohort, issuers.get(residence.getJurisdiction()), residence));
             }
         }
     }
@@ -58,16 +70,31 @@ final class Population {
 
     /** Returns the customers of a cohort that one worker owns, weighted by a Zipf law over the whole cohort. */
     Slice createSlice(String cohort, double zipf, int workerIndex, int workerCount) {
-        IndexRange range = Objects.requireNonNull(cohortRanges.get(cohort));
-        List<Customer> owned = IntStream.range(range.first(), range.end())
+        CohortShare share = Objects.requireNonNull(cohortShares.get(cohort));
+        List<Customer> owned = IntStream.range(share.firstIndex(), share.firstIndex() + share.ranks().length)
                 .filter(index -> index % workerCount == workerIndex)
                 .mapToObj(customers::get)
                 .toList();
-        WeightedSampler sampler =
-                WeightedSampler.create(owned, customer -> Math.pow(customer.getIndex() - range.first() + 1, -zipf));
-        double cohortWeight = IntStream.rangeClosed(1, range.end() - range.first())
+        WeightedSampler sampler = WeightedSampler.create(
+                owned, customer -> Math.pow(share.ranks()[customer.getIndex() - share.firstIndex()], -zipf));
+        double cohortWeight = IntStream.rangeClosed(1, share.cohortSize())
                 .mapToDouble(rank -> Math.pow(rank, -zipf))
                 .sum();
         return new Slice(owned, sampler, sampler.getTotalWeight() / cohortWeight);
+    }
+
+    private static double computePosition(int rank) {
+        return ((rank * POSITION_MULTIPLIER) >>> 32) * 0x1p-32;
+    }
+
+    /** The jurisdictions divide [0, 1) by their {@code weights}, and the regions divide each part equally. */
+    private static Residence selectResidence(double[] weights, double position, Cohort cohort) {
+        double offset = position * Arrays.stream(weights).sum();
+        int jurisdiction = 0;
+        while (offset >= weights[jurisdiction]) {
+            offset -= weights[jurisdiction++];
+        }
+        int home = (int) (offset / weights[jurisdiction] * Topology.REGION_COUNT);
+        return new Residence(jurisdiction, Objects.requireNonNullElse(cohort.home(), home));
     }
 }

@@ -41,9 +41,10 @@ final class Worker implements Runnable {
     private volatile int unfinishedChangeCount;
     private volatile boolean isStopped;
 
-    /** One worker's customers: a slice per stream, then the slice for placement changes if the workload has any. */
-    record Assignment(List<Population.Slice> slices, int workerCount) {
-        static Assignment create(Workload workload, Population population, int workerIndex, int workerCount) {
+    /** One worker's customers: a slice per stream, then the slice for placement changes if the workload has any. {@code totalWorkerCount} covers all generators. */
+    record Assignment(List<Population.Slice> slices, int totalWorkerCount) {
+        static Assignment create(
+                Workload workload, Population population, int workerIndex, int workerCount, int generatorCount) {
             List<Population.Slice> slices = new ArrayList<>();
             for (RequestStream stream : workload.streams()) {
                 slices.add(population.createSlice(stream.cohort(), stream.zipf(), workerIndex, workerCount));
@@ -52,7 +53,7 @@ final class Worker implements Runnable {
             if (placement != null) {
                 slices.add(population.createSlice(placement.cohort(), 0, workerIndex, workerCount));
             }
-            return new Assignment(slices, workerCount);
+            return new Assignment(slices, workerCount * generatorCount);
         }
     }
 
@@ -68,7 +69,7 @@ final class Worker implements Runnable {
         // One second of all traffic covers an outage of 2.5 s in a jurisdiction with 40% of the customers.
         int outstandingLimit = workload.concurrency() > 0
                 ? Integer.MAX_VALUE
-                : Math.max(MIN_OUTSTANDING_LIMIT, (int) (workload.rate() / assignment.workerCount()));
+                : Math.max(MIN_OUTSTANDING_LIMIT, (int) (workload.rate() / assignment.totalWorkerCount()));
         runner = new RequestRunner(context, tasks, recorder, outstandingLimit);
         placements = new PlacementDriver(context, tasks, runner, random);
         IntStream.range(0, workload.streams().size())

@@ -33,7 +33,7 @@ public record BenchReport(
         Traffic traffic) {
     public static final int FORMAT_VERSION = 1;
 
-    /** The size of the run, after overrides and scaling. */
+    /** The size of the whole run, after overrides and scaling. {@code workerCount} is per generator. */
     public record Settings(
             String workload,
             int customers,
@@ -42,7 +42,8 @@ public record BenchReport(
             double warmupSeconds,
             double durationSeconds,
             int coreCount,
-            int workerCount) {}
+            int workerCount,
+            int generatorCount) {}
 
     /** Percentiles of durations. All are 0 if {@code count} is 0. */
     public record Percentiles(long count, double p50Millis, double p99Millis, double p999Millis, double maxMillis) {}

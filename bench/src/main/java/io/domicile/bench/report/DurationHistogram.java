@@ -1,5 +1,10 @@
 package io.domicile.bench.report;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
 /** Durations with a precision of 1 µs or 1%, whichever is coarser. Negative durations count as 0. */
@@ -7,6 +12,20 @@ final class DurationHistogram {
     private static final int SIGNIFICANT_DIGITS = 2;
 
     private final Histogram micros = new Histogram(SIGNIFICANT_DIGITS);
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static DurationHistogram decodeHistogram(byte[] bytes) throws DataFormatException {
+        DurationHistogram histogram = new DurationHistogram();
+        histogram.micros.add(Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(bytes), 0));
+        return histogram;
+    }
+
+    @JsonValue
+    byte[] encodeHistogram() {
+        ByteBuffer buffer = ByteBuffer.allocate(micros.getNeededByteBufferCapacity());
+        int length = micros.encodeIntoCompressedByteBuffer(buffer);
+        return Arrays.copyOf(buffer.array(), length);
+    }
 
     void recordNanos(long nanos) {
         micros.recordValue(Math.max(0, nanos / 1000));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.domicile.bench.GeneratorShare;
 import io.domicile.bench.check.ContentGenerator;
 import io.domicile.bench.report.BenchReport;
 import io.domicile.bench.workload.Workload;
@@ -14,6 +15,7 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ShardStatus;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -75,7 +77,7 @@ class LoadModelTest {
     @Test
     void slicesPartitionCohortAndItsTraffic() throws IOException {
         Workload workload = WorkloadReader.readWorkload("bank").applyOverrides(32, 1010, null, null);
-        Population population = new Population(workload, new ContentGenerator(1), regions, new SplittableRandom(1));
+        Population population = new Population(workload, new ContentGenerator(1), regions, GeneratorShare.ALL);
         List<Population.Slice> slices = IntStream.range(0, 3)
                 .mapToObj(worker -> population.createSlice("retail", 0.7, worker, 3))
                 .toList();
@@ -84,6 +86,32 @@ class LoadModelTest {
                 .doesNotHaveDuplicates();
         assertThat(slices.stream().mapToDouble(Population.Slice::share).sum()).isCloseTo(1, withinPercentage(0.001));
         assertThat(slices.get(0).share()).isGreaterThan(slices.get(2).share());
+    }
+
+    @Test
+    void generatorsPartitionPopulationByRegion() throws IOException {
+        Workload workload = WorkloadReader.readWorkload("bank").applyOverrides(32, 9010, null, null);
+        List<Integer> mergedHomes = new ArrayList<>();
+        double retailShare = 0;
+        double merchantShare = 0;
+        for (int index = 0; index < 16; index++) {
+            Population population = new Population(
+                    workload, new ContentGenerator(index), regions, new GeneratorShare("test", index, 16));
+            List<Integer> homes = listHomeRegions(population);
+            assertThat(homes.size()).isCloseTo(9010 / 16, withinPercentage(2));
+            assertThat(Set.copyOf(homes)).hasSizeLessThanOrEqualTo(2);
+            mergedHomes.addAll(homes);
+            retailShare += population.createSlice("retail", 0.7, 0, 1).share();
+            merchantShare += population.createSlice("merchants", 0, 0, 1).share();
+        }
+        assertThat(retailShare).isCloseTo(1, withinPercentage(0.001));
+        assertThat(merchantShare).isCloseTo(1, withinPercentage(0.001));
+        List<Integer> allHomes =
+                listHomeRegions(new Population(workload, new ContentGenerator(1), regions, GeneratorShare.ALL));
+        assertThat(mergedHomes.stream().sorted().toList())
+                .isEqualTo(allHomes.stream().sorted().toList());
+        assertThat(IntStream.range(0, 9).map(region -> Math.round(Collections.frequency(allHomes, region) / 50f) * 50))
+                .containsExactly(1200, 1200, 1200, 1050, 1050, 1050, 750, 750, 750);
     }
 
     @Test
@@ -104,6 +132,12 @@ class LoadModelTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> FaultRunner.Target.resolve(TOPOLOGY, "us-4"))
                 .withMessageContaining("us-4");
+    }
+
+    private static List<Integer> listHomeRegions(Population population) {
+        return population.getCustomers().stream()
+                .map(RequestRunner::getHomeRegion)
+                .toList();
     }
 
     private static List<ShardReport> createReports(long electionCount) {

@@ -87,7 +87,7 @@ class ReportTest {
 
     private BenchReport.Traffic summarizeTraffic() {
         recorder.publishWindow();
-        return collector.summarize();
+        return collector.collectStatistics().summarize();
     }
 
     private List<String> listFailedLimits(BenchReport.Faults faults) {

@@ -2,6 +2,7 @@ package io.domicile.cli.bench;
 
 import io.domicile.bench.Bench;
 import io.domicile.bench.BenchOptions;
+import io.domicile.bench.GeneratorShare;
 import io.domicile.bench.report.BenchReport;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -55,13 +57,47 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--duration", paramLabel = "SECONDS", description = "Overrides its duration.")
     private @Nullable Double durationSeconds;
 
+    @Option(
+            names = "--external-faults",
+            description = "For remote nodes: you apply the workload's faults at their times.")
+    private boolean hasExternalFaults;
+
+    @ArgGroup(exclusive = false, heading = "Several generators; give all three options:%n")
+    private @Nullable GeneratorOptions generator;
+
+    private static final class GeneratorOptions {
+        @Option(
+                names = "--run-name",
+                required = true,
+                paramLabel = "NAME",
+                description = "A new name, equal in all generators.")
+        private String runName;
+
+        @Option(
+                names = "--generator-count",
+                required = true,
+                paramLabel = "N",
+                description = "The number of generators that share the customers and rates.")
+        private int count;
+
+        @Option(
+                names = "--generator-index",
+                required = true,
+                paramLabel = "I",
+                description = "This generator's index, from 0 to N - 1.")
+        private int index;
+    }
+
     public BenchCommand(Console console) {
         this.console = console;
     }
 
     @Override
     public Integer call() throws Exception {
-        BenchOptions options = new BenchOptions(workload, customerCount, rate, durationSeconds);
+        GeneratorShare share = generator == null
+                ? GeneratorShare.ALL
+                : new GeneratorShare(generator.runName, generator.index, generator.count);
+        BenchOptions options = new BenchOptions(workload, customerCount, rate, durationSeconds, share);
         BenchReport report = ShutdownGuard.callInterruptibly(() -> runWorkload(options));
         console.printResult(report, report::renderText);
         if (!report.passed()) {
@@ -76,18 +112,26 @@ public final class BenchCommand implements Callable<Integer> {
     private BenchReport runWorkload(BenchOptions options) throws IOException, InterruptedException {
         if (ClusterDirectory.exists(root) && !LocalCluster.exists(root)) {
             return Bench.run(
-                    new DirectoryBenchCluster(ClusterDirectory.open(root), null), options, console::printProgress);
+                    new DirectoryBenchCluster(ClusterDirectory.open(root), null, hasExternalFaults),
+                    options,
+                    console::printProgress);
         }
+        CommandException.requireArgument(!hasExternalFaults, "--external-faults needs the directory of remote nodes");
+        boolean isSingle = options.share().count() == 1;
+        CommandException.requireArgument(
+                isSingle || LocalCluster.exists(root), "several generators need a running cluster");
         LocalCluster local = LocalCluster.exists(root)
                 ? LocalCluster.open(root, console::printProgress)
                 : LocalCluster.create(root, LocalOptions.createOnFreePorts(1, true), console::printProgress);
         boolean wasStopped = local.getStatus().nodes().stream().allMatch(node -> node.pid() == null);
+        CommandException.requireArgument(isSingle || !wasStopped, "several generators need a running cluster");
         try {
             if (wasStopped) {
                 console.printProgress("starting the local cluster for this run");
                 local.start();
             }
-            return Bench.run(new DirectoryBenchCluster(local.getDirectory(), local), options, console::printProgress);
+            return Bench.run(
+                    new DirectoryBenchCluster(local.getDirectory(), local, isSingle), options, console::printProgress);
         } finally {
             if (wasStopped) {
                 // A pending interrupt would cut the shutdown short.

@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  * The load generator's view of a cluster directory.
  *
  * @param local null if the nodes run on other machines, where their processes and files are out of reach
+ * @param canInjectFaults whether the workload may have faults; without {@code local}, the operator applies them
  */
 public record DirectoryBenchCluster(
-        ClusterDirectory directory, @Nullable LocalCluster local) implements BenchCluster {
+        ClusterDirectory directory, @Nullable LocalCluster local, boolean canInjectFaults) implements BenchCluster {
     @Override
     public Topology getTopology() {
         return (local == null ? directory : local.getDirectory()).topology();
@@ -39,14 +40,9 @@ public record DirectoryBenchCluster(
     }
 
     @Override
-    public boolean canInjectFaults() {
-        return local != null;
-    }
-
-    @Override
     public void injectFault(FaultAction action, String target) throws IOException {
         if (local == null) {
-            throw new IllegalStateException("faults can be injected only into a local cluster");
+            return;
         }
         switch (action) {
             case PAUSE -> local.pause(target);

@@ -80,7 +80,7 @@ final class DemoScenario {
         int customerCount = CUSTOMERS_PER_CPU * cpuCount;
         progress.accept("2/6 Running bank traffic for " + customerCount + " customers, checking every answer");
         BenchReport report = Bench.run(
-                new DirectoryBenchCluster(cluster.getDirectory(), cluster),
+                new DirectoryBenchCluster(cluster.getDirectory(), cluster, false),
                 new BenchOptions("bank-steady", customerCount, RATE_PER_CPU * cpuCount, TRAFFIC_SECONDS),
                 this::reportDetail);
         addCheck(

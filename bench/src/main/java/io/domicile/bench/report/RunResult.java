@@ -1,0 +1,140 @@
+package io.domicile.bench.report;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.domicile.bench.workload.RunLimits;
+import io.domicile.protocol.Json;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one generator measured. It holds histograms instead of percentiles, so the results of several generators merge
+ * into the report that a single generator would have computed from all their requests.
+ *
+ * @param serverCpuSeconds 0 if the nodes are remote
+ * @param byteSearch null if the nodes are remote
+ */
+public record RunResult(
+        int formatVersion,
+        BenchReport.Settings settings,
+        List<String> notes,
+        Map<String, Long> violationCounts,
+        List<String> violationExamples,
+        double loadSeconds,
+        double serverCpuSeconds,
+        double generatorCpuSeconds,
+        PlacementStatistics placements,
+        BenchReport.Faults faults,
+        BenchReport.@Nullable ByteSearch byteSearch,
+        TrafficStatistics traffic) {
+    public static final int FORMAT_VERSION = 1;
+
+    private static final ObjectMapper MAPPER =
+            Json.createMapper().setVisibility(PropertyAccessor.FIELD, Visibility.ANY);
+
+    public RunResult {
+        if (formatVersion != FORMAT_VERSION) {
+            throw new IllegalArgumentException("format_version must be " + FORMAT_VERSION + ", not " + formatVersion);
+        }
+    }
+
+    public static RunResult decodeResult(byte[] json) throws IOException {
+        return MAPPER.readValue(json, RunResult.class);
+    }
+
+    public byte[] encodeResult() throws IOException {
+        return MAPPER.writeValueAsBytes(this);
+    }
+
+    /** Merges the results of a run's generators, which are in the order of their indexes, and judges the run. */
+    public static BenchReport createReport(List<RunResult> results, RunLimits limits) {
+        BenchReport.Traffic traffic = TrafficStatistics.mergeStatistics(
+                        results.stream().map(RunResult::traffic).toList())
+                .summarize();
+        BenchReport.Faults faults =
+                mergeFaults(results.stream().map(RunResult::faults).toList());
+        PlacementStatistics placements = new PlacementStatistics();
+        Map<String, Long> violationCounts = new TreeMap<>();
+        List<String> violationExamples = new ArrayList<>();
+        for (int index = 0; index < results.size(); index++) {
+            RunResult result = results.get(index);
+            placements.addAll(result.placements);
+            result.violationCounts.forEach((kind, count) -> violationCounts.merge(kind, count, Long::sum));
+            String prefix = results.size() == 1 ? "" : "generator " + index + ": ";
+            result.violationExamples.forEach(example -> violationExamples.add(prefix + example));
+        }
+        long violationCount =
+                violationCounts.values().stream().mapToLong(Long::longValue).sum();
+        List<String> failedLimits = LimitCheck.listFailedLimits(limits, traffic, faults);
+        List<String> notes = new ArrayList<>(results.stream()
+                .flatMap(result -> result.notes.stream())
+                .distinct()
+                .toList());
+        if (traffic.generatorLag().p99Millis() > limits.readP99Millis() / 2) {
+            notes.add("The generator sent requests late, so the latencies include its own delay. Give it more cores.");
+        }
+        // Generators on the machine of a local cluster all measure the same processes.
+        double serverCpuSeconds =
+                results.stream().mapToDouble(RunResult::serverCpuSeconds).max().orElseThrow();
+        return new BenchReport(
+                BenchReport.FORMAT_VERSION,
+                failedLimits.isEmpty() && violationCount == 0,
+                traffic.total().goodputPerSecond(),
+                violationCount,
+                violationCounts,
+                violationExamples,
+                failedLimits,
+                notes,
+                results.getFirst().settings,
+                results.stream().mapToDouble(RunResult::loadSeconds).max().orElseThrow(),
+                serverCpuSeconds > 0 ? serverCpuSeconds : null,
+                serverCpuSeconds > 0 ? traffic.total().answerCount() / serverCpuSeconds : null,
+                results.stream().mapToDouble(RunResult::generatorCpuSeconds).sum(),
+                placements.summarize(),
+                faults,
+                mergeByteSearches(results),
+                traffic);
+    }
+
+    /** Every generator observes the whole cluster, so this takes the worst observation instead of a sum. */
+    private static BenchReport.Faults mergeFaults(List<BenchReport.Faults> observations) {
+        BenchReport.Faults slowest = observations.stream()
+                .max(Comparator.comparingDouble(faults -> faults.catchUps().stream()
+                        .mapToDouble(BenchReport.CatchUp::seconds)
+                        .max()
+                        .orElse(0)))
+                .orElseThrow();
+        BenchReport.Elections elections = new BenchReport.Elections(
+                findMaximum(observations, BenchReport.Elections::electionCount),
+                findMaximum(observations, BenchReport.Elections::handoverCount),
+                (int) findMaximum(observations, BenchReport.Elections::unreachableShardCount));
+        return new BenchReport.Faults(slowest.steps(), slowest.catchUps(), elections);
+    }
+
+    private static long findMaximum(
+            List<BenchReport.Faults> observations, ToLongFunction<BenchReport.Elections> counter) {
+        return observations.stream()
+                .map(BenchReport.Faults::withoutFault)
+                .mapToLong(counter)
+                .max()
+                .orElseThrow();
+    }
+
+    /** Each generator searches the same files for its own customers. */
+    private static BenchReport.@Nullable ByteSearch mergeByteSearches(List<RunResult> results) {
+        return results.stream()
+                .map(RunResult::byteSearch)
+                .filter(Objects::nonNull)
+                .reduce((first, next) -> new BenchReport.ByteSearch(
+                        first.nodeCount(), first.byteCount(), first.residentsFound() + next.residentsFound()))
+                .orElse(null);
+    }
+}
