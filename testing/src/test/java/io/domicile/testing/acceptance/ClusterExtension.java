@@ -82,6 +82,10 @@ final class ClusterExtension implements BeforeAllCallback, BeforeEachCallback, A
         return CommandResult.runDomicile(command.toArray(String[]::new)).requireSuccess();
     }
 
+    Path getDirectory() {
+        return directory;
+    }
+
     JsonNode readStatus() throws IOException {
         return MAPPER.readTree(runLocal("status").stdout());
     }
