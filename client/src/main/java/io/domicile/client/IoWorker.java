@@ -1,5 +1,6 @@
 package io.domicile.client;
 
+import com.google.protobuf.ByteString;
 import io.domicile.client.internal.Call;
 import io.domicile.client.internal.ClientCore;
 import io.domicile.client.internal.ClientNetwork;
@@ -7,32 +8,33 @@ import io.domicile.client.internal.ClientSettings;
 import io.domicile.client.internal.ShardAddress;
 import io.domicile.client.internal.SharedTopology;
 import io.domicile.protocol.Clock;
+import io.domicile.protocol.Messages;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.protocol.wire.FailureCode;
-import io.domicile.protocol.wire.RequestFrame;
-import io.domicile.protocol.wire.ResponseFrame;
+import io.domicile.protocol.wire.Response;
+import io.domicile.transport.Batches;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
 import io.domicile.transport.Connector;
-import io.domicile.transport.Frames;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jctools.queues.atomic.MpscChunkedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,14 +54,16 @@ final class IoWorker implements ClientNetwork {
 
     private static final long BATCH_INTERVAL_MICROS = 250;
 
+    /** The largest capacity that the queue supports. */
+    private static final int MAX_INBOX_SIZE = 1 << 29;
+
     private final EventLoop loop;
     private final SharedTopology topology;
     private final Connector connector;
-    private final int maxInboxSize;
+
     private final ClientCore core;
     private final Future<?> ticker;
-    private final Queue<Call> inbox = new ConcurrentLinkedQueue<>();
-    private final AtomicInteger inboxSize = new AtomicInteger();
+    private final Queue<Call> inbox;
 
     /** While it is set, {@link #flushBatch} will run, so new calls and responses need not wake the loop. */
     private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
@@ -76,7 +80,9 @@ final class IoWorker implements ClientNetwork {
         this.loop = loop;
         this.topology = topology;
         this.connector = connector;
-        this.maxInboxSize = settings.maxOutstandingRequests();
+        this.inbox = new MpscChunkedAtomicArrayQueue<>(
+                MAX_CALLS_PER_TASK,
+                Math.max(2 * MAX_CALLS_PER_TASK, Math.min(MAX_INBOX_SIZE, settings.maxOutstandingRequests())));
         SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
         this.core = new ClientCore(topology, region, settings, Clock.SYSTEM, random, this);
         this.ticker = loop.scheduleWithFixedDelay(this::tick, 0, ClientCore.TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -88,14 +94,13 @@ final class IoWorker implements ClientNetwork {
 
     /** Starts {@code call}. Any thread may call this. */
     void submitCall(Call call) {
-        if (inboxSize.get() >= maxInboxSize) {
+        if (!inbox.offer(call)) {
             call.reject(Requests.createFailure(
                     FailureCode.FAILURE_CODE_OVERLOADED,
-                    "the client's I/O thread has " + maxInboxSize + " requests to start"));
+                    "the client's I/O thread has " + inbox.size() + " requests to start"));
             return;
         }
-        inboxSize.incrementAndGet();
-        inbox.add(call);
+
         scheduleFlush();
     }
 
@@ -145,7 +150,7 @@ final class IoWorker implements ClientNetwork {
     }
 
     @Override
-    public void sendFrame(ShardAddress address, RequestFrame frame) {
+    public void sendFrame(ShardAddress address, ByteString frame) {
         Connection connection = connections.get(address);
         if (connection != null) {
             connection.send(frame);
@@ -192,8 +197,8 @@ final class IoWorker implements ClientNetwork {
         }
     }
 
-    /** Passes at most {@code maxCount} calls from the inbox to {@code consumer}, and returns their number. */
-    private int takeCalls(int maxCount, Consumer<Call> consumer) {
+    /** Passes at most {@code maxCount} calls from the inbox to {@code consumer}, and returns their number. The inbox allows one consumer at a time, and after the loop has shut down every submitter is one. */
+    private synchronized int takeCalls(int maxCount, Consumer<Call> consumer) {
         int count = 0;
         for (; count < maxCount; count++) {
             Call call = inbox.poll();
@@ -202,7 +207,7 @@ final class IoWorker implements ClientNetwork {
             }
             consumer.accept(call);
         }
-        inboxSize.addAndGet(-count);
+
         return count;
     }
 
@@ -244,7 +249,12 @@ final class IoWorker implements ClientNetwork {
         @Override
         public void receiveFrame(ByteBuf frame) throws IOException {
             if (isCurrent()) {
-                core.receiveFrame(address, Frames.parseMessage(ResponseFrame.parser(), frame));
+                List<byte[]> messages = Batches.splitFrame(frame);
+                List<Response> responses = new ArrayList<>(messages.size());
+                for (byte[] message : messages) {
+                    responses.add(Messages.parseShared(Response.parser(), message));
+                }
+                core.receiveFrame(address, responses);
             }
         }
 

@@ -93,7 +93,7 @@ public final class Connection {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports failures to exceptionCaught.
-    private void writeFrame(ByteBuf frame) {
+    void writeFrame(ByteBuf frame) {
         channel.write(frame, channel.voidPromise());
     }
 

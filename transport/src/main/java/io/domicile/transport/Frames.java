@@ -15,7 +15,7 @@ import java.io.UncheckedIOException;
 
 /** The framing of every connection: a 32-bit big-endian length, then at most {@link Limits#MAX_FRAME_BYTES}. */
 public final class Frames {
-    private static final int HEADER_BYTES = Integer.BYTES;
+    static final int HEADER_BYTES = Integer.BYTES;
 
     private Frames() {}
 
@@ -38,7 +38,7 @@ public final class Frames {
         int size = message.getSerializedSize();
         ByteBuf frame = allocateFrame(allocator, size);
         try {
-            CodedOutputStream output = CodedOutputStream.newInstance(frame.nioBuffer(HEADER_BYTES, size));
+            CodedOutputStream output = createOutput(frame);
             message.writeTo(output);
             output.flush();
         } catch (IOException e) {
@@ -54,11 +54,20 @@ public final class Frames {
         return frame;
     }
 
-    private static ByteBuf allocateFrame(ByteBufAllocator allocator, int size) {
+    /** Returns a writer of the payload of {@code frame}. */
+    static CodedOutputStream createOutput(ByteBuf frame) {
+        return CodedOutputStream.newInstance(frame.nioBuffer(HEADER_BYTES, frame.writerIndex() - HEADER_BYTES));
+    }
+
+    static ByteBuf setLength(ByteBuf frame, int size) {
+        return frame.setInt(0, size).writerIndex(HEADER_BYTES + size);
+    }
+
+    static ByteBuf allocateFrame(ByteBufAllocator allocator, int size) {
         if (size > Limits.MAX_FRAME_BYTES) {
             throw new IllegalArgumentException(
                     "a frame has " + size + " bytes; the limit is " + Limits.MAX_FRAME_BYTES);
         }
-        return allocator.directBuffer(HEADER_BYTES + size).writeInt(size).writerIndex(HEADER_BYTES + size);
+        return setLength(allocator.directBuffer(HEADER_BYTES + size), size);
     }
 }

@@ -1,9 +1,13 @@
 package io.domicile.client.internal;
 
+import com.google.protobuf.CodedOutputStream;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +24,18 @@ public abstract class Call {
 
     private static final int MAX_RECORDED_REDIRECTS = 16;
 
-    final Request request;
+    private static final byte[] NO_BYTES = {};
+
+    // The request is validated and encoded on the caller's thread, so the core reads one array, not an object graph.
+    final long digestHigh;
+    final long digestLow;
+    final String issuer;
+    final Request.CommandCase command;
+    final boolean isQuorumRead;
+    final boolean isWrite;
+    final boolean needsResidence;
+    final @Nullable Failure validationFailure;
+    private final byte[] encodedRequest;
 
     /** The shard that an operator request addresses; null for a customer request. */
     final @Nullable ShardAddress target;
@@ -28,7 +43,6 @@ public abstract class Call {
     // Set on admission.
     long startNanos;
     int partition;
-    boolean needsResidence;
 
     @Nullable
     RequestId requestId;
@@ -71,6 +85,7 @@ public abstract class Call {
 
     // Outcome state.
     boolean isInFlight;
+    long callId;
     long sentNanos;
     boolean hasUnknownOutcome;
 
@@ -89,7 +104,15 @@ public abstract class Call {
 
     /** Creates a call for one shard, or for a customer if {@code target} is null. */
     protected Call(Request request, @Nullable ShardAddress target) {
-        this.request = request;
+        digestHigh = request.getDigestHigh();
+        digestLow = request.getDigestLow();
+        issuer = request.getIssuer();
+        command = request.getCommandCase();
+        isQuorumRead = request.getQuorumRead();
+        isWrite = Requests.isWrite(request);
+        needsResidence = Requests.needsResidence(request);
+        validationFailure = Requests.validate(request);
+        encodedRequest = validationFailure == null ? request.toByteArray() : NO_BYTES;
         this.target = target;
     }
 
@@ -125,8 +148,19 @@ public abstract class Call {
         return isDone;
     }
 
+    final Digest getDigest() {
+        return new Digest(digestHigh, digestLow);
+    }
+
+    final int getRequestBytes() {
+        return encodedRequest.length;
+    }
+
     final boolean canChangeState() {
-        return requestId != null || request.hasAbortMove() || request.hasRetireDisk() || request.hasForceRebuild();
+        return switch (command) {
+            case ABORT_MOVE, RETIRE_DISK, FORCE_REBUILD -> true;
+            default -> requestId != null;
+        };
     }
 
     final void extendResidence(long expiryNanos) {
@@ -146,22 +180,51 @@ public abstract class Call {
         hasUnknownOutcome |= canChangeState();
     }
 
-    final Request startAttempt(long callId, long nowNanos) {
+    final void startAttempt(long newCallId, long nowNanos) {
+        callId = newCallId;
         isInFlight = true;
         sentNanos = nowNanos;
         attemptCount++;
-        Request.Builder attempt = request.toBuilder()
-                .setCallId(callId)
-                .setMinSequence(minSequence)
-                .setRelay(isRelayed)
-                .setAfterUnknownOutcome(hasUnknownOutcome);
+    }
+
+    /** Returns the size of the output of {@link #writeAttempt}. */
+    final int computeAttemptBytes() {
+        int size = encodedRequest.length + CodedOutputStream.computeUInt64Size(Request.CALL_ID_FIELD_NUMBER, callId);
+        size += minSequence == 0
+                ? 0
+                : CodedOutputStream.computeUInt64Size(Request.MIN_SEQUENCE_FIELD_NUMBER, minSequence);
+        size += isRelayed ? CodedOutputStream.computeBoolSize(Request.RELAY_FIELD_NUMBER, true) : 0;
+        size += hasUnknownOutcome
+                ? CodedOutputStream.computeBoolSize(Request.AFTER_UNKNOWN_OUTCOME_FIELD_NUMBER, true)
+                : 0;
+        size += requestId == null
+                ? 0
+                : CodedOutputStream.computeMessageSize(Request.REQUEST_ID_FIELD_NUMBER, requestId);
+        size += clientRegion == NONE
+                ? 0
+                : CodedOutputStream.computeUInt32Size(Request.CLIENT_REGION_FIELD_NUMBER, clientRegion);
+        return size;
+    }
+
+    /** Writes the current attempt as a {@link Request}: the caller's fields, then those that the core sets. */
+    final void writeAttempt(CodedOutputStream output) throws IOException {
+        output.writeRawBytes(encodedRequest);
+        output.writeUInt64(Request.CALL_ID_FIELD_NUMBER, callId);
+        if (minSequence != 0) {
+            output.writeUInt64(Request.MIN_SEQUENCE_FIELD_NUMBER, minSequence);
+        }
+        if (isRelayed) {
+            output.writeBool(Request.RELAY_FIELD_NUMBER, true);
+        }
+        if (hasUnknownOutcome) {
+            output.writeBool(Request.AFTER_UNKNOWN_OUTCOME_FIELD_NUMBER, true);
+        }
         if (requestId != null) {
-            attempt.setRequestId(requestId);
+            output.writeMessage(Request.REQUEST_ID_FIELD_NUMBER, requestId);
         }
         if (clientRegion != NONE) {
-            attempt.setClientRegion(clientRegion);
+            output.writeUInt32(Request.CLIENT_REGION_FIELD_NUMBER, clientRegion);
         }
-        return attempt.build();
     }
 
     final boolean hasTried(Link link) {

@@ -32,7 +32,7 @@ final class CallTable {
 
     /** Adds {@code call}, or rejects it as overloaded and returns false. */
     boolean admitCall(Call call) {
-        int size = call.request.getSerializedSize();
+        int size = call.getRequestBytes();
         if (callCount >= settings.maxOutstandingRequests() || byteCount + size > settings.maxOutstandingBytes()) {
             call.reject(Requests.createFailure(
                     FailureCode.FAILURE_CODE_OVERLOADED,
@@ -55,7 +55,7 @@ final class CallTable {
     void completeCall(Call call, Response response) {
         call.isDone = true;
         callCount--;
-        byteCount -= call.request.getSerializedSize();
+        byteCount -= call.getRequestBytes();
         if (call.older == null) {
             oldest = call.newer;
         } else {

@@ -8,7 +8,6 @@ import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
-import io.domicile.protocol.wire.ResponseFrame;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -30,11 +29,15 @@ public final class ClientCore {
     /** A longer interval between ticks means that this thread did not run. */
     private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(5 * TICK_MILLIS);
 
+    /** The number of calls whose cache misses overlap. */
+    private static final int PREFETCH_COUNT = 16;
+
     private final SharedTopology sharedTopology;
     private final int regionIndex;
     private final String jurisdiction;
     private final Clock clock;
     private final CallTable calls;
+    private final CustomerCache cache;
     private final Router router;
     private final LinkTable links;
     private final ArrayDeque<Call> submittedCalls = new ArrayDeque<>();
@@ -77,7 +80,8 @@ public final class ClientCore {
         this.clientId = random.nextLong();
         this.calls = new CallTable(settings);
         this.lastTickNanos = clock.getMonotonicNanos();
-        this.router = new Router(sharedTopology, location, settings, random, network, calls, lastTickNanos);
+        this.cache = new CustomerCache(settings.maxCachedCustomers());
+        this.router = new Router(sharedTopology, location, cache, random, network, calls, lastTickNanos);
         this.links = router.getLinks();
     }
 
@@ -102,8 +106,16 @@ public final class ClientCore {
         if (!submittedCalls.isEmpty()) {
             long nowNanos = readClock();
             long wallMillis = clock.getWallMillis();
+            Call[] batch = new Call[PREFETCH_COUNT];
             while (!submittedCalls.isEmpty()) {
-                startCall(submittedCalls.remove(), nowNanos, wallMillis);
+                int count = Math.min(PREFETCH_COUNT, submittedCalls.size());
+                for (int index = 0; index < count; index++) {
+                    batch[index] = submittedCalls.remove();
+                }
+                cache.prefetchEntries(batch, count);
+                for (int index = 0; index < count; index++) {
+                    startCall(batch[index], nowNanos, wallMillis);
+                }
             }
         }
         // Sending can reroute a call whose confirmation has expired to a link that was already visited.
@@ -152,16 +164,20 @@ public final class ClientCore {
     }
 
     /**
-     * Handles a frame.
+     * Handles the responses of a frame.
      *
      * @throws IllegalArgumentException if a response is malformed; the host must close the connection
      */
-    public void receiveFrame(ShardAddress address, ResponseFrame frame) {
+    public void receiveFrame(ShardAddress address, List<Response> responses) {
         long nowNanos = readClock();
         Link link = links.getConnectedLink(address);
         link.handleReceivedBytes(nowNanos);
-        for (int index = 0; index < frame.getResponsesCount(); index++) {
-            Response response = frame.getResponses(index);
+        @Nullable Call[] answeredCalls = new Call[responses.size()];
+        for (int index = 0; index < answeredCalls.length; index++) {
+            answeredCalls[index] = link.findAttempt(responses.get(index).getCallId());
+        }
+        cache.prefetchEntries(answeredCalls, answeredCalls.length);
+        for (Response response : responses) {
             requireWellFormed(response);
             Call call = link.finishAttempt(response.getCallId(), nowNanos);
             if (call != null) {
@@ -188,40 +204,40 @@ public final class ClientCore {
     }
 
     private void startCall(Call call, long nowNanos, long wallMillis) {
-        Request request = call.request;
-        Failure failure = isClosed ? CLOSED : validateRequest(request);
+        Failure failure = isClosed ? CLOSED : validateCall(call);
         if (failure != null) {
             call.reject(failure);
         } else if (calls.admitCall(call)) {
             call.startNanos = nowNanos;
-            call.partition = topology.getPartition(Requests.getDigest(request));
-            call.needsResidence = Requests.needsResidence(request);
-            if ((request.hasTransaction() || request.hasScan()) && call.partition != topology.getCatalogPartition()) {
+            call.partition = topology.getPartition(call.getDigest());
+            boolean accessesRecords =
+                    call.command == Request.CommandCase.TRANSACTION || call.command == Request.CommandCase.SCAN;
+            if (accessesRecords && call.partition != topology.getCatalogPartition()) {
                 call.clientRegion = regionIndex;
             }
-            if (Requests.isWrite(request)) {
+            if (call.isWrite) {
                 call.requestId = RequestId.newBuilder()
                         .setClientId(clientId)
                         .setCounter(++requestCounter)
                         .setCreatedAtMillis(wallMillis)
                         .build();
             }
-            if (request.hasCreateCustomer()) {
-                call.home = Requests.getDigest(request).getInitialHome();
+            if (call.command == Request.CommandCase.CREATE_CUSTOMER) {
+                call.home = call.getDigest().getInitialHome();
             }
             router.routeCall(call);
         }
     }
 
-    private @Nullable Failure validateRequest(Request request) {
-        Failure failure = Requests.validate(request);
+    private @Nullable Failure validateCall(Call call) {
+        Failure failure = call.validationFailure;
         if (failure == null
-                && request.hasCreateCustomer()
-                && !request.getIssuer().equals(jurisdiction)) {
+                && call.command == Request.CommandCase.CREATE_CUSTOMER
+                && !call.issuer.equals(jurisdiction)) {
             return Failure.newBuilder()
                     .setCode(FailureCode.FAILURE_CODE_WRONG_JURISDICTION)
-                    .setDetail("only the issuing jurisdiction " + request.getIssuer() + " can create this customer")
-                    .setHintJurisdiction(request.getIssuer())
+                    .setDetail("only the issuing jurisdiction " + call.issuer + " can create this customer")
+                    .setHintJurisdiction(call.issuer)
                     .build();
         }
         return failure;

@@ -1,5 +1,7 @@
 package io.domicile.client.internal;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The last known home and residence confirmation of recently used customers, by digest. It is a set-associative cache
  * in one array, so a lookup allocates nothing and costs about one cache miss. It holds no customer ids.
@@ -18,8 +20,14 @@ final class CustomerCache {
     private static final int ENTRY_LENGTH = 4;
     private static final int SET_LENGTH = WAY_COUNT * ENTRY_LENGTH;
 
+    private static final int CACHE_LINE_LENGTH = 8;
+
     private final int maxCapacity;
     private long[] entries;
+
+    /** Keeps the compiler from removing the loads of {@link #prefetchEntries}. */
+    @SuppressWarnings("UnusedVariable")
+    private long sink;
 
     CustomerCache(int maxCustomers) {
         maxCapacity = Math.max(WAY_COUNT, Integer.highestOneBit(maxCustomers));
@@ -35,6 +43,21 @@ final class CustomerCache {
             }
         }
         return ABSENT;
+    }
+
+    /** Loads the sets of the customers of {@code calls} into the CPU cache. The loads are independent, so they overlap. */
+    void prefetchEntries(@Nullable Call[] calls, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            Call call = calls[index];
+            if (call != null) {
+                int first = getSetIndex(call.digestLow);
+                for (int offset = 0; offset < SET_LENGTH; offset += CACHE_LINE_LENGTH) {
+                    sum += entries[first + offset];
+                }
+            }
+        }
+        sink = sum;
     }
 
     int getHome(int index) {

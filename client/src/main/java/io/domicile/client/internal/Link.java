@@ -2,13 +2,16 @@ package io.domicile.client.internal;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import io.domicile.protocol.wire.RequestFrame;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Link {
     static final int LARGE_REQUEST_BYTES = 64 << 10;
     private static final int TARGET_FRAME_BYTES = 64 << 10;
+    private static final int MAX_FRAME_CALLS = 4096;
     private static final long PING_AFTER_NANOS = MILLISECONDS.toNanos(100);
     private static final long PING_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
     private static final long SLOW_CONNECT_NANOS = MILLISECONDS.toNanos(400);
@@ -60,14 +64,13 @@ final class Link {
     private final ArrayDeque<Call> smallCalls = new ArrayDeque<>();
     private final ArrayDeque<Call> largeCalls = new ArrayDeque<>();
 
-    /** By call id, in order of sending. */
-    private final Map<Long, Call> attempts = new LinkedHashMap<>();
+    private final AttemptTable attempts = new AttemptTable();
 
     private State state = State.UNUSED;
     private boolean isReachable = true;
     private boolean isDown;
     private boolean isPingPending;
-    private long nextCallId = 1;
+
     private long unreachableSinceNanos;
     private long quietSinceNanos;
     private long pingDeadlineNanos;
@@ -150,7 +153,7 @@ final class Link {
         } else if (state == State.CONNECTED && attempts.isEmpty() && !hasQueuedCalls()) {
             quietSinceNanos = nowNanos;
         }
-        (call.request.getSerializedSize() < LARGE_REQUEST_BYTES ? smallCalls : largeCalls).add(call);
+        (call.getRequestBytes() < LARGE_REQUEST_BYTES ? smallCalls : largeCalls).add(call);
     }
 
     boolean canSendFrame() {
@@ -164,37 +167,44 @@ final class Link {
      */
     void sendFrame(long nowNanos) {
         Call largeCall = largeCalls.peek();
-        boolean sendsLarge = largeCall != null
-                && (smallCalls.isEmpty() || overtakingByteCount >= largeCall.request.getSerializedSize());
+        boolean sendsLarge =
+                largeCall != null && (smallCalls.isEmpty() || overtakingByteCount >= largeCall.getRequestBytes());
         ArrayDeque<Call> queue = sendsLarge ? largeCalls : smallCalls;
-        RequestFrame.Builder frame = RequestFrame.newBuilder();
+        List<Call> sentCalls = new ArrayList<>(Math.min(queue.size(), MAX_FRAME_CALLS));
         int byteCount = 0;
-        for (int remaining = queue.size(); remaining > 0 && byteCount < TARGET_FRAME_BYTES; remaining--) {
+        for (int remaining = Math.min(queue.size(), MAX_FRAME_CALLS);
+                remaining > 0 && byteCount < TARGET_FRAME_BYTES;
+                remaining--) {
             Call call = queue.remove();
             if (call.isDone || !call.maySendAt(nowNanos)) {
                 rerouter.accept(call);
             } else {
-                long callId = nextCallId++;
-                frame.addRequests(call.startAttempt(callId, nowNanos));
-                attempts.put(callId, call);
-                byteCount += call.request.getSerializedSize();
+                call.startAttempt(attempts.addCall(call), nowNanos);
+                sentCalls.add(call);
+                byteCount += call.getRequestBytes();
             }
         }
         overtakingByteCount = sendsLarge || largeCall == null ? 0 : overtakingByteCount + byteCount;
-        if (frame.getRequestsCount() > 0) {
+        if (!sentCalls.isEmpty()) {
             long backlogNanos = Math.max(0, uploadEndNanos - nowNanos);
             if (byteCount >= LARGE_REQUEST_BYTES) {
                 uploadEndNanos =
                         nowNanos + Math.min(MAX_UPLOAD_NANOS, backlogNanos + byteCount * UPLOAD_NANOS_PER_BYTE);
             }
-            network.sendFrame(address, frame.build());
+            network.sendFrame(address, encodeFrame(sentCalls));
         }
     }
 
     /** Returns the call that {@code callId} answers, or null if that attempt was given up. */
     @Nullable
+    Call findAttempt(long callId) {
+        return attempts.findCall(callId);
+    }
+
+    /** Like {@link #findAttempt}, and ends the attempt. */
+    @Nullable
     Call finishAttempt(long callId, long nowNanos) {
-        Call call = attempts.remove(callId);
+        Call call = attempts.removeCall(callId);
         if (call != null) {
             call.isInFlight = false;
             long roundTripNanos = Math.max(1, nowNanos - call.sentNanos);
@@ -253,6 +263,27 @@ final class Link {
         }
     }
 
+    private static ByteString encodeFrame(List<Call> calls) {
+        int frameBytes = 0;
+        for (Call call : calls) {
+            int size = call.computeAttemptBytes();
+            frameBytes += CodedOutputStream.computeUInt32Size(RequestFrame.REQUESTS_FIELD_NUMBER, size) + size;
+        }
+        byte[] frame = new byte[frameBytes];
+        CodedOutputStream output = CodedOutputStream.newInstance(frame);
+        try {
+            for (Call call : calls) {
+                output.writeTag(RequestFrame.REQUESTS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+                output.writeUInt32NoTag(call.computeAttemptBytes());
+                call.writeAttempt(output);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("a frame exceeded its computed size of " + frameBytes + " bytes", e);
+        }
+        output.checkNoSpaceLeft();
+        return UnsafeByteOperations.unsafeWrap(frame);
+    }
+
     private void startConnecting(long nowNanos) {
         state = State.CONNECTING;
         quietSinceNanos = nowNanos;
@@ -264,7 +295,7 @@ final class Link {
             if ((!attempts.isEmpty() || hasQueuedCalls()) && nowNanos - quietSinceNanos >= PING_AFTER_NANOS) {
                 isPingPending = true;
                 pingDeadlineNanos = nowNanos + Math.max(0, uploadEndNanos - nowNanos) + PING_TIMEOUT_NANOS;
-                network.sendFrame(address, RequestFrame.getDefaultInstance());
+                network.sendFrame(address, ByteString.EMPTY);
             }
         } else if (nowNanos - pingDeadlineNanos >= DISCONNECT_AFTER_NANOS) {
             network.disconnect(address);
@@ -275,13 +306,9 @@ final class Link {
     }
 
     private void expireAttempts(long nowNanos) {
-        // Rerouting only queues calls, so it does not modify the map.
-        for (Iterator<Call> iterator = attempts.values().iterator(); iterator.hasNext(); ) {
-            Call call = iterator.next();
-            if (nowNanos - call.sentNanos < ATTEMPT_TIMEOUT_NANOS) {
-                break;
-            }
-            iterator.remove();
+        for (Call call;
+                (call = attempts.getOldestCall()) != null && nowNanos - call.sentNanos >= ATTEMPT_TIMEOUT_NANOS; ) {
+            attempts.removeCall(call.callId);
             call.abandonAttempt();
             call.markTried(this);
             rerouter.accept(call);
@@ -300,11 +327,11 @@ final class Link {
         }
         isReachable = false;
         unreachableSinceNanos = nowNanos;
-        List<Call> calls = new ArrayList<>(attempts.values());
+        List<Call> calls = attempts.removeAllCalls();
         calls.forEach(Call::abandonAttempt);
         calls.addAll(smallCalls);
         calls.addAll(largeCalls);
-        attempts.clear();
+
         smallCalls.clear();
         largeCalls.clear();
         calls.forEach(rerouter);

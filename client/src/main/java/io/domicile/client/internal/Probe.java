@@ -13,10 +13,10 @@ final class Probe extends Call {
 
     Probe(Call firstWaiter, long nowNanos, BiConsumer<Probe, Response> listener) {
         super(Request.newBuilder()
-                .setDigestHigh(firstWaiter.request.getDigestHigh())
-                .setDigestLow(firstWaiter.request.getDigestLow())
-                .setIssuer(firstWaiter.request.getIssuer())
-                .setQuorumRead(firstWaiter.request.getQuorumRead())
+                .setDigestHigh(firstWaiter.digestHigh)
+                .setDigestLow(firstWaiter.digestLow)
+                .setIssuer(firstWaiter.issuer)
+                .setQuorumRead(firstWaiter.isQuorumRead)
                 .setProbe(Empty.getDefaultInstance())
                 .build());
         this.listener = listener;

@@ -2,9 +2,7 @@ package io.domicile.client.internal;
 
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
-import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.FailureCode;
-import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import java.util.HashMap;
 import java.util.Map;
@@ -34,7 +32,7 @@ final class ResidenceChecker {
 
     /** Copies what the cache knows into {@code call}, whose own knowledge survives an eviction. */
     void loadCachedPlacement(Call call) {
-        int index = cache.findEntry(call.request.getDigestHigh(), call.request.getDigestLow());
+        int index = cache.findEntry(call.digestHigh, call.digestLow);
         if (index != CustomerCache.ABSENT) {
             if (call.home == Call.NONE) {
                 call.home = cache.getHome(index);
@@ -45,15 +43,14 @@ final class ResidenceChecker {
 
     /** Updates the cache from the response to the last attempt of {@code call}. */
     void recordResponse(Call call, Response response) {
-        Request request = call.request;
+
         if (response.getResident()) {
             // Counted from the send time: the node may have confirmed at any moment after it.
-            cache.putEntry(
-                    request.getDigestHigh(), request.getDigestLow(), response.getHome(), call.sentNanos + WINDOW_NANOS);
+            cache.putEntry(call.digestHigh, call.digestLow, response.getHome(), call.sentNanos + WINDOW_NANOS);
         } else if (response.hasRedirect()) {
-            cache.putEntry(request.getDigestHigh(), request.getDigestLow(), call.home, call.sentNanos);
+            cache.putEntry(call.digestHigh, call.digestLow, call.home, call.sentNanos);
         } else if (isDenial(response)) {
-            int index = cache.findEntry(request.getDigestHigh(), request.getDigestLow());
+            int index = cache.findEntry(call.digestHigh, call.digestLow);
             if (index != CustomerCache.ABSENT) {
                 cache.setExpiryNanos(index, call.sentNanos);
             }
@@ -63,7 +60,7 @@ final class ResidenceChecker {
     /** Makes {@code call} wait for the customer's probe. Returns the probe if it is new and must be routed. */
     @Nullable
     Probe awaitProbe(Call call, long nowNanos) {
-        Digest digest = Requests.getDigest(call.request);
+        Digest digest = call.getDigest();
         Probe probe = probes.get(digest);
         boolean isNew = probe == null;
         if (probe == null) {
@@ -78,7 +75,7 @@ final class ResidenceChecker {
     }
 
     void discardProbe(Probe probe) {
-        probes.remove(Requests.getDigest(probe.request));
+        probes.remove(probe.getDigest());
     }
 
     private void releaseWaiters(Probe probe, Response response) {
@@ -108,8 +105,7 @@ final class ResidenceChecker {
                     && failedResponse.getFailure().getCode() == FailureCode.FAILURE_CODE_UNAVAILABLE;
         }
         // A denial is a read. It may predate a call that began after the probe was sent, such as one after a create.
-        return waiter.probeAttemptsAtJoin == probe.attemptCount
-                || (waiter.request.getQuorumRead() && !probe.request.getQuorumRead());
+        return waiter.probeAttemptsAtJoin == probe.attemptCount || (waiter.isQuorumRead && !probe.isQuorumRead);
     }
 
     private static boolean isDenial(Response response) {

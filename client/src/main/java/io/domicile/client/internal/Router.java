@@ -59,7 +59,7 @@ final class Router {
     Router(
             SharedTopology sharedTopology,
             Topology.Location location,
-            ClientSettings settings,
+            CustomerCache cache,
             RandomGenerator random,
             ClientNetwork network,
             CallTable calls,
@@ -70,7 +70,7 @@ final class Router {
         this.groups = new Group[(topology.getCatalogPartition() + 1) * Topology.REGION_COUNT];
         this.links = new LinkTable(
                 topology, location, (address, region) -> new Link(address, region, network, random, this::routeCall));
-        this.residence = new ResidenceChecker(new CustomerCache(settings.maxCachedCustomers()), calls, this::routeCall);
+        this.residence = new ResidenceChecker(cache, calls, this::routeCall);
         this.fetcher = new TopologyFetcher(sharedTopology, links, random, nowNanos);
     }
 
@@ -406,7 +406,7 @@ final class Router {
 
     /** Returns the group that owns the call's customer, or the initial owner if that is not known. */
     private Group getGroup(Call call) {
-        int home = call.home == Call.NONE ? Requests.getDigest(call.request).getInitialHome() : call.home;
+        int home = call.home == Call.NONE ? call.getDigest().getInitialHome() : call.home;
         return getGroup(call.partition, home);
     }
 

@@ -1,6 +1,7 @@
 package io.domicile.client.internal;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Failure;
@@ -179,9 +180,7 @@ final class ScriptedCluster implements ClientNetwork, Clock {
     void sendResponse(Attempt attempt, Response.Builder response) {
         core.receiveFrame(
                 new ShardAddress(attempt.nodeId(), 0),
-                ResponseFrame.newBuilder()
-                        .addResponses(response.setCallId(attempt.request().getCallId()))
-                        .build());
+                List.of(response.setCallId(attempt.request().getCallId()).build()));
         core.flush();
     }
 
@@ -223,7 +222,13 @@ final class ScriptedCluster implements ClientNetwork, Clock {
     }
 
     @Override
-    public void sendFrame(ShardAddress address, RequestFrame frame) {
+    public void sendFrame(ShardAddress address, ByteString encoded) {
+        RequestFrame frame;
+        try {
+            frame = RequestFrame.parseFrom(encoded);
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError("the client sent a malformed frame", e);
+        }
         boolean isUp = nodeStates[address.nodeId()] == NodeState.UP;
         frameSizes.add(frame.getRequestsCount());
         ResponseFrame.Builder responses = ResponseFrame.newBuilder();
@@ -237,7 +242,7 @@ final class ScriptedCluster implements ClientNetwork, Clock {
             }
         }
         if (isUp && (frame.getRequestsCount() == 0 || responses.getResponsesCount() > 0)) {
-            events.add(() -> core.receiveFrame(address, responses.build()));
+            events.add(() -> core.receiveFrame(address, responses.getResponsesList()));
         }
     }
 

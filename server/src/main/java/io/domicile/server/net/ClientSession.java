@@ -2,18 +2,22 @@ package io.domicile.server.net;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.host.Responder;
+import io.domicile.protocol.Messages;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
-import io.domicile.protocol.wire.RequestFrame;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ResponseFrame;
+import io.domicile.transport.BatchWriter;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,9 +27,6 @@ import org.slf4j.LoggerFactory;
  * events share a frame. While requests wait or responses are unsent, it reads no more.
  */
 final class ClientSession implements ConnectionListener {
-    /** A frame ends with the response that reaches this size, which keeps it below the frame limit. */
-    static final int FRAME_TARGET_BYTES = 1 << 20;
-
     /** Requests that are already running can add this much to the output of a client that does not read. */
     static final int MAX_UNSENT_BYTES = 32 << 20;
 
@@ -41,12 +42,15 @@ final class ClientSession implements ConnectionListener {
 
     private final Connection connection;
     private final ClientSessions sessions;
-    private final ArrayDeque<Request> waitingRequests = new ArrayDeque<>();
+    private final BatchWriter responses;
+
+    /** Encoded, since a parsed request would have left the CPU cache by its turn. */
+    private final ArrayDeque<byte[]> waitingRequests = new ArrayDeque<>();
+
     private final Responder readResponder = response -> addResponse(response, FailureCode.FAILURE_CODE_OVERLOADED);
     private final Responder writeResponder =
             response -> addResponse(response, FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
-    private ResponseFrame.Builder frame = ResponseFrame.newBuilder();
-    private int frameBytes;
+
     private long bytesSinceWritable;
     private int unwritableTicks;
     private int idleTicks;
@@ -58,6 +62,7 @@ final class ClientSession implements ConnectionListener {
     ClientSession(Connection connection, ClientSessions sessions) {
         this.connection = connection;
         this.sessions = sessions;
+        responses = new BatchWriter(connection);
         connection
                 .getChannel()
                 .config()
@@ -67,18 +72,18 @@ final class ClientSession implements ConnectionListener {
     @Override
     public void receiveFrame(ByteBuf bytes) throws IOException {
         idleTicks = 0;
-        RequestFrame requests;
+        List<byte[]> requests;
         try {
-            requests = RequestFrames.parseFrame(bytes);
+            requests = RequestFrames.splitFrame(bytes);
         } catch (InvalidProtocolBufferException e) {
-            LOG.warn("Closing a connection of {}: {}", connection.getPeer().name(), e.getMessage());
+            reportMalformedInput(e);
             throw e;
         }
-        if (requests.getRequestsCount() == 0) {
+        if (requests.isEmpty()) {
             hasPing = true;
             queueToFlush();
         } else {
-            waitingRequests.addAll(requests.getRequestsList());
+            waitingRequests.addAll(requests);
             queueToRun();
         }
     }
@@ -100,9 +105,11 @@ final class ClientSession implements ConnectionListener {
     /** Passes at most {@code maxCount} waiting requests to the shard, and queues itself again if more can run. */
     void runRequests(int maxCount) {
         isQueuedToRun = false;
-        sessions.prefetchCustomers(waitingRequests, maxCount);
-        for (int count = 0; count < maxCount && !waitingRequests.isEmpty() && connection.isWritable(); count++) {
-            Request request = waitingRequests.remove();
+        List<Request> requests = parseRequests(maxCount);
+        sessions.prefetchCustomers(requests);
+        for (int index = 0; index < requests.size() && connection.isWritable(); index++) {
+            waitingRequests.remove();
+            Request request = requests.get(index);
             boolean isWrite = Requests.isWrite(request);
             sessions.submitRequest(request, connection.getPeer(), isWrite, isWrite ? writeResponder : readResponder);
         }
@@ -114,11 +121,9 @@ final class ClientSession implements ConnectionListener {
 
     void flush() {
         isQueuedToFlush = false;
-        if (frame.getResponsesCount() > 0) {
-            sendFrame();
-        }
+        responses.finishFrame();
         if (hasPing && connection.isWritable()) {
-            sendFrame();
+            connection.send(ResponseFrame.getDefaultInstance());
         }
         hasPing = false;
         connection.flush();
@@ -165,20 +170,30 @@ final class ClientSession implements ConnectionListener {
                     .setFailure(Requests.createFailure(overflowCode, "the connection has too many unread responses"))
                     .build();
         }
-        frame.addResponses(admitted);
-        frameBytes += admitted.getSerializedSize();
         bytesSinceWritable += admitted.getSerializedSize();
-        if (frameBytes >= FRAME_TARGET_BYTES) {
-            sendFrame();
-        }
+        responses.addMessage(admitted);
         queueToFlush();
     }
 
-    private void sendFrame() {
-        ResponseFrame complete = frame.build();
-        frame = ResponseFrame.newBuilder();
-        frameBytes = 0;
-        connection.send(complete);
+    /** Parses the first {@code maxCount} waiting requests. If one is malformed, it closes the connection. */
+    private List<Request> parseRequests(int maxCount) {
+        List<Request> requests = new ArrayList<>(maxCount);
+        try {
+            for (Iterator<byte[]> iterator = waitingRequests.iterator();
+                    iterator.hasNext() && requests.size() < maxCount; ) {
+                requests.add(Messages.parseShared(Request.parser(), iterator.next()));
+            }
+            return requests;
+        } catch (InvalidProtocolBufferException e) {
+            reportMalformedInput(e);
+            waitingRequests.clear();
+            connection.close();
+            return List.of();
+        }
+    }
+
+    private void reportMalformedInput(InvalidProtocolBufferException cause) {
+        LOG.warn("Closing a connection of {}: {}", connection.getPeer().name(), cause.getMessage());
     }
 
     private void queueToRun() {

@@ -14,7 +14,6 @@ import io.domicile.transport.Identity;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -112,11 +111,10 @@ final class ClientSessions {
         shard.requestFlush();
     }
 
-    /** Announces the first {@code maxCount} of {@code requests} to the shard. */
-    void prefetchCustomers(Iterable<Request> requests, int maxCount) {
-        List<Digest> digests = new ArrayList<>(maxCount);
-        for (Iterator<Request> iterator = requests.iterator(); iterator.hasNext() && digests.size() < maxCount; ) {
-            digests.add(Requests.getDigest(iterator.next()));
+    void prefetchCustomers(List<Request> requests) {
+        List<Digest> digests = new ArrayList<>(requests.size());
+        for (Request request : requests) {
+            digests.add(Requests.getDigest(request));
         }
         shard.prefetchCustomers(digests);
     }

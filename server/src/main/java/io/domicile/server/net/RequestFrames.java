@@ -5,11 +5,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestFrame;
-import io.domicile.transport.Frames;
+import io.domicile.transport.Batches;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.util.List;
 
-/** Parses client frames. A two-byte field becomes an object of about 100 bytes, so their number is bounded first. */
+/** Splits client frames into requests. A two-byte field becomes an object of about 100 bytes, so their number is bounded first. */
 final class RequestFrames {
     static final int MAX_FIELD_COUNT = 1 << 19;
     private static final int MIN_FIELD_BYTES = 2;
@@ -21,12 +22,12 @@ final class RequestFrames {
 
     private RequestFrames() {}
 
-    static RequestFrame parseFrame(ByteBuf frame) throws IOException {
+    static List<byte[]> splitFrame(ByteBuf frame) throws IOException {
         if (frame.readableBytes() > MAX_FIELD_COUNT * MIN_FIELD_BYTES
                 && countFields(CodedInputStream.newInstance(frame.nioBuffer()), 0) > MAX_FIELD_COUNT) {
             throw new InvalidProtocolBufferException("the frame has more than " + MAX_FIELD_COUNT + " fields");
         }
-        return Frames.parseMessage(RequestFrame.parser(), frame);
+        return Batches.splitFrame(frame);
     }
 
     private static int countFields(CodedInputStream input, int depth) throws IOException {

@@ -127,6 +127,14 @@ class ClientSessionTest implements ConnectionListener {
     }
 
     @Test
+    void closesTheConnectionAfterAMalformedRequest() throws InterruptedException {
+        sendBytes(ByteString.copyFrom(new byte[] {10, 2, 90, 99}));
+
+        closed.await();
+        assertThat(server.getCounter("client_requests")).isZero();
+    }
+
+    @Test
     void refusesAFrameWithTooManyFields() throws InterruptedException {
         Transaction.Builder transaction = Transaction.newBuilder()
                 .addAllOperations(Collections.nCopies(RequestFrames.MAX_FIELD_COUNT, Operation.getDefaultInstance()));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.domicile.protocol.Messages;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestFrame;
@@ -31,8 +32,17 @@ class RequestFramesFuzzTest {
         byte[] bytes = FRAME.toByteArray();
         bytes[index] = replacement;
 
-        assertThat(parseOrNull(() -> RequestFrames.parseFrame(Unpooled.wrappedBuffer(bytes))))
-                .isEqualTo(parseOrNull(() -> RequestFrame.parseFrom(bytes)));
+        RequestFrame expected = parseOrNull(() -> RequestFrame.parseFrom(bytes));
+        boolean isValid = expected != null && expected.getUnknownFields().isEmpty();
+        assertThat(parseOrNull(() -> splitAndParse(bytes))).isEqualTo(isValid ? expected : null);
+    }
+
+    private static RequestFrame splitAndParse(byte[] bytes) throws IOException {
+        RequestFrame.Builder frame = RequestFrame.newBuilder();
+        for (byte[] request : RequestFrames.splitFrame(Unpooled.wrappedBuffer(bytes))) {
+            frame.addRequests(Messages.parseShared(Request.parser(), request));
+        }
+        return frame.build();
     }
 
     private interface FrameParser {

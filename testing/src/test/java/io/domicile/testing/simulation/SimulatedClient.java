@@ -2,6 +2,8 @@ package io.domicile.testing.simulation;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.domicile.client.internal.Call;
 import io.domicile.client.internal.ClientCore;
@@ -12,9 +14,9 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestFrame;
 import io.domicile.protocol.wire.Response;
-import io.domicile.protocol.wire.ResponseFrame;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -59,7 +61,7 @@ final class SimulatedClient implements ClientNetwork {
             }
             shard.execute(() -> {
                 if (frame.getRequestsCount() == 0) {
-                    notifyClient(() -> core.receiveFrame(address, ResponseFrame.getDefaultInstance()));
+                    notifyClient(() -> core.receiveFrame(address, List.of()));
                 }
                 frame.getRequestsList().forEach(request -> shard.receiveRequest(request, this::sendResponse));
             });
@@ -67,8 +69,7 @@ final class SimulatedClient implements ClientNetwork {
 
         private void sendResponse(Response response) {
             observeMessage(node.machine, machine, response);
-            notifyClient(() -> core.receiveFrame(
-                    address, ResponseFrame.newBuilder().addResponses(response).build()));
+            notifyClient(() -> core.receiveFrame(address, List.of(response)));
         }
 
         private void notifyClient(Runnable event) {
@@ -152,7 +153,13 @@ final class SimulatedClient implements ClientNetwork {
     }
 
     @Override
-    public void sendFrame(ShardAddress address, RequestFrame frame) {
+    public void sendFrame(ShardAddress address, ByteString encoded) {
+        RequestFrame frame;
+        try {
+            frame = RequestFrame.parseFrom(encoded);
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError("the client sent a malformed frame", e);
+        }
         Connection connection = connections.get(address);
         frame.getRequestsList().forEach(request -> observeMessage(machine, connection.node.machine, request));
         cluster.network.sendOnConnection(machine, connection.node.machine, () -> connection.receiveFrame(frame));
