@@ -61,6 +61,9 @@ public abstract class Call {
     long minSequence;
     boolean isRelayed;
 
+    /** For a re-home or a move: the placement version from the last refusal, or 0. */
+    long expectedPlacementVersion;
+
     /** The client's region, for the requests that a home follows. */
     int clientRegion = NONE;
 
@@ -197,6 +200,10 @@ public abstract class Call {
         size += hasUnknownOutcome
                 ? CodedOutputStream.computeBoolSize(Request.AFTER_UNKNOWN_OUTCOME_FIELD_NUMBER, true)
                 : 0;
+        size += expectedPlacementVersion == 0
+                ? 0
+                : CodedOutputStream.computeUInt64Size(
+                        Request.EXPECTED_PLACEMENT_VERSION_FIELD_NUMBER, expectedPlacementVersion);
         size += requestId == null
                 ? 0
                 : CodedOutputStream.computeMessageSize(Request.REQUEST_ID_FIELD_NUMBER, requestId);
@@ -218,6 +225,9 @@ public abstract class Call {
         }
         if (hasUnknownOutcome) {
             output.writeBool(Request.AFTER_UNKNOWN_OUTCOME_FIELD_NUMBER, true);
+        }
+        if (expectedPlacementVersion != 0) {
+            output.writeUInt64(Request.EXPECTED_PLACEMENT_VERSION_FIELD_NUMBER, expectedPlacementVersion);
         }
         if (requestId != null) {
             output.writeMessage(Request.REQUEST_ID_FIELD_NUMBER, requestId);

@@ -175,6 +175,9 @@ final class Router {
             finishCall(call, link, response);
         } else if (isUnavailable) {
             retryUnavailable(call, link, failure);
+        } else if (failure.getPlacementVersion() != 0) {
+            call.expectedPlacementVersion = failure.getPlacementVersion();
+            link.enqueueCall(call, nowNanos);
         } else if (failure.getCode() == FailureCode.FAILURE_CODE_MOVING) {
             call.lastFailure = failure;
             backOff(call, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);

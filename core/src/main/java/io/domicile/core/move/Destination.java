@@ -98,9 +98,6 @@ final class Destination {
                     .clearHintJurisdiction()
                     .clearStream()
                     .clearNextChunk();
-            if (placement.getMovesList().stream().anyMatch(Moves::isCommitted)) {
-                placement.setReturnedAtMillis(context.getWallMillis());
-            }
         } else if (placement.getAttempt() < attempt) {
             // The source commits only after this jurisdiction has prepared, so no correct source sends this.
             return;

@@ -116,6 +116,11 @@ final class CommandExecutor {
             responder.accept(refusal);
             return;
         }
+        refusal = placements.checkPlacementVersion(customer, request);
+        if (refusal != null) {
+            responder.accept(markResidence(refusal, customer.getAppliedHeader()));
+            return;
+        }
         Change.Builder change = customer.createChange();
         Response.Builder response = deduplicator.findAnswer(customer, request);
         boolean evaluated = response == null;
@@ -143,7 +148,7 @@ final class CommandExecutor {
         return switch (request.getCommandCase()) {
             case CREATE_CUSTOMER -> placements.create(customer, request.getCreateCustomer(), change);
             case REHOME -> placements.rehome(customer, request.getRehome(), change);
-            case START_MOVE -> placements.startMove(customer, request, change);
+            case START_MOVE -> placements.startMove(customer, request.getStartMove(), change);
             default -> {
                 long version = customer.getLatestHeader().getVersion() + 1;
                 TransactionEvaluator evaluator = new TransactionEvaluator(customer::getLatestRecord, version);

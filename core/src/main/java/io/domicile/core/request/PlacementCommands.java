@@ -41,6 +41,28 @@ final class PlacementCommands {
                         .setPinned(placement.getPinned()));
     }
 
+    /**
+     * Refuses a re-home or a move that was issued for an earlier placement. A caller repeats a request whose outcome is
+     * unknown, and the abandoned attempt may arrive after the customer has left and returned, or after an abort. Only a
+     * call that is still open retries with the version in the refusal. Returns null if the request may proceed.
+     */
+    Response.@Nullable Builder checkPlacementVersion(OwnedCustomer customer, Request request) {
+        if (!request.hasRehome() && !request.hasStartMove()) {
+            return null;
+        }
+        long version =
+                customer.getPlacement().getEpoch() + customer.getPlacement().getAttempt();
+        long expectedVersion = request.getExpectedPlacementVersion();
+        if (expectedVersion == version) {
+            return null;
+        }
+        context.count(Counter.PLACEMENT_REQUESTS_SUPERSEDED, expectedVersion == 0 ? 0 : 1);
+        Response.Builder refusal = Failures.create(
+                FailureCode.FAILURE_CODE_MOVING, "the request does not name the customer's current placement version");
+        refusal.getFailureBuilder().setPlacementVersion(version);
+        return refusal;
+    }
+
     Response.Builder create(OwnedCustomer customer, CreateCustomer command, Change.Builder change) {
         if (customer.getAppliedHeader().getSequence() != 0) {
             return Failures.create(FailureCode.FAILURE_CODE_CUSTOMER_EXISTS, "the customer id is already in use");
@@ -73,8 +95,7 @@ final class PlacementCommands {
         return describe(placement);
     }
 
-    Response.Builder startMove(OwnedCustomer customer, Request request, Change.Builder change) {
-        StartMove command = request.getStartMove();
+    Response.Builder startMove(OwnedCustomer customer, StartMove command, Change.Builder change) {
         String destination = command.getDestinationJurisdiction();
         if (destination.equals(context.getJurisdiction().name())) {
             return Failures.createInvalid("the customer already resides in " + destination + "; use rehome");
@@ -87,12 +108,6 @@ final class PlacementCommands {
         Move undecided = Moves.findUndecided(placement);
         if (undecided != null) {
             return isSameMove(undecided, command) ? describeMove(customer, undecided) : refuseDuringMove();
-        }
-        if (isSuperseded(placement, request)) {
-            context.count(Counter.MOVE_REQUESTS_SUPERSEDED);
-            return Failures.create(
-                    FailureCode.FAILURE_CODE_MOVING,
-                    "the request is older than the customer's return from the same move");
         }
         if (!destination.isEmpty()
                 && placement.getMovesList().stream()
@@ -150,16 +165,6 @@ final class PlacementCommands {
         Moves.abort(change, customer.getPlacement(), move);
         return describeMove(
                 customer, change.getHeader().getPlacement().getMovesList().getLast());
-    }
-
-    /**
-     * A caller repeats a move request whose outcome is unknown, and any of the repeats may arrive after the customer has
-     * left and returned. The refusal is retryable, so a caller whose clock is behind is only delayed.
-     */
-    private static boolean isSuperseded(Placement placement, Request request) {
-        return request.getRequestId().getCreatedAtMillis() < placement.getReturnedAtMillis()
-                && placement.getMovesList().stream()
-                        .anyMatch(move -> Moves.isCommitted(move) && isSameMove(move, request.getStartMove()));
     }
 
     private static boolean isSameMove(Move move, StartMove command) {

@@ -24,8 +24,12 @@ public record Order(
         @Nullable Integer diskNodeId,
         @Nullable String diskId,
         @Nullable List<String> disks) {
+    /** A move request without a placement version only asks for that version, and cannot take effect. */
     public static boolean isOrder(Request request) {
-        return request.hasStartMove() || request.hasAbortMove() || request.hasRetireDisk() || request.hasForceRebuild();
+        return (request.hasStartMove() && request.getExpectedPlacementVersion() != 0)
+                || request.hasAbortMove()
+                || request.hasRetireDisk()
+                || request.hasForceRebuild();
     }
 
     /** Describes a request for which {@link #isOrder} holds. */

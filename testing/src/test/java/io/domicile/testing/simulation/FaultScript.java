@@ -12,6 +12,7 @@ import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.MoveStatus;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
@@ -190,6 +191,12 @@ final class FaultScript {
         return customer.createRequest()
                 .setCreateCustomer(
                         CreateCustomer.newBuilder().setCustomerId(customer.id()).setHome(home))
+                .build();
+    }
+
+    Request createRehome(int home) {
+        return customer.createRequest()
+                .setRehome(Rehome.newBuilder().setHome(home))
                 .build();
     }
 

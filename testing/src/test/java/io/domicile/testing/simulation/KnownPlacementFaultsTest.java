@@ -12,6 +12,7 @@ import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.MoveReference;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
@@ -181,24 +182,71 @@ class KnownPlacementFaultsTest {
     @Test
     void delayedRepeatOfAMoveRequestDoesNotMoveAReturnedCustomer() {
         FaultScript.run(script -> {
-            int attempt = script.startMove(EU, US);
-            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
-            Request delayed = script.customer
-                    .createRequest()
-                    .setRequestId(RequestId.newBuilder()
-                            .setCreatedAtMillis(
-                                    script.getNode(EU, 0).machine.clock.getWallMillis()))
-                    .setStartMove(StartMove.newBuilder().setDestinationJurisdiction("us"))
-                    .build();
+            Request delayed = createDelayedAttempt(script, createMoveToUs(script));
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
             script.waitForMove(script.startMove(US, EU), MoveState.MOVE_STATE_DONE);
 
-            assertThat(script.await(script.askNode(script.getNode(EU, 0), delayed))
-                            .getFailure()
-                            .getCode())
-                    .isEqualTo(FailureCode.FAILURE_CODE_MOVING);
-            script.write(EU, "key", "new");
+            assertSuperseded(script, delayed);
             script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
         });
+    }
+
+    @Test
+    void delayedRepeatOfAMoveRequestDoesNotRestartAnAbortedMove() {
+        FaultScript.run(script -> {
+            Request delayed = createDelayedAttempt(script, createMoveToUs(script));
+            int attempt = script.startMove(EU, US);
+            script.call(
+                    EU,
+                    script.customer
+                            .createRequest()
+                            .setAbortMove(MoveReference.newBuilder().setAttempt(attempt))
+                            .build());
+            script.waitForMove(attempt, MoveState.MOVE_STATE_ABORTED);
+
+            assertSuperseded(script, delayed);
+        });
+    }
+
+    @Test
+    void delayedRepeatOfARehomeDoesNotUndoALaterOne() {
+        FaultScript.run(script -> {
+            Request delayed = createDelayedAttempt(script, script.createRehome(1));
+            script.call(EU, script.createRehome(1));
+            script.call(EU, script.createRehome(0));
+            // The new home applies the release.
+            script.write(EU, "key", "old");
+
+            assertSuperseded(script, delayed);
+        });
+    }
+
+    private static Request createMoveToUs(FaultScript script) {
+        return script.customer
+                .createRequest()
+                .setStartMove(StartMove.newBuilder().setDestinationJurisdiction("us"))
+                .build();
+    }
+
+    /** Returns an attempt that would take effect now, from a client whose clock is a minute ahead. */
+    private static Request createDelayedAttempt(FaultScript script, Request request) {
+        SimulatedNode node = script.getNode(EU, 0);
+        Request.Builder attempt = request.toBuilder()
+                .setRequestId(RequestId.newBuilder().setCreatedAtMillis(node.machine.clock.getWallMillis() + 60_000));
+        long version =
+                script.await(script.askNode(node, attempt.build())).getFailure().getPlacementVersion();
+        assertThat(version).isPositive();
+        return attempt.setExpectedPlacementVersion(version).build();
+    }
+
+    private static void assertSuperseded(FaultScript script, Request delayed) {
+        PlacementTracker tracker = script.cluster.monitor.getTracker(script.customer);
+        Placement expectedPlacement = tracker.getLatestHeader(EU).getPlacement();
+        Response response = script.await(script.askNode(script.getNode(EU, 0), delayed));
+
+        assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_MOVING);
+        script.write(EU, "key", "new");
+        assertThat(tracker.getLatestHeader(EU).getPlacement()).isEqualTo(expectedPlacement);
     }
 
     /** Adds a node to the region of {@code leaving}, and drains {@code leaving}. */
