@@ -93,7 +93,7 @@ public final class Shard {
                 wiring,
                 replicas -> new Partition(context, replicas, customers, waitList, wiring));
         holders = new HolderRegistry(context, partitions, peers, lifecycle);
-        survivorRebuild = new SurvivorRebuild(context, partitions);
+        survivorRebuild = new SurvivorRebuild(context, partitions, customers);
         catchUp = new CatchUp(context, customers, checkpointer);
         Router router = new Router(context, partitions, customers, waitList, heartbeats);
         border = new Border(context);

@@ -244,6 +244,10 @@ public final class Partition implements StateMachine {
         waitList.wake(digest);
     }
 
+    static boolean followsGap(Change change, CustomerHeader previous) {
+        return change.getHeader().getSequence() != previous.getSequence() + change.getLostChangeCount() + 1;
+    }
+
     /** Returns false if {@code change} must be held. */
     private boolean tryApply(Digest digest, Change change) {
         CustomerHeader previous = customers.getHeader(digest);
@@ -252,8 +256,7 @@ public final class Partition implements StateMachine {
             context.count(Counter.ENTRIES_SKIPPED);
             return true;
         }
-        boolean followsGap = header.getSequence() != previous.getSequence() + 1;
-        if (change.getScrubbed() || (followsGap && !change.getClear())) {
+        if (change.getScrubbed() || (followsGap(change, previous) && !change.getClear())) {
             return false;
         }
         context.count(Counter.ENTRIES_APPLIED);
@@ -264,7 +267,10 @@ public final class Partition implements StateMachine {
         } else {
             customers.apply(
                     digest,
-                    header.toBuilder().setPlacement(previous.getPlacement()).build(),
+                    header.toBuilder()
+                            .setPlacement(previous.getPlacement())
+                            .setHasUnfinishedMoves(previous.getHasUnfinishedMoves())
+                            .build(),
                     change);
         }
         return true;

@@ -31,10 +31,12 @@ public final class SurvivorRebuild {
 
     private final ShardContext context;
     private final Partitions partitions;
+    private final Customers customers;
     private Set<Disk> permittedDisks = Set.of();
     private long permittedUntilMillis;
 
-    public SurvivorRebuild(ShardContext context, Partitions partitions) {
+    public SurvivorRebuild(ShardContext context, Partitions partitions, Customers customers) {
+        this.customers = customers;
         this.context = context;
         this.partitions = partitions;
     }
@@ -82,6 +84,7 @@ public final class SurvivorRebuild {
                         .setDiskId(target.peer().getDiskId())
                         .build())
                 .toList();
+        new GapRepair(context, partition, customers).proposeRepairs();
         leaders.forEach(leader -> leader.propose(Entry.newBuilder().addAllHolders(holders)));
         targets.forEach(this::confirmWhenDurable);
         context.count(Counter.REBUILDS_FORCED);

@@ -33,6 +33,7 @@ final class Monitor {
     private final Map<Digest, PlacementTracker> trackersByDigest = new HashMap<>();
     private final List<PlacementTracker.MoveListener> moveListeners = new ArrayList<>();
     private final Map<Integer, Integer> durableRegionsByWrite = new HashMap<>();
+    private boolean acceptedDataLoss;
 
     Monitor(Environment environment, List<Customer> customers) {
         this.environment = environment;
@@ -56,6 +57,16 @@ final class Monitor {
 
     MembershipChecker createMembershipChecker(Cluster cluster) {
         return new MembershipChecker(cluster, customers, devices, receipts);
+    }
+
+    /** A test has destroyed committed changes, so their sequence numbers may be skipped or used again. */
+    void acceptDataLoss() {
+        acceptedDataLoss = true;
+        trackers.forEach(PlacementTracker::forgetHeaders);
+    }
+
+    boolean hasAcceptedDataLoss() {
+        return acceptedDataLoss;
     }
 
     void addDevice(Device device) {

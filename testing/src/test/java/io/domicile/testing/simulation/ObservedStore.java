@@ -8,10 +8,16 @@ import io.domicile.storage.RecordStore;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
-/** Shows every header that a replica applies or installs to {@code observer}. Each of them is committed. */
-record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> observer) implements RecordStore {
+/**
+ * Shows every header that a replica applies or installs to {@code observer}. Each of them is committed.
+ *
+ * @param allowsGaps true once a test has destroyed committed changes
+ */
+record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> observer, BooleanSupplier allowsGaps)
+        implements RecordStore {
     @Override
     public void apply(Digest digest, CustomerHeader header, boolean clear, List<StoredRecord> mutations) {
         checkOrder(digest, header, clear);
@@ -118,7 +124,9 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
         CustomerHeader previous = delegate.getHeader(digest);
         long nextSequence = previous == null ? 1 : previous.getSequence() + 1;
         Environment.require(
-                replacesRecords ? header.getSequence() >= nextSequence : header.getSequence() == nextSequence,
+                replacesRecords || allowsGaps.getAsBoolean()
+                        ? header.getSequence() >= nextSequence
+                        : header.getSequence() == nextSequence,
                 Invariant.ONE_HOME,
                 () -> "a replica applies sequence " + header.getSequence() + " of " + digest + ", expected "
                         + nextSequence);

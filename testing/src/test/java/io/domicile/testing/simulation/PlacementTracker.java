@@ -9,6 +9,7 @@ import io.domicile.protocol.wire.Residence;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -65,6 +66,12 @@ final class PlacementTracker {
 
     CustomerHeader getLatestHeader(int jurisdiction) {
         return latestHeaders[jurisdiction];
+    }
+
+    void forgetHeaders() {
+        headersBySequence.forEach(Map::clear);
+        Arrays.fill(latestHeaders, null);
+        latestVersion = 0;
     }
 
     void observeHeader(Machine machine, CustomerHeader header) {

@@ -51,7 +51,7 @@ enum PlantedBug {
             Invariant.HISTORY),
     SKIPPED_SEQUENCE_GAP(
             "core.partition.Partition",
-            "(followsGap && !change.getClear())",
+            "(followsGap(change, previous) && !change.getClear())",
             "false",
             Invariant.ONE_HOME,
             Invariant.HISTORY,

@@ -67,7 +67,8 @@ final class SimulatedShard implements Network {
                 });
         store = new ObservedStore(
                 SegmentStore.open(openDirectory("store-" + index), cluster.scenario.storeSettings()),
-                (digest, header) -> monitor.observeHeader(machine, digest, header));
+                (digest, header) -> monitor.observeHeader(machine, digest, header),
+                monitor::hasAcceptedDataLoss);
         Host host = new Host(machine.clock, random.split(), this, log, store, this::signBody);
         shard = new Shard(identity, cluster.scenario.shardSettings(), host);
     }

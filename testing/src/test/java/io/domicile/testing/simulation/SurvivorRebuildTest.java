@@ -12,6 +12,7 @@ import io.domicile.protocol.wire.Request;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two regions lose their disks, and an operator orders the rebuild from the third. */
@@ -102,9 +103,56 @@ class SurvivorRebuildTest {
         });
     }
 
+    /** The survivor has a write in the log of the new home, but not the end of the old home's log. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "3, false", "0, true", "3, true"})
+    void servesCustomerWhoseRehomeWasLost(int lostWriteCount, boolean restartsSurvivor) {
+        FaultScript.run(script -> {
+            cutOffSurvivorFromFirstRegion(script);
+            for (int index = 0; index < lostWriteCount; index++) {
+                script.write(EU, "lost", "value");
+            }
+            script.call(EU, script.createRehome(1));
+            script.write(EU, "key", "after re-home");
+            recoverWithHeldChange(script, restartsSurvivor);
+
+            assertThat(script.getCounter(script.getNode(EU, 2), "gaps_repaired"))
+                    .isOne();
+            assertThat(script.read(EU, "key")).isEqualTo("after re-home");
+            script.write(EU, "key", "new");
+            script.getNode(EU, 2).holdDown(true);
+            assertThat(script.read(EU, "key")).isEqualTo("new");
+        });
+    }
+
+    private static void cutOffSurvivorFromFirstRegion(FaultScript script) {
+        script.runForMillis(300);
+        Machine leader = script.getNode(EU, 0).machine;
+        Machine survivor = script.getNode(EU, 2).machine;
+        script.cutLinks((from, to) -> from == leader && to == survivor);
+    }
+
+    /** Destroys the other disks before the survivor can fill its gap by a copy. */
+    private static void recoverWithHeldChange(FaultScript script, boolean restartsSurvivor) {
+        SimulatedNode survivor = script.getNode(EU, 2);
+        script.waitUntil(() -> script.getCounter(survivor, "entries_held") > 0);
+        List<SimulatedNode> emptied = destroyTwoDisks(script);
+        script.cluster.monitor.acceptDataLoss();
+        script.runForMillis(ORDER_INTERVAL_MILLIS);
+        script.healLinks();
+        if (restartsSurvivor) {
+            survivor.crash(true);
+        }
+        repeatOrderUntilSettled(script, emptied);
+    }
+
     private static List<SimulatedNode> replaceTwoDisks(FaultScript script) {
         // The survivor receives the last write.
         script.runForMillis(300);
+        return destroyTwoDisks(script);
+    }
+
+    private static List<SimulatedNode> destroyTwoDisks(FaultScript script) {
         List<SimulatedNode> nodes = List.of(script.getNode(EU, 0), script.getNode(EU, 1));
         nodes.forEach(node -> node.holdDown(true));
         nodes.forEach(node -> node.replaceDevice(true));
