@@ -21,8 +21,10 @@ import java.util.stream.IntStream;
 
 /** One run of a workload, from loading the customers to the report. Closing it closes its clients. */
 public final class BenchRun implements AutoCloseable {
-    private static final int RATE_PER_WORKER = 75_000;
-    private static final int WORKERS_PER_IO_THREAD = 4;
+    /** A worker needs up to 12 µs per request. One that is more than half busy falls behind after each stall. */
+    private static final int RATE_PER_WORKER = 35_000;
+
+    private static final int WORKERS_PER_IO_THREAD = 8;
 
     /** It spares the workers a wake-up of an I/O thread per request. The wait counts toward the latency. */
     private static final Duration OPEN_LOOP_POLL_INTERVAL = Duration.ofNanos(300_000);
@@ -90,6 +92,7 @@ public final class BenchRun implements AutoCloseable {
     public BenchReport execute(List<String> initialNotes) throws IOException, InterruptedException {
         clients.openClients(
                 cluster,
+                workload.clientsPerRegion(),
                 Math.ceilDiv(workerCount, WORKERS_PER_IO_THREAD),
                 workload.concurrency() > 0 ? Duration.ZERO : OPEN_LOOP_POLL_INTERVAL);
         GeneratorGroup group = new GeneratorGroup(clients.getAppClient(0), share, progress);

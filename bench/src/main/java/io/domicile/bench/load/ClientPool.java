@@ -9,12 +9,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /** The clients of each region. All threads share them, so that requests form large batches. */
 final class ClientPool implements AutoCloseable {
     private final RegionMap regions;
-    private final List<DomicileClient> appClients = new ArrayList<>();
+    private final List<List<DomicileClient>> appClients = new ArrayList<>();
     private final List<DomicileClient> adminClients = new ArrayList<>();
     private final List<EventLoopGroup> loopGroups = new ArrayList<>();
 
@@ -23,22 +24,28 @@ final class ClientPool implements AutoCloseable {
     }
 
     /** Opens the clients, on {@code ioThreadCount} threads per region that poll at most once per interval. */
-    void openClients(BenchCluster cluster, int ioThreadCount, Duration pollInterval) throws IOException {
+    void openClients(BenchCluster cluster, int clientsPerRegion, int ioThreadCount, Duration pollInterval)
+            throws IOException {
         for (String region : regions.getRegionNames()) {
             EventLoopGroup loops = EventLoops.createPacedGroup("client", ioThreadCount, pollInterval, 1);
             loopGroups.add(loops);
-            appClients.add(cluster.openClient(region, Role.APP, loops));
+            appClients.add(new ArrayList<>());
+            for (int index = 0; index < clientsPerRegion; index++) {
+                appClients.getLast().add(cluster.openClient(region, Role.APP, loops));
+            }
             adminClients.add(cluster.openClient(region, Role.ADMIN, loops.next()));
         }
     }
 
+    /** Returns a random client of {@code region}, as a load balancer would choose an application process. */
     DomicileClient getAppClient(int region) {
-        return appClients.get(region);
+        List<DomicileClient> clients = appClients.get(region);
+        return clients.get(ThreadLocalRandom.current().nextInt(clients.size()));
     }
 
     /** Returns the client of {@code home}, or of the nearest live region. */
     DomicileClient getLiveAppClient(int jurisdiction, int home) {
-        return appClients.get(regions.findLiveRegion(RegionMap.getRegion(jurisdiction, home)));
+        return getAppClient(regions.findLiveRegion(RegionMap.getRegion(jurisdiction, home)));
     }
 
     DomicileClient getLiveAdminClient(int jurisdiction, int home) {
@@ -48,7 +55,7 @@ final class ClientPool implements AutoCloseable {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // The threads are daemons, and have no work left.
     public void close() {
-        appClients.forEach(DomicileClient::close);
+        appClients.forEach(clients -> clients.forEach(DomicileClient::close));
         adminClients.forEach(DomicileClient::close);
         loopGroups.forEach(loops -> loops.shutdownGracefully(0, 0, TimeUnit.SECONDS));
     }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rate operations per second of an open loop; 0 for a closed loop
  * @param concurrency outstanding requests of a closed loop; 0 for an open loop
+ * @param clientsPerRegion the application clients of each region, each with its own connections
  * @param referenceCores the core count for which the customers and rates are stated; 0 if they do not scale
  */
 public record Workload(
@@ -19,6 +20,7 @@ public record Workload(
         int customers,
         double rate,
         int concurrency,
+        int clientsPerRegion,
         int referenceCores,
         double warmupSeconds,
         double durationSeconds,
@@ -32,6 +34,7 @@ public record Workload(
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_CUSTOMERS = 1_000_000_000;
     private static final int MAX_RATE = 100_000_000;
+    private static final int MAX_CLIENTS_PER_REGION = 200;
     private static final int MAX_WINDOWS = 1000;
     private static final int DEFAULT_WINDOWS = 30;
 
@@ -64,6 +67,8 @@ public record Workload(
         Validation.requireRange("rate", rate, 0, MAX_RATE);
         Validation.requireRange("concurrency", concurrency, 0, 1_000_000);
         Validation.require((rate == 0) != (concurrency == 0), "exactly one of rate and concurrency must be positive");
+        clientsPerRegion = clientsPerRegion == 0 ? 1 : clientsPerRegion;
+        Validation.requireRange("clients_per_region", clientsPerRegion, 1, MAX_CLIENTS_PER_REGION);
         Validation.requireRange("reference_cores", referenceCores, 0, 1_000_000);
         Validation.requireRange("warmup_seconds", warmupSeconds, 0, MAX_SECONDS);
         Validation.requireRange("duration_seconds", durationSeconds, 0.1, MAX_SECONDS);
@@ -132,6 +137,7 @@ public record Workload(
                         newCustomers, (int) Math.max(countMinCustomers(cohorts), Math.round(customers * coreFactor))),
                 Objects.requireNonNullElse(newRate, rate * coreFactor),
                 newRate == null ? concurrency : 0,
+                clientsPerRegion,
                 referenceCores,
                 Math.min(warmupSeconds, duration),
                 duration,
