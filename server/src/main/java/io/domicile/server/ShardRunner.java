@@ -88,7 +88,8 @@ final class ShardRunner implements ShardInput {
                             connections,
                             storage.log(),
                             storage.store(),
-                            setup.certificates));
+                            setup.certificates,
+                            storage.signingQueue()));
         } catch (RuntimeException e) {
             closed = true;
             storage.close();

@@ -4,18 +4,19 @@ import io.domicile.storage.DataDirectory;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.disk.FileDisk;
+import io.domicile.storage.disk.WorkQueue;
 import io.domicile.storage.segment.SegmentStore;
 import io.domicile.storage.segment.SegmentStoreSettings;
 import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SegmentedLog;
 import java.util.concurrent.Executor;
 
-/** The log and record store of one shard. This is the only class that chooses their implementations. */
-record ShardStorage(WriteAheadLog log, RecordStore store) implements AutoCloseable {
+/** The log, record store and signing thread of one shard. This is the only class that chooses their implementations. */
+record ShardStorage(WriteAheadLog log, RecordStore store, WorkQueue signingQueue) implements AutoCloseable {
     /** The store's cache gets this fraction of the shard's memory. */
     private static final int CACHE_DIVISOR = 8;
 
-    /** Opens both. {@code completionExecutor} runs their callbacks on the shard's thread. */
+    /** Opens them. {@code completionExecutor} runs their callbacks on the shard's thread. */
     static ShardStorage open(
             DataDirectory directory,
             int shardIndex,
@@ -31,7 +32,8 @@ record ShardStorage(WriteAheadLog log, RecordStore store) implements AutoCloseab
             return new ShardStorage(
                     log,
                     SegmentStore.open(
-                            storeDisk, SegmentStoreSettings.DEFAULT.withCacheBytes(memoryBytes / CACHE_DIVISOR)));
+                            storeDisk, SegmentStoreSettings.DEFAULT.withCacheBytes(memoryBytes / CACHE_DIVISOR)),
+                    storeDisk.openQueue("signing"));
         } catch (RuntimeException e) {
             log.close();
             throw e;
@@ -42,5 +44,6 @@ record ShardStorage(WriteAheadLog log, RecordStore store) implements AutoCloseab
     public void close() {
         log.close();
         store.close();
+        signingQueue.close();
     }
 }

@@ -3,7 +3,7 @@ package io.domicile.core.host;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.wire.Signed;
 
-/** Signs erasure statements and receipts with the node's key. */
+/** Signs erasure statements and receipts with the node's key. Any thread may call it. */
 public interface Signer {
     Signed sign(ByteString body);
 }

@@ -15,6 +15,7 @@ import io.domicile.protocol.wire.ErasureReply;
 import io.domicile.protocol.wire.ErasureRequest;
 import io.domicile.protocol.wire.ErasureStatement;
 import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.protocol.wire.Signed;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,7 +34,6 @@ final class Eraser {
     private static final long APPLY_TIMEOUT_MILLIS = 300;
     private static final long STATEMENT_RETENTION_MILLIS = 10_000;
     private static final int MAX_JOBS = 20_000;
-    private static final int MAX_SIGNATURES_PER_TICK = 8;
 
     private static final class Job {
         final ErasureRequest request;
@@ -101,8 +101,8 @@ final class Eraser {
     void tick() {
         long nowMillis = context.getNowMillis();
         awaitingDecision.removeIf(job -> tryStart(job, nowMillis));
-        for (int count = 0; count < MAX_SIGNATURES_PER_TICK && isDue(purging.peek(), nowMillis); count++) {
-            sign(purging.remove(), nowMillis);
+        while (isDue(purging.peek(), nowMillis)) {
+            signStatement(purging.remove());
         }
         while (isDue(signed.peek(), nowMillis)) {
             jobs.remove(signed.remove().request);
@@ -133,7 +133,7 @@ final class Eraser {
         return false;
     }
 
-    private void sign(Job job, long nowMillis) {
+    private void signStatement(Job job) {
         ErasureStatement statement = ErasureStatement.newBuilder()
                 .setFormatVersion(Settlement.RECEIPT_FORMAT_VERSION)
                 .setClusterId(context.getTopology().clusterId())
@@ -142,13 +142,17 @@ final class Eraser {
                 .setMoveId(new MoveId(job.getDigest(), job.request.getAttempt()).toString())
                 .setErasedAtMillis(context.getWallMillis())
                 .build();
+        context.getHost().signBody(statement.toByteString(), signature -> finishJob(job, signature));
+    }
+
+    private void finishJob(Job job, Signed statement) {
         context.count(Counter.STATEMENTS_SIGNED);
         job.reply = ErasureReply.newBuilder()
                 .setCustomer(job.request.getCustomer())
                 .setAttempt(job.request.getAttempt())
-                .setStatement(context.getHost().signer().sign(statement.toByteString()))
+                .setStatement(statement)
                 .build();
-        job.deadlineMillis = nowMillis + STATEMENT_RETENTION_MILLIS;
+        job.deadlineMillis = context.getNowMillis() + STATEMENT_RETENTION_MILLIS;
         signed.add(job);
         sendReply(job);
     }

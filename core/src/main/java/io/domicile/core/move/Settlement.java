@@ -1,5 +1,6 @@
 package io.domicile.core.move;
 
+import com.google.protobuf.ByteString;
 import io.domicile.core.merge.Positions;
 import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.OwnedCustomer;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class Settlement {
     static final int RECEIPT_FORMAT_VERSION = 1;
     private static final long HOLDER_RETRY_MILLIS = 1_000;
+    private static final long SIGNATURE_POLL_MILLIS = 10;
 
     /** The collaborators that all settlements of a shard share. */
     record Services(ShardContext context, Border border, Peers peers, Eraser eraser) {}
@@ -45,6 +47,8 @@ final class Settlement {
     private final Map<Disk, Signed> statements = new HashMap<>();
     private @Nullable Decision sentDecision;
     private @Nullable Decision completedDecision;
+    private @Nullable Signed signedReceipt;
+    private boolean isSigning;
     private int sendCount;
     private long nextDecisionMillis;
     private long nextHolderRequestMillis;
@@ -85,8 +89,7 @@ final class Settlement {
                 && listEarlierMoves(customer, move).isEmpty()
                 && !customer.getLeader().isChangingHolders()
                 && knowsAllHolders(customer)) {
-            finish(customer, move);
-            return MoveDriver.PROPOSED;
+            return tryFinish(customer, move) ? MoveDriver.PROPOSED : SIGNATURE_POLL_MILLIS;
         }
         return awaitsDestination ? nextDecisionMillis - nowMillis : HOLDER_RETRY_MILLIS;
     }
@@ -174,11 +177,18 @@ final class Settlement {
         }
     }
 
-    private void finish(OwnedCustomer customer, Move move) {
+    /** Returns false while the receipt is being signed. */
+    private boolean tryFinish(OwnedCustomer customer, Move move) {
         Move.Builder next = move.toBuilder();
         boolean committed = move.getState() == MoveState.MOVE_STATE_ERASING;
         if (committed && !move.hasReceipt()) {
-            next.setReceipt(createReceipt(customer, move));
+            ByteString body = createReceipt(customer, move).toByteString();
+            // The holders can change during the signing.
+            if (signedReceipt == null || !signedReceipt.getBody().equals(body)) {
+                startSigning(body);
+                return false;
+            }
+            next.setReceipt(signedReceipt);
         }
         // A committed move is done only after the destination has recorded that the receipt exists.
         if (!committed || move.hasReceipt() || !hasDestination(move)) {
@@ -188,9 +198,20 @@ final class Settlement {
         }
         customer.propose(
                 Moves.putMove(customer.createChange(), customer.getPlacement().toBuilder(), next), Completion.IGNORE);
+        return true;
     }
 
-    private Signed createReceipt(OwnedCustomer customer, Move move) {
+    private void startSigning(ByteString body) {
+        if (!isSigning) {
+            isSigning = true;
+            context.getHost().signBody(body, receipt -> {
+                isSigning = false;
+                signedReceipt = receipt;
+            });
+        }
+    }
+
+    private Receipt createReceipt(OwnedCustomer customer, Move move) {
         Receipt.Builder receipt = Receipt.newBuilder()
                 .setFormatVersion(RECEIPT_FORMAT_VERSION)
                 .setClusterId(context.getTopology().clusterId())
@@ -207,7 +228,7 @@ final class Settlement {
                 receipt.addHolders(account);
             }
         }
-        return context.getHost().signer().sign(receipt.build().toByteString());
+        return receipt.build();
     }
 
     private @Nullable Signed findStatement(Holder holder) {

@@ -131,7 +131,7 @@ public final class ReplicaLifecycle {
                     .setReplicaId(release.replicaId())
                     .setErasedAtMillis(context.getWallMillis())
                     .build();
-            onReleased.accept(context.getHost().signer().sign(statement.toByteString()));
+            context.getHost().signBody(statement.toByteString(), onReleased);
         });
     }
 

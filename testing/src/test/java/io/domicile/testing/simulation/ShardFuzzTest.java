@@ -146,7 +146,8 @@ class ShardFuzzTest {
                 SegmentStore.open(
                         openDirectory(disk, "store", nodeId),
                         new SegmentStoreSettings(1 << 18, 4_096, 512, 16_384, 4, 1 << 20)),
-                body -> Signed.newBuilder().setBody(body).build());
+                body -> Signed.newBuilder().setBody(body).build(),
+                openDirectory(disk, "signing", nodeId).openQueue("signing"));
         ShardIdentity identity =
                 new ShardIdentity(TOPOLOGY, nodeId, 0, ShardIdentity.INITIAL_DISK_ID, false, List.of());
         shards.add(new Shard(identity, ShardSettings.DEFAULT, host));

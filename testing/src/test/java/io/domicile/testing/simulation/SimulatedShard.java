@@ -69,7 +69,14 @@ final class SimulatedShard implements Network {
                 SegmentStore.open(openDirectory("store-" + index), cluster.scenario.storeSettings()),
                 (digest, header) -> monitor.observeHeader(machine, digest, header),
                 monitor::hasAcceptedDataLoss);
-        Host host = new Host(machine.clock, random.split(), this, log, store, this::signBody);
+        Host host = new Host(
+                machine.clock,
+                random.split(),
+                this,
+                log,
+                store,
+                this::signBody,
+                openDirectory("signing-" + index).openQueue("signing"));
         shard = new Shard(identity, cluster.scenario.shardSettings(), host);
     }
 
