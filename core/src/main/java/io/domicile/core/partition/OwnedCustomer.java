@@ -70,7 +70,7 @@ public final class OwnedCustomer {
 
     /** Returns the record as of the last proposal. */
     public @Nullable StoredRecord getLatestRecord(ByteString key) {
-        StoredRecord record = pending != null ? pending.records.get(key) : null;
+        StoredRecord record = pending != null ? pending.findRecord(key) : null;
         if (record == null) {
             record = getAppliedRecord(key);
         }

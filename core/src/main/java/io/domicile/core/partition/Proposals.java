@@ -1,5 +1,6 @@
 package io.domicile.core.partition;
 
+import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Proposals {
     /** The state of one customer after its last proposal. */
     static final class PendingCustomer {
-        final Map<ByteString, StoredRecord> records = new HashMap<>();
+        
         CustomerHeader header = CustomerHeader.getDefaultInstance();
 
         /** The last proposal changes the placement, so nothing is evaluated until it is applied. */
@@ -22,10 +23,27 @@ final class Proposals {
 
         private @Nullable Proposal lastProposal;
 
+/** The newest pending mutation of each key. Null until the customer has two proposals at a time, as few do. */
+private @Nullable Map<ByteString, StoredRecord> records;
+
+@Nullable StoredRecord findRecord(ByteString key) { return getRecords().get(key); }
+
+private Map<ByteString, StoredRecord> getRecords() {
+if (records == null) {
+records = new HashMap<>();
+if (lastProposal != null) { addRecords(lastProposal); }
+}
+return records;
+}
+
+private void addRecords(Proposal proposal) {
+for (StoredRecord mutation : proposal.mutations) { getRecords().put(mutation.getKey(), mutation); }
+}
+
         /** Also completes {@code completion} with the last proposal. */
         void addCompletion(Completion completion) {
             if (lastProposal != null) {
-                lastProposal.completions.add(completion);
+                lastProposal.addCompletion(completion);
             }
         }
     }
@@ -35,14 +53,23 @@ final class Proposals {
         final Digest digest;
         final PendingCustomer customer;
         final List<StoredRecord> mutations;
-        final ArrayDeque<Completion> completions = new ArrayDeque<>(1);
+        private final Completion completion; private @Nullable List<Completion> laterCompletions;
 
-        Proposal(long index, Digest digest, PendingCustomer customer, List<StoredRecord> mutations) {
+        Proposal(long index, Digest digest, PendingCustomer customer, List<StoredRecord> mutations, Completion completion) {
             this.index = index;
             this.digest = digest;
             this.customer = customer;
-            this.mutations = mutations;
-        }
+            this.mutations = mutations; this.completion = completion; }
+
+void addCompletion(Completion later) {
+if (laterCompletions == null) { laterCompletions = new ArrayList<>(); }
+laterCompletions.add(later);
+}
+
+void complete(boolean committed) {
+completion.complete(committed);
+if (laterCompletions != null) { laterCompletions.forEach(later -> later.complete(committed)); }
+}
     }
 
     private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
@@ -65,11 +92,8 @@ final class Proposals {
             List<StoredRecord> mutations,
             Completion completion) {
         PendingCustomer customer = customers.computeIfAbsent(digest, _ -> new PendingCustomer());
-        Proposal proposal = new Proposal(index, digest, customer, changesPlacement ? List.of() : mutations);
-        proposal.completions.add(completion);
-        for (StoredRecord mutation : proposal.mutations) {
-            customer.records.put(mutation.getKey(), mutation);
-        }
+        Proposal proposal = new Proposal(index, digest, customer, changesPlacement ? List.of() : mutations, completion);
+if (customer.lastProposal != null) { customer.addRecords(proposal); }
         customer.header = header;
         customer.changesPlacement = changesPlacement;
         customer.lastProposal = proposal;
@@ -86,18 +110,16 @@ final class Proposals {
             customers.remove(proposal.digest);
         } else {
             for (StoredRecord mutation : proposal.mutations) {
-                proposal.customer.records.remove(mutation.getKey(), mutation);
+                proposal.customer.getRecords().remove(mutation.getKey(), mutation);
             }
         }
-        for (Completion completion : proposal.completions) {
-            completion.complete(true);
-        }
+        proposal.complete(true);
     }
 
     void abandonAll() {
         customers.clear();
         while (!queue.isEmpty()) {
-            queue.remove().completions.forEach(completion -> completion.complete(false));
+            queue.remove().complete(false);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.domicile.core.raft;
 
+import io.domicile.protocol.Messages;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.protocol.Digest;
@@ -36,7 +37,7 @@ public final class LogEntry {
     }
 
     public static LogEntry decode(ByteString encoded) throws InvalidProtocolBufferException {
-        return new LogEntry(Entry.parseFrom(encoded), encoded);
+        return new LogEntry(Messages.parseShared(Entry.parser(), encoded), encoded);
     }
 
     public long getTerm() {
@@ -65,7 +66,7 @@ public final class LogEntry {
         Entry entry = decoded;
         decoded = null;
         try {
-            return entry != null ? entry : Entry.parseFrom(encoded);
+            return entry != null ? entry : Messages.parseShared(Entry.parser(), encoded);
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("an entry that was decoded once no longer decodes", e);
         }
