@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class CallTable {
     private final ClientSettings settings;
+    private final RequestIds requestIds;
     private final Failure timeoutFailure;
     private @Nullable Call oldest;
     private @Nullable Call newest;
     private int callCount;
     private long byteCount;
 
-    CallTable(ClientSettings settings) {
+    CallTable(ClientSettings settings, RequestIds requestIds) {
+        this.requestIds = requestIds;
         this.settings = settings;
         timeoutFailure = Requests.createFailure(
                 FailureCode.FAILURE_CODE_UNAVAILABLE,
@@ -54,6 +56,7 @@ final class CallTable {
     /** Completes {@code call} with a result, or with a failure that covers all its attempts. */
     void completeCall(Call call, Response response) {
         call.isDone = true;
+        requestIds.releaseSlot(call);
         callCount--;
         byteCount -= call.getRequestBytes();
         if (call.older == null) {

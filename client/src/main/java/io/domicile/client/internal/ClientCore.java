@@ -6,7 +6,6 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
-import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -41,9 +40,9 @@ public final class ClientCore {
     private final Router router;
     private final LinkTable links;
     private final ArrayDeque<Call> submittedCalls = new ArrayDeque<>();
-    private final long clientId;
+    private final RequestIds requestIds;
     private Topology topology;
-    private long requestCounter;
+
     private long lastTickNanos;
     private boolean isClosed;
 
@@ -77,8 +76,8 @@ public final class ClientCore {
         this.jurisdiction = location.jurisdiction().name();
         this.regionIndex = location.regionIndex();
         this.clock = clock;
-        this.clientId = random.nextLong();
-        this.calls = new CallTable(settings);
+        this.requestIds = new RequestIds(random);
+        this.calls = new CallTable(settings, requestIds);
         this.lastTickNanos = clock.getMonotonicNanos();
         this.cache = new CustomerCache(settings.maxCachedCustomers());
         this.router = new Router(sharedTopology, location, cache, random, network, calls, lastTickNanos);
@@ -216,11 +215,7 @@ public final class ClientCore {
                 call.clientRegion = regionIndex;
             }
             if (call.isWrite) {
-                call.requestId = RequestId.newBuilder()
-                        .setClientId(clientId)
-                        .setCounter(++requestCounter)
-                        .setCreatedAtMillis(wallMillis)
-                        .build();
+                call.requestId = requestIds.createId(call, wallMillis);
             }
             if (call.command == Request.CommandCase.CREATE_CUSTOMER) {
                 call.home = call.getDigest().getInitialHome();

@@ -1,11 +1,11 @@
 package io.domicile.core.partition;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Proposals {
     /** The state of one customer after its last proposal. */
     static final class PendingCustomer {
-        
+
         CustomerHeader header = CustomerHeader.getDefaultInstance();
 
         /** The last proposal changes the placement, so nothing is evaluated until it is applied. */
@@ -23,22 +23,29 @@ final class Proposals {
 
         private @Nullable Proposal lastProposal;
 
-/** The newest pending mutation of each key. Null until the customer has two proposals at a time, as few do. */
-private @Nullable Map<ByteString, StoredRecord> records;
+        /** The newest pending mutation of each key. Null until the customer has two proposals at a time, as few do. */
+        private @Nullable Map<ByteString, StoredRecord> records;
 
-@Nullable StoredRecord findRecord(ByteString key) { return getRecords().get(key); }
+        @Nullable
+        StoredRecord findRecord(ByteString key) {
+            return getRecords().get(key);
+        }
 
-private Map<ByteString, StoredRecord> getRecords() {
-if (records == null) {
-records = new HashMap<>();
-if (lastProposal != null) { addRecords(lastProposal); }
-}
-return records;
-}
+        private Map<ByteString, StoredRecord> getRecords() {
+            if (records == null) {
+                records = new HashMap<>();
+                if (lastProposal != null) {
+                    addRecords(lastProposal);
+                }
+            }
+            return records;
+        }
 
-private void addRecords(Proposal proposal) {
-for (StoredRecord mutation : proposal.mutations) { getRecords().put(mutation.getKey(), mutation); }
-}
+        private void addRecords(Proposal proposal) {
+            for (StoredRecord mutation : proposal.mutations) {
+                getRecords().put(mutation.getKey(), mutation);
+            }
+        }
 
         /** Also completes {@code completion} with the last proposal. */
         void addCompletion(Completion completion) {
@@ -53,23 +60,35 @@ for (StoredRecord mutation : proposal.mutations) { getRecords().put(mutation.get
         final Digest digest;
         final PendingCustomer customer;
         final List<StoredRecord> mutations;
-        private final Completion completion; private @Nullable List<Completion> laterCompletions;
+        private final Completion completion;
+        private @Nullable List<Completion> laterCompletions;
 
-        Proposal(long index, Digest digest, PendingCustomer customer, List<StoredRecord> mutations, Completion completion) {
+        Proposal(
+                long index,
+                Digest digest,
+                PendingCustomer customer,
+                List<StoredRecord> mutations,
+                Completion completion) {
             this.index = index;
             this.digest = digest;
             this.customer = customer;
-            this.mutations = mutations; this.completion = completion; }
+            this.mutations = mutations;
+            this.completion = completion;
+        }
 
-void addCompletion(Completion later) {
-if (laterCompletions == null) { laterCompletions = new ArrayList<>(); }
-laterCompletions.add(later);
-}
+        void addCompletion(Completion later) {
+            if (laterCompletions == null) {
+                laterCompletions = new ArrayList<>();
+            }
+            laterCompletions.add(later);
+        }
 
-void complete(boolean committed) {
-completion.complete(committed);
-if (laterCompletions != null) { laterCompletions.forEach(later -> later.complete(committed)); }
-}
+        void complete(boolean committed) {
+            completion.complete(committed);
+            if (laterCompletions != null) {
+                laterCompletions.forEach(later -> later.complete(committed));
+            }
+        }
     }
 
     private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
@@ -93,7 +112,9 @@ if (laterCompletions != null) { laterCompletions.forEach(later -> later.complete
             Completion completion) {
         PendingCustomer customer = customers.computeIfAbsent(digest, _ -> new PendingCustomer());
         Proposal proposal = new Proposal(index, digest, customer, changesPlacement ? List.of() : mutations, completion);
-if (customer.lastProposal != null) { customer.addRecords(proposal); }
+        if (customer.lastProposal != null) {
+            customer.addRecords(proposal);
+        }
         customer.header = header;
         customer.changesPlacement = changesPlacement;
         customer.lastProposal = proposal;

@@ -1,9 +1,9 @@
 package io.domicile.core.raft;
 
-import io.domicile.protocol.Messages;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Messages;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.Membership;

@@ -12,6 +12,7 @@ import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.StoredResult;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies each write at most once. A write's result is stored in the same change, as an expiring record of the customer
- * under the idempotency key, or else under the request id. It therefore travels with the customer.
+ * under the idempotency key, or else under the request id. It therefore travels with the customer. Request ids of one slot share a record, which holds the newest result and refuses the older ids.
  */
 final class Deduplicator {
     private static final int FINGERPRINT_BYTES = 16;
@@ -47,13 +48,21 @@ final class Deduplicator {
             return Failures.createInvalid("the request id is older than " + Limits.REQUEST_ID_RETENTION_MILLIS
                     + " ms; check the client's clock");
         }
-        StoredRecord record = createdAtMillis <= header.getLatestRequestMillis()
-                ? customer.getLatestRecord(SystemKeys.forRequestId(request.getRequestId()))
+        RequestId id = request.getRequestId();
+        StoredResult result = createdAtMillis <= header.getLatestRequestMillis()
+                ? findResult(customer, SystemKeys.forRequestId(id))
                 : null;
-        if (record == null && !request.getIdempotencyKey().isEmpty()) {
-            record = customer.getLatestRecord(SystemKeys.forIdempotencyKey(request.getIdempotencyKey()));
+        if (result != null && id.getSlot() != 0 && id.getCounter() != result.getCounter()) {
+            if (Long.compareUnsigned(id.getCounter(), result.getCounter()) < 0) {
+                context.count(Counter.REQUEST_IDS_SUPERSEDED);
+                return Failures.createInvalid("a later request has used the slot of this request id");
+            }
+            result = null;
         }
-        return record == null ? null : replay(record, request);
+        if (result == null && !request.getIdempotencyKey().isEmpty()) {
+            result = findResult(customer, SystemKeys.forIdempotencyKey(request.getIdempotencyKey()));
+        }
+        return result == null ? null : replay(result, request);
     }
 
     /** Adds the record that answers every later attempt of {@code request} with {@code response}. */
@@ -75,6 +84,9 @@ final class Deduplicator {
         StoredRecord.Builder record = StoredRecord.newBuilder();
         if (request.getIdempotencyKey().isEmpty() || response.hasFailure()) {
             header.setLatestRequestMillis(Math.max(header.getLatestRequestMillis(), createdAtMillis));
+            if (request.getRequestId().getSlot() != 0) {
+                result.setCounter(request.getRequestId().getCounter());
+            }
             record.setKey(SystemKeys.forRequestId(request.getRequestId()))
                     .setExpiresAtMillis(createdAtMillis + Limits.REQUEST_ID_RETENTION_MILLIS);
         } else {
@@ -88,9 +100,17 @@ final class Deduplicator {
         change.addMutations(record.setValue(result.build().toByteString()));
     }
 
-    private Response.Builder replay(StoredRecord record, Request request) {
+    private static @Nullable StoredResult findResult(OwnedCustomer customer, ByteString key) {
+        StoredRecord record = customer.getLatestRecord(key);
         try {
-            StoredResult result = StoredResult.parseFrom(record.getValue());
+            return record == null ? null : StoredResult.parseFrom(record.getValue());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a stored result does not decode", e);
+        }
+    }
+
+    private Response.Builder replay(StoredResult result, Request request) {
+        try {
             if (!result.getFingerprint().isEmpty() && !result.getFingerprint().equals(computeFingerprint(request))) {
                 return Failures.create(
                         FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH,

@@ -17,6 +17,13 @@ final class SystemKeys {
     private SystemKeys() {}
 
     static ByteString forRequestId(RequestId id) {
+        if (id.getSlot() != 0) {
+            ByteBuffer key = ByteBuffer.allocate(2 + Long.BYTES + Integer.BYTES)
+                    .put(PREFIX)
+                    .put((byte) 's');
+            return UnsafeByteOperations.unsafeWrap(
+                    key.putLong(id.getClientId()).putInt(id.getSlot()).array());
+        }
         ByteBuffer key = ByteBuffer.allocate(2 + 3 * Long.BYTES).put(PREFIX).put((byte) 'r');
         key.putLong(id.getCreatedAtMillis()).putLong(id.getClientId()).putLong(id.getCounter());
         return UnsafeByteOperations.unsafeWrap(key.array());

@@ -109,7 +109,8 @@ public final class InterfaceTimer {
         List<Operation> operations = createPuts("part/", operationCount, byteCount);
         String value = Base64.getEncoder().encodeToString(createValue(byteCount));
         byte[] json = IntStream.range(0, operationCount)
-                .mapToObj(index -> "{\"op\":\"put\",\"key\":\"part/%d\",\"value_base64\":\"%s\"}".formatted(index, value))
+                .mapToObj(
+                        index -> "{\"op\":\"put\",\"key\":\"part/%d\",\"value_base64\":\"%s\"}".formatted(index, value))
                 .collect(Collectors.joining(",", "{\"operations\":[", "]}"))
                 .getBytes(UTF_8);
         printRow(
