@@ -39,6 +39,11 @@ public final class DomicileClient implements AutoCloseable {
     private final ResultDecoder decoder;
     private final RequestSender sender;
 
+    // Shared by all calls: a method reference per call would be one more cache miss on the I/O thread.
+    private final BiFunction<Response, RequestTrace, GetResult> getDecoder;
+    private final BiFunction<Response, RequestTrace, WriteResult> writeDecoder;
+    private final BiFunction<Response, RequestTrace, TransactionResult> transactionDecoder;
+
     DomicileClient(
             SharedTopology topology, byte[] clusterSecret, Topology.Location location, CallDispatcher dispatcher) {
         this.topology = topology;
@@ -46,6 +51,9 @@ public final class DomicileClient implements AutoCloseable {
         this.dispatcher = dispatcher;
         this.decoder = new ResultDecoder(topology, location.jurisdiction().name());
         this.sender = new RequestSender(topology.getTopology(), clusterSecret, decoder, dispatcher);
+        getDecoder = decoder::decodeGet;
+        writeDecoder = decoder::decodeWrite;
+        transactionDecoder = decoder::decodeTransaction;
     }
 
     public static ClientBuilder builder() {
@@ -123,7 +131,7 @@ public final class DomicileClient implements AutoCloseable {
     }
 
     public CompletableFuture<GetResult> get(String customerId, String key, RequestOptions options) {
-        return sendTransaction(customerId, () -> List.of(Operation.get(key)), options, decoder::decodeGet);
+        return sendTransaction(customerId, () -> List.of(Operation.get(key)), options, getDecoder);
     }
 
     /** Reads several records at one point in time. A missing record has version 0. */
@@ -133,7 +141,7 @@ public final class DomicileClient implements AutoCloseable {
 
     public CompletableFuture<TransactionResult> getAll(String customerId, List<String> keys, RequestOptions options) {
         return sendTransaction(
-                customerId, () -> keys.stream().map(Operation::get).toList(), options, decoder::decodeTransaction);
+                customerId, () -> keys.stream().map(Operation::get).toList(), options, transactionDecoder);
     }
 
     public CompletableFuture<WriteResult> put(String customerId, String key, Contents value) {
@@ -143,10 +151,7 @@ public final class DomicileClient implements AutoCloseable {
     public CompletableFuture<WriteResult> put(
             String customerId, String key, Contents value, Condition condition, RequestOptions options) {
         return sendTransaction(
-                customerId,
-                () -> List.of(Operation.put(key, value).withCondition(condition)),
-                options,
-                decoder::decodeWrite);
+                customerId, () -> List.of(Operation.put(key, value).withCondition(condition)), options, writeDecoder);
     }
 
     /** Deletes a record. Without a condition, deleting a missing record succeeds. */
@@ -157,10 +162,7 @@ public final class DomicileClient implements AutoCloseable {
     public CompletableFuture<WriteResult> delete(
             String customerId, String key, Condition condition, RequestOptions options) {
         return sendTransaction(
-                customerId,
-                () -> List.of(Operation.delete(key).withCondition(condition)),
-                options,
-                decoder::decodeWrite);
+                customerId, () -> List.of(Operation.delete(key).withCondition(condition)), options, writeDecoder);
     }
 
     /** Reads one page. Continue with {@link ScanPage#nextQuery}. */
@@ -187,7 +189,7 @@ public final class DomicileClient implements AutoCloseable {
 
     public CompletableFuture<TransactionResult> transact(
             String customerId, List<Operation> operations, RequestOptions options) {
-        return sendTransaction(customerId, () -> operations, options, decoder::decodeTransaction);
+        return sendTransaction(customerId, () -> operations, options, transactionDecoder);
     }
 
     /** Makes another region of this jurisdiction the customer's home. No data is copied. */

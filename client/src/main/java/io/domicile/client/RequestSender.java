@@ -91,6 +91,11 @@ final class RequestSender {
         }
 
         @Override
+        protected int prefetchReceiver() {
+            return future.getNumberOfDependents();
+        }
+
+        @Override
         protected void complete(Response response) {
             try {
                 RequestTrace trace = decoder.decodeTrace(this, response);

@@ -15,6 +15,9 @@ public final class Batches {
     /** Four bytes of a varint, which cover the frame limit. */
     private static final int MAX_LENGTH_BITS = 28;
 
+    /** An empty message of two bytes becomes an array of sixteen. */
+    private static final int MAX_MESSAGE_COUNT = 1 << 19;
+
     private Batches() {}
 
     /**
@@ -28,6 +31,9 @@ public final class Batches {
                 throw new InvalidProtocolBufferException("message " + messages.size() + " has an unexpected tag");
             }
 
+            if (messages.size() == MAX_MESSAGE_COUNT) {
+                throw new InvalidProtocolBufferException("the frame has more than " + MAX_MESSAGE_COUNT + " messages");
+            }
             byte[] message = new byte[readLength(frame)];
             frame.readBytes(message);
             messages.add(message);

@@ -122,6 +122,11 @@ public abstract class Call {
     /** Called exactly once, with a result or a failure but never a redirect. It may submit calls, but not throw. */
     protected abstract void complete(Response response);
 
+    /** Reads the objects that {@link #complete} needs, so that they are in the CPU cache. The result has no meaning. */
+    protected int prefetchReceiver() {
+        return 0;
+    }
+
     /** Returns the index of the region that gave the final response, or {@link #NONE}. */
     public final int getServedRegion() {
         return servedRegion;

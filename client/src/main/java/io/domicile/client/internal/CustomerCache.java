@@ -45,12 +45,13 @@ final class CustomerCache {
         return ABSENT;
     }
 
-    /** Loads the sets of the customers of {@code calls} into the CPU cache. The loads are independent, so they overlap. */
+    /** Loads {@code calls} and the sets of their customers into the CPU cache. The loads are independent, so they overlap. */
     void prefetchEntries(@Nullable Call[] calls, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
             Call call = calls[index];
             if (call != null) {
+                sum += call.sentNanos + call.getRequestBytes() + (call.isInFlight ? call.prefetchReceiver() : 0);
                 int first = getSetIndex(call.digestLow);
                 for (int offset = 0; offset < SET_LENGTH; offset += CACHE_LINE_LENGTH) {
                     sum += entries[first + offset];

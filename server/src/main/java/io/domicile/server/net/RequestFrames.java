@@ -4,7 +4,6 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import io.domicile.protocol.wire.Request;
-import io.domicile.protocol.wire.RequestFrame;
 import io.domicile.transport.Batches;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -15,30 +14,31 @@ final class RequestFrames {
     static final int MAX_FIELD_COUNT = 1 << 19;
     private static final int MIN_FIELD_BYTES = 2;
 
-    /** The field that leads to repeated messages, at each depth: frame, request. */
-    private static final int[] NESTED_FIELD_NUMBERS = {
-        RequestFrame.REQUESTS_FIELD_NUMBER, Request.TRANSACTION_FIELD_NUMBER
-    };
-
     private RequestFrames() {}
 
     static List<byte[]> splitFrame(ByteBuf frame) throws IOException {
-        if (frame.readableBytes() > MAX_FIELD_COUNT * MIN_FIELD_BYTES
-                && countFields(CodedInputStream.newInstance(frame.nioBuffer()), 0) > MAX_FIELD_COUNT) {
-            throw new InvalidProtocolBufferException("the frame has more than " + MAX_FIELD_COUNT + " fields");
+        boolean isLarge = frame.readableBytes() > MAX_FIELD_COUNT * MIN_FIELD_BYTES;
+        List<byte[]> requests = Batches.splitFrame(frame);
+        int fieldCount = requests.size();
+        for (int index = 0; isLarge && index < requests.size(); index++) {
+            fieldCount += countFields(CodedInputStream.newInstance(requests.get(index)), true);
+            if (fieldCount > MAX_FIELD_COUNT) {
+                throw new InvalidProtocolBufferException("the frame has more than " + MAX_FIELD_COUNT + " fields");
+            }
         }
-        return Batches.splitFrame(frame);
+        return requests;
     }
 
-    private static int countFields(CodedInputStream input, int depth) throws IOException {
+    /** Counts the fields of a request and of its transaction. */
+    private static int countFields(CodedInputStream input, boolean isRequest) throws IOException {
         int count = 0;
         for (int tag = input.readTag(); tag != 0 && count <= MAX_FIELD_COUNT; tag = input.readTag()) {
             count++;
-            if (depth < NESTED_FIELD_NUMBERS.length
-                    && WireFormat.getTagFieldNumber(tag) == NESTED_FIELD_NUMBERS[depth]
+            if (isRequest
+                    && WireFormat.getTagFieldNumber(tag) == Request.TRANSACTION_FIELD_NUMBER
                     && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
                 int outerLimit = input.pushLimit(input.readRawVarint32());
-                count += countFields(input, depth + 1);
+                count += countFields(input, false);
                 if (count > MAX_FIELD_COUNT) {
                     break;
                 }
