@@ -28,7 +28,8 @@ public final class EventLoops {
         return createGroup(
                 name,
                 threadCount,
-                executor -> new PacedIoHandler(epoll.newHandler(executor), pollInterval.toNanos(), minMeanReadyCount));
+                executor -> new PacedIoHandler(
+                        epoll.newHandler(executor), new PollPacer(pollInterval.toNanos(), minMeanReadyCount)));
     }
 
     private static EventLoopGroup createGroup(String name, int threadCount, IoHandlerFactory handlerFactory) {

@@ -6,40 +6,25 @@ import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import java.util.concurrent.locks.LockSupport;
 
-/**
- * Keeps a minimum interval between the polls of a busy loop, like interrupt coalescing in a network card. The loop then
- * handles larger batches, and senders need not wake it.
- */
+/** Delays the polls of another handler as a {@link PollPacer} decides. */
 final class PacedIoHandler implements IoHandler {
-    private static final double SMOOTHING_FACTOR = 1.0 / 32;
-
     private final IoHandler delegate;
-    private final long intervalNanos;
-    private final double minMeanReadyCount;
+    private final PollPacer pacer;
 
-    /** The exponential moving average of ready sockets, over the polls that found any. */
-    private double meanReadyCount = 1;
-
-    private long nextPollNanos = System.nanoTime();
-
-    PacedIoHandler(IoHandler delegate, long intervalNanos, double minMeanReadyCount) {
-        this.minMeanReadyCount = minMeanReadyCount;
+    PacedIoHandler(IoHandler delegate, PollPacer pacer) {
         this.delegate = delegate;
-        this.intervalNanos = intervalNanos;
+        this.pacer = pacer;
     }
 
     @Override
     public int run(IoHandlerContext context) {
-        long nowNanos = System.nanoTime();
-        if (meanReadyCount >= minMeanReadyCount && nextPollNanos - nowNanos > 0) {
-            LockSupport.parkNanos(nextPollNanos - nowNanos);
-            nowNanos = System.nanoTime();
+        long delayNanos = pacer.getDelayNanos(System.nanoTime());
+        if (delayNanos > 0) {
+            LockSupport.parkNanos(delayNanos);
         }
-        nextPollNanos = nowNanos + intervalNanos;
+        long startNanos = System.nanoTime();
         int readyCount = delegate.run(context);
-        if (readyCount > 0) {
-            meanReadyCount += (readyCount - meanReadyCount) * SMOOTHING_FACTOR;
-        }
+        pacer.recordPoll(startNanos, readyCount);
         return readyCount;
     }
 
