@@ -111,7 +111,8 @@ class DomicileServerTest extends ClusterFixture {
         String moveId = admin.startMove("eu:SECRET", "us-1").join().moveId();
         parseBody(202, nodes.sendRequest("eu-admin", "POST", CUSTOMER + "/moves/" + moveId + "/abort", ""));
         parseBody(400, nodes.sendRequest("eu-admin", "POST", CUSTOMER + "/moves", "{\"home\": \"SECRET\"}"));
-        admin.eraseCustomer("eu:SECRET-missing").exceptionally(notFound -> null).join();
+        admin.createCustomer("eu:SECRET-erased", "eu-1").join();
+        admin.eraseCustomer("eu:SECRET-erased").join();
         admin.retireDisk(2, 0xABC).join();
 
         String order = ".*\"user\":\"admin\",\"role\":\"admin\".*\"protocol\":\"%s\".*\"action\":\"%s\".*";
@@ -119,7 +120,8 @@ class DomicileServerTest extends ClusterFixture {
                 .anyMatch(line -> line.matches(order.formatted("client", "move")) && line.contains("us-1"))
                 .anyMatch(line -> line.matches(order.formatted("http", "abort")) && line.contains(moveId))
                 .anyMatch(line -> line.matches(order.formatted("client", "erase")))
-                .anyMatch(line -> line.matches(order.formatted("client", "retire_disk")) && line.contains("0abc"))
+                .anyMatch(line -> line.matches(order.formatted("client", "retire_disk"))
+                        && line.contains("\"disk_node\":\"eu-3-0\",\"disk_id\":\"0000000000000abc\""))
                 .noneMatch(line -> line.contains("SECRET"));
 
         Files.move(cluster.getFile("eu-1-0/audit"), cluster.getFile("moved-audit"));

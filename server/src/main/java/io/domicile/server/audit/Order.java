@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
  * An operation that is audited. No field repeats text from the request, which could be contents.
  *
  * @param destination null unless the topology has the region
- * @param disks the targets of a forced rebuild, each as {@code <node id>/<disk id>}
+ * @param disks the targets of a forced rebuild, each as {@code <node>/<disk id>}
  */
 public record Order(
         String action,
         @Nullable String customerDigest,
         @Nullable String moveId,
         @Nullable String destination,
-        @Nullable Integer diskNodeId,
+        @Nullable String diskNode,
         @Nullable String diskId,
         @Nullable List<String> disks) {
     /** A move request without a placement version only asks for that version, and cannot take effect. */
@@ -38,12 +38,19 @@ public record Order(
         if (request.hasRetireDisk()) {
             String diskId = HexFormat.of().toHexDigits(request.getRetireDisk().getDiskId());
             return new Order(
-                    "retire_disk", null, null, null, request.getRetireDisk().getNodeId(), diskId, null);
+                    "retire_disk",
+                    null,
+                    null,
+                    null,
+                    getNodeName(topology, request.getRetireDisk().getNodeId()),
+                    diskId,
+                    null);
         } else if (request.hasForceRebuild()) {
             List<String> disks = request.getForceRebuild().getDisksList().stream()
                     // The shard refuses a longer list.
                     .limit(topology.listNodes().size())
-                    .map(disk -> disk.getNodeId() + "/" + HexFormat.of().toHexDigits(disk.getDiskId()))
+                    .map(disk -> getNodeName(topology, disk.getNodeId()) + "/"
+                            + HexFormat.of().toHexDigits(disk.getDiskId()))
                     .toList();
             return new Order("force_rebuild", null, null, null, null, null, disks);
         } else if (request.hasAbortMove()) {
@@ -73,5 +80,12 @@ public record Order(
 
     public static Order describeAbort(MoveId moveId) {
         return new Order("abort", moveId.digest().toString(), moveId.toString(), null, null, null, null);
+    }
+
+    /** Returns the id as text if the topology has no such node. */
+    private static String getNodeName(Topology topology, int nodeId) {
+        return topology.findLocation(nodeId).isPresent()
+                ? topology.getNode(nodeId).name()
+                : Integer.toString(nodeId);
     }
 }
