@@ -86,7 +86,6 @@ public final class DomicileServer implements AutoCloseable {
         this.revocations = new RevocationFilter(holder);
         this.timers = new NodeTimers(setup, metrics);
         metrics.registerAuditFailures(auditLog::getFailureCount);
-        metrics.registerDiskSpace(setup.config.dataDirectory().toFile());
     }
 
     /**

@@ -6,14 +6,18 @@ import io.domicile.core.catalog.CatalogHost;
 import io.domicile.core.catalog.CatalogStore;
 import io.domicile.protocol.Clock;
 import io.domicile.server.metrics.NodeMetrics;
+import java.io.File;
 import java.time.Instant;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The periodic work of a node outside its shards: the catalog agent, and the check of the certificate files. */
+/** The periodic work of a node outside its shards: the catalog agent, and the checks of certificates and disk space. */
 final class NodeTimers implements AutoCloseable {
-    private static final long CERTIFICATE_CHECK_MILLIS = 1_000;
+    private static final long CHECK_INTERVAL_MILLIS = 1_000;
+    private static final Logger LOG = LoggerFactory.getLogger(NodeTimers.class);
 
     private final NodeSetup setup;
     private final NodeMetrics metrics;
@@ -25,20 +29,36 @@ final class NodeTimers implements AutoCloseable {
         this.metrics = metrics;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // Neither task throws, and both end with the executor.
+    @SuppressWarnings("FutureReturnValueIgnored") // No task throws, and all end with the executor.
     void start(CatalogStore store, CatalogHost host) {
         Integer delaySeconds = setup.config.deadNodeDelaySeconds();
         BalancerSettings settings = delaySeconds == null
                 ? BalancerSettings.DEFAULT
                 : BalancerSettings.DEFAULT.withDeadNodeDelayMillis(TimeUnit.SECONDS.toMillis(delaySeconds));
         CatalogAgent agent = new CatalogAgent(setup.node.id(), store, host, Clock.SYSTEM, settings);
-        executor.scheduleWithFixedDelay(this::checkCertificates, 0, CERTIFICATE_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+        executor.scheduleWithFixedDelay(this::checkDiskSpace, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        executor.scheduleWithFixedDelay(this::checkCertificates, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(agent::tick, 0, CatalogAgent.TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override
     public void close() {
         executor.shutdown();
+    }
+
+    private void checkDiskSpace() {
+        File directory = setup.config.dataDirectory().toFile();
+        boolean wasFull = metrics.isDiskFull();
+        metrics.setDiskSpace(directory.getUsableSpace(), directory.getTotalSpace());
+        if (metrics.isDiskFull() && !wasFull) {
+            LOG.error(
+                    "The volume of {} has less than {} MiB free, so the node will stop writing; enlarge the volume,"
+                            + " and never delete files in the data directory",
+                    directory,
+                    NodeMetrics.MIN_FREE_DISK_BYTES >> 20);
+        } else if (wasFull && !metrics.isDiskFull()) {
+            LOG.info("The volume of {} has free space again", directory);
+        }
     }
 
     private void checkCertificates() {

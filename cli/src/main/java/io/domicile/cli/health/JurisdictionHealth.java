@@ -91,6 +91,7 @@ public record JurisdictionHealth(
     public List<String> listProblems() {
         List<String> problems = new ArrayList<>();
         nodes.stream().filter(node -> !node.isUp()).forEach(node -> problems.add(node.name() + " " + node.state()));
+        nodes.stream().filter(NodeHealth::diskFull).forEach(node -> problems.add(node.name() + " has a full disk"));
         if (!serving) {
             problems.add("%d of %d groups without a leader".formatted(groupCount - servingGroupCount, groupCount));
         }

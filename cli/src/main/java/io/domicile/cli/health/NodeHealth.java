@@ -11,6 +11,7 @@ import java.util.List;
  * What the shards of one node report.
  *
  * @param state {@code up}, {@code catching_up}, {@code recovering} or {@code unreachable}
+ * @param diskFull the data volume has no space left
  * @param draining the operator has ordered the node's replicas to move away
  * @param replicaCount the partitions in which the node votes
  * @param leaderCount the groups that the node leads
@@ -21,6 +22,7 @@ public record NodeHealth(
         String region,
         String endpoint,
         String state,
+        boolean diskFull,
         boolean draining,
         int replicaCount,
         int leaderCount) {
@@ -49,6 +51,7 @@ public record NodeHealth(
                 location.getRegion().name(),
                 NetUtil.toSocketAddressString(node.host(), node.port()),
                 state,
+                shards.stream().anyMatch(ShardStatus::getDiskFull),
                 node.state() == Topology.NodeState.DRAINING,
                 topology.countVotingReplicas(node.id()),
                 (int) groups.stream().filter(GroupStatus::getLeading).count());

@@ -94,6 +94,16 @@ class ShardReportsTest {
     }
 
     @Test
+    void namesNodeWithFullDisk() {
+        JurisdictionHealth health = createHealth(
+                createReport(0, createStatus(0, 1, 2)),
+                createReport(1, createStatus(0, 1, 2).setDiskFull(true)),
+                createReport(2, createStatus(0, 1, 2)));
+
+        assertThat(health.listProblems()).containsExactly("n1 has a full disk");
+    }
+
+    @Test
     void reportsRefusalInsteadOfOutage() {
         DomicileException refusal = new DomicileException(ErrorCode.PERMISSION_DENIED, "needs role admin");
 

@@ -7,14 +7,12 @@ import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Gauge;
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.io.ByteArrayOutputStream;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -28,6 +26,10 @@ import java.util.stream.Stream;
 /** The Prometheus metrics of one node. Labels never hold contents. Thread-safe. */
 public final class NodeMetrics {
     public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+    /** Room for a few segment files. */
+    public static final long MIN_FREE_DISK_BYTES = 64 << 20;
+
     private static final double[] LATENCY_BUCKETS_SECONDS = {
         0.0001, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5
     };
@@ -52,9 +54,15 @@ public final class NodeMetrics {
     private final Gauge mapVersion = createGauge("domicile_map_version", "Version of the node's map of a jurisdiction")
             .labelNames("map")
             .register(registry);
+    private final Gauge diskFreeBytes = createGauge(
+                    "domicile_disk_free_bytes", "Space that the node can still use on the data volume")
+            .register(registry);
+    private final Gauge diskSizeBytes =
+            createGauge("domicile_disk_size_bytes", "Size of the data volume").register(registry);
     private final Gauge connections = createGauge("domicile_connections", "Open connections of a shard")
             .labelNames("shard", "kind")
             .register(registry);
+    private volatile boolean diskFull;
 
     /**
      * Creates the metrics.
@@ -90,17 +98,15 @@ public final class NodeMetrics {
     }
 
     /** Exports the space of the file system that holds the data directory. */
-    public void registerDiskSpace(File dataDirectory) {
-        GaugeWithCallback.builder()
-                .name("domicile_disk_free_bytes")
-                .help("Space that the node can still use on the data volume")
-                .callback(callback -> callback.call((double) dataDirectory.getUsableSpace()))
-                .register(registry);
-        GaugeWithCallback.builder()
-                .name("domicile_disk_size_bytes")
-                .help("Size of the data volume")
-                .callback(callback -> callback.call((double) dataDirectory.getTotalSpace()))
-                .register(registry);
+    public void setDiskSpace(long freeBytes, long sizeBytes) {
+        diskFreeBytes.set((double) freeBytes);
+        diskSizeBytes.set((double) sizeBytes);
+        diskFull = freeBytes < MIN_FREE_DISK_BYTES;
+    }
+
+    /** Returns whether the last {@link #setDiskSpace} left less than {@link #MIN_FREE_DISK_BYTES}. */
+    public boolean isDiskFull() {
+        return diskFull;
     }
 
     public void setMapVersions(Topology topology) {

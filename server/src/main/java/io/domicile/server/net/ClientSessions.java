@@ -32,6 +32,7 @@ final class ClientSessions {
     private final EventLoop loop;
     private final ShardInput shard;
     private final RequestAuditor auditor;
+    private final NodeMetrics metrics;
     private final LatencyRecorder readLatency;
     private final LatencyRecorder writeLatency;
     private final List<ClientSession> sessions = new ArrayList<>();
@@ -44,6 +45,7 @@ final class ClientSessions {
 
     ClientSessions(EventLoop loop, ShardInput shard, RequestAuditor auditor, NodeMetrics metrics, int shardIndex) {
         this.auditor = auditor;
+        this.metrics = metrics;
         this.loop = loop;
         this.shard = shard;
         this.readLatency = new LatencyRecorder(metrics.getRequestLatency(shardIndex, false));
@@ -129,7 +131,7 @@ final class ClientSessions {
         }
         if (request.hasGetShardStatus()) {
             requestCount++;
-            shard.receiveRequest(request, role, response -> responder.respond(addLatencyCounts(response)));
+            shard.receiveRequest(request, role, response -> responder.respond(addNodeState(response)));
             return;
         }
         if (requestCount++ % LATENCY_SAMPLE_INTERVAL != 0) {
@@ -143,14 +145,15 @@ final class ClientSessions {
         });
     }
 
-    private Response addLatencyCounts(Response response) {
+    private Response addNodeState(Response response) {
         if (!response.hasShardStatus()) {
             return response;
         }
         return response.toBuilder()
                 .setShardStatus(response.getShardStatus().toBuilder()
                         .addAllReadLatencyCounts(readLatency.listCounts())
-                        .addAllWriteLatencyCounts(writeLatency.listCounts()))
+                        .addAllWriteLatencyCounts(writeLatency.listCounts())
+                        .setDiskFull(metrics.isDiskFull()))
                 .build();
     }
 
