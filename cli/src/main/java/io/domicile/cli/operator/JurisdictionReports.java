@@ -13,13 +13,18 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shard reports of one jurisdiction.
  *
  * @param reports empty if no node answered
+ * @param connectionError why no node accepted a connection, such as a revoked certificate; null if one did
  */
-record JurisdictionReports(JurisdictionHealth health, List<ShardReport> reports) {
+record JurisdictionReports(
+        JurisdictionHealth health,
+        List<ShardReport> reports,
+        @Nullable String connectionError) {
     /** Asks the selected jurisdictions concurrently, so that a silent one delays the command by one timeout only. */
     static List<JurisdictionReports> fetchAll(Router router) {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -33,7 +38,7 @@ record JurisdictionReports(JurisdictionHealth health, List<ShardReport> reports)
     /** Like {@link #fetchAll}, for a list that only the nodes know: it warns of gaps, and fails if none answered. */
     static List<JurisdictionReports> fetchForListing(Router router, Console console) {
         List<JurisdictionReports> all = fetchAll(router);
-        requireAnswer(all);
+        requireAnswer(all, console);
         all.stream()
                 .filter(each -> !each.health.serving())
                 .forEach(each -> console.printProgress(
@@ -41,8 +46,12 @@ record JurisdictionReports(JurisdictionHealth health, List<ShardReport> reports)
         return all;
     }
 
-    /** Fails unless at least one shard answered. */
-    static void requireAnswer(List<JurisdictionReports> all) {
+    /** Prints why a jurisdiction accepted no connection, and fails unless at least one shard answered. */
+    static void requireAnswer(List<JurisdictionReports> all, Console console) {
+        all.stream()
+                .filter(each -> each.connectionError != null)
+                .forEach(each -> console.printProgress(
+                        "warning: jurisdiction " + each.health.name() + ": " + each.connectionError));
         if (all.stream()
                 .flatMap(each -> each.reports.stream())
                 .noneMatch(report -> report.status().isPresent())) {
@@ -51,16 +60,18 @@ record JurisdictionReports(JurisdictionHealth health, List<ShardReport> reports)
     }
 
     static JurisdictionReports fetch(Router router, String jurisdiction) {
-        List<ShardReport> reports;
+        List<ShardReport> reports = List.of();
+        String connectionError = null;
         try {
             reports = router.getClient(jurisdiction).asBlocking().getShardReports();
         } catch (DomicileException e) {
             if (e.getCode() != ErrorCode.UNAVAILABLE) {
                 throw e;
             }
-            reports = List.of();
+            connectionError = e.getDetail();
         }
-        return new JurisdictionReports(JurisdictionHealth.create(router.getTopology(), jurisdiction, reports), reports);
+        return new JurisdictionReports(
+                JurisdictionHealth.create(router.getTopology(), jurisdiction, reports), reports, connectionError);
     }
 
     /** Returns the unfinished moves whose source is this jurisdiction, oldest first. */

@@ -42,7 +42,7 @@ public final class StatusCommand implements Callable<Integer> {
                     reports.stream().map(JurisdictionReports::health).toList(),
                     MoveCommand.collectMoves(reports));
             console.printResult(result, () -> formatResult(result));
-            JurisdictionReports.requireAnswer(reports);
+            JurisdictionReports.requireAnswer(reports, console);
         }
         return ExitCode.OK;
     }
