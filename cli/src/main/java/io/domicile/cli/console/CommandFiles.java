@@ -18,7 +18,7 @@ public final class CommandFiles {
 
     public static <T> T readJson(Path file, Class<T> type) {
         try {
-            return StrictJson.parse(Files.readAllBytes(file), type);
+            return StrictJson.parseFile(file, type);
         } catch (InvalidJsonException e) {
             throw CommandException.createInvalidArgument(file + ": " + e.getMessage());
         } catch (IOException e) {

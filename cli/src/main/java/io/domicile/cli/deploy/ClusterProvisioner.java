@@ -135,6 +135,8 @@ public final class ClusterProvisioner {
     private void writeNode(Topology.Location location, Topology.Node node, CertificateAuthority authority)
             throws IOException {
         Path nodeDirectory = Files.createDirectories(directory.getNodeDirectory(node));
+        // The data directory is created below it, with the permissions of the node's umask.
+        Files.setPosixFilePermissions(nodeDirectory, PosixFilePermissions.fromString("rwx------"));
         Map<String, Path> foreignCaFiles = new TreeMap<>();
         for (Topology.Jurisdiction jurisdiction : directory.topology().jurisdictions()) {
             String name = jurisdiction.name();

@@ -62,6 +62,8 @@ class DeployCommandsTest {
         assertThat(credential.toString()).contains("ST=ch", "L=bern", "OU=node", "CN=brn-0");
         assertThat(Files.getPosixFilePermissions(config.clusterSecretFile()))
                 .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThat(Files.getPosixFilePermissions(movedDirectory))
+                .isEqualTo(PosixFilePermissions.fromString("rwx------"));
         assertThat(movedDirectory.resolve("ca.key")).doesNotExist();
     }
 
