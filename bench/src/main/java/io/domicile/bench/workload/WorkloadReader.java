@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -23,6 +24,9 @@ public final class WorkloadReader {
 
     private static final int MAX_FILE_BYTES = 1 << 20;
     private static final ObjectMapper MAPPER = Json.createMapper()
+            .enable(
+                    JsonReadFeature.ALLOW_JAVA_COMMENTS.mappedFeature(),
+                    JsonReadFeature.ALLOW_TRAILING_COMMA.mappedFeature())
             .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
             .setDefaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL));
 
