@@ -19,5 +19,5 @@ public record ShardSettings(
         long idempotencyRetentionMillis,
         long homeFollowMillis) {
     public static final ShardSettings DEFAULT =
-            new ShardSettings(600, 64 << 20, 64 << 20, 512 << 10, 20_000, 24 * 3_600_000L, 30_000);
+            new ShardSettings(400, 64 << 20, 64 << 20, 512 << 10, 20_000, 24 * 3_600_000L, 30_000);
 }

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Heartbeats {
     private static final Logger LOG = LoggerFactory.getLogger(Heartbeats.class);
-    private static final int HEARTBEATS_PER_SUPPORT_TIME = 12;
+    private static final int HEARTBEATS_PER_SUPPORT_TIME = 8;
 
     /** What heartbeats report to, and ask of, the rest of the shard. */
     public interface Listener {
@@ -132,7 +132,10 @@ public final class Heartbeats {
                 .setUntrusted(session.isUntrusted())
                 .setHealthy(context.isHealthy())
                 .setHasCapacity(context.hasCapacity());
-        if (from.acceptFrame(frame) && session.isSettled() && heartbeat.getRound() > link.lastReceivedRound) {
+        if (from.acceptFrame(frame)
+                && session.isSettled()
+                && heartbeat.getSupportMillis() == context.getSettings().supportMillis()
+                && heartbeat.getRound() > link.lastReceivedRound) {
             link.lastReceivedRound = heartbeat.getRound();
             for (Claim claim : heartbeat.getClaimsList()) {
                 RaftGroup group = groups.findGroup(claim.getPartition(), claim.getHome());
@@ -204,6 +207,7 @@ public final class Heartbeats {
                 .setRound(round)
                 .setSentAtMillis(nowMillis)
                 .setSentAtWallMillis(context.getWallMillis())
+                .setSupportMillis(context.getSettings().supportMillis())
                 .setStaleSession(link.staleSession)
                 .setNeedsContact(link.sharesPartition || peer.isInContact())
                 .addAllRetiredDiskIds(context.getIdentity().retiredDiskIds());

@@ -5,7 +5,6 @@ import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Handover;
-import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.Trust;
 import io.domicile.protocol.wire.VoteReply;
 import io.domicile.protocol.wire.VoteRequest;
@@ -47,10 +46,12 @@ final class Election {
 
     void tick() {
         long nowMillis = group.context.getNowMillis();
-        if ((!handover && group.follower.isSupporting()) || !mayCampaign()) {
+        if ((!handover && !group.follower.isSupportEnding()) || !mayCampaign()) {
             cancel();
         } else if (nowMillis >= deadlineMillis) {
             startPhase(Phase.PRE_VOTE, false);
+        } else if (phase == Phase.PRE_VOTE && hasWonPhase()) {
+            startVoteIfSupportLapsed();
         } else if (phase != Phase.IDLE && nowMillis >= nextSendMillis) {
             sendRequests();
         }
@@ -85,7 +86,9 @@ final class Election {
     void receiveVoteRequest(RemoteReplica from, VoteRequest request) {
         boolean committedToLeader = group.getLeader() != null || group.follower.isSupporting();
         boolean granted = false;
-        if (request.getHandover() || !committedToLeader) {
+        boolean allowsEarlyPreVote =
+                request.getPreVote() && group.getLeader() == null && group.follower.isSupportEnding();
+        if (request.getHandover() || !committedToLeader || allowsEarlyPreVote) {
             granted = request.getPreVote() ? decidePreVote(from, request) : decideVote(from, request);
         }
         VoteReply.Builder reply = VoteReply.newBuilder()
@@ -108,23 +111,37 @@ final class Election {
             return;
         }
         recordVote(from.id(), reply.getRecovering());
-        Membership membership = group.state.getMembership();
-        boolean trustedQuorum = Quorums.computeQuorumValue(membership, id -> trustedVotes.get(id) ? 1 : 0) == 1;
-        if (!trustedQuorum
-                && !Quorums.listVoters(membership).stream().allMatch(voter -> votes.get(voter.getReplicaId()))) {
+        if (!hasWonPhase()) {
             return;
         }
         if (phase == Phase.PRE_VOTE) {
-            startPhase(Phase.VOTE, false);
+            startVoteIfSupportLapsed();
             return;
         }
         group.context.count(handover ? Counter.HANDOVERS_WON : Counter.ELECTIONS_WON);
-        group.context.count(Counter.UNANIMOUS_ELECTIONS_WON, trustedQuorum ? 0 : 1);
+        group.context.count(Counter.UNANIMOUS_ELECTIONS_WON, hasTrustedQuorum() ? 0 : 1);
         cancel();
         if (group.isRecovering()) {
             group.recovery.finish();
         }
         group.becomeLeader();
+    }
+
+    private boolean hasWonPhase() {
+        return hasTrustedQuorum()
+                || Quorums.listVoters(group.state.getMembership()).stream()
+                        .allMatch(voter -> votes.get(voter.getReplicaId()));
+    }
+
+    private boolean hasTrustedQuorum() {
+        return Quorums.computeQuorumValue(group.state.getMembership(), id -> trustedVotes.get(id) ? 1 : 0) == 1;
+    }
+
+    /** A candidate's own vote would break the support that it has promised. */
+    private void startVoteIfSupportLapsed() {
+        if (!group.follower.isSupporting()) {
+            startPhase(Phase.VOTE, false);
+        }
     }
 
     private boolean decidePreVote(RemoteReplica from, VoteRequest request) {

@@ -15,6 +15,9 @@ public final class Follower {
     /** After a withdrawal, the time left to a successor that the leader may have chosen. */
     private static final long HANDOVER_GRACE_MILLIS = 80;
 
+    /** A pre-vote binds nobody, so its round trip may overlap this much of the support time. */
+    private static final long PRE_VOTE_OVERLAP_MILLIS = 40;
+
     private final RaftGroup group;
     private @Nullable RemoteReplica leader;
     /** Starts long ago, because a replica that has just started knows of no election worth waiting for. */
@@ -51,6 +54,11 @@ public final class Follower {
 
     boolean isSupporting() {
         return group.context.getNowMillis() < supportUntilMillis;
+    }
+
+    /** Returns whether support has lapsed, or will within the time of a pre-vote. */
+    boolean isSupportEnding() {
+        return group.context.getNowMillis() >= supportUntilMillis - PRE_VOTE_OVERLAP_MILLIS;
     }
 
     long getReplicatedIndex() {

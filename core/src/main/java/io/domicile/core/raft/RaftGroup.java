@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * One replica of one Raft group. It holds the state that the roles share, and makes the transitions between them:
  *
  * <pre>
- * follower -> pre-candidate    support for the leader lapsed                       {@link Election}
- * pre-candidate -> candidate   a quorum would vote for it
+ * follower -> pre-candidate    support for the leader is ending                    {@link Election}
+ * pre-candidate -> candidate   a quorum would vote for it, and support lapsed
  * follower -> candidate        the leader handed over
  * candidate -> leader          a quorum voted for it                               {@link Leader}
  * any -> follower              a higher term, a leader, or a leader steps down     {@link Follower}
