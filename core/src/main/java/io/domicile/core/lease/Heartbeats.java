@@ -71,6 +71,7 @@ public final class Heartbeats {
     private final Listener listener;
     private final Peers peers;
     private final Groups groups;
+    private final FailbackRamp failbackRamp;
     private final Map<Peer, Link> links = new LinkedHashMap<>();
     private long round;
     private long nextRoundMillis;
@@ -81,6 +82,7 @@ public final class Heartbeats {
         this.context = context;
         this.session = session;
         this.listener = listener;
+        failbackRamp = new FailbackRamp(context);
     }
 
     /** Finds the peers that share a partition with this shard. Only they, and those kept in contact, get heartbeats. */
@@ -103,6 +105,7 @@ public final class Heartbeats {
         if (session.isOpen() && nowMillis >= nextRoundMillis) {
             nextRoundMillis = nowMillis + context.getSettings().supportMillis() / HEARTBEATS_PER_SUPPORT_TIME;
             round++;
+            failbackRamp.sampleLoad();
             links.forEach((peer, link) -> {
                 if (link.sharesPartition || peer.isInContact() || nowMillis < link.answerUntilMillis) {
                     sendHeartbeat(peer, link, nowMillis);
@@ -140,8 +143,10 @@ public final class Heartbeats {
             for (Claim claim : heartbeat.getClaimsList()) {
                 RaftGroup group = groups.findGroup(claim.getPartition(), claim.getHome());
                 if (group != null && group.getReplicaId() == claim.getToReplicaId()) {
-                    reply.addClaims(group.getFollower()
-                            .receiveClaim(group.resolve(claim.getFromReplicaId(), from), claim, heartbeat.getRound()));
+                    ClaimReply.Builder answer = group.getFollower()
+                            .receiveClaim(group.resolve(claim.getFromReplicaId(), from), claim, heartbeat.getRound());
+                    reply.addClaims(answer.setWarmingUp(
+                            answer.getReady() && failbackRamp.isPostponed(group, groups.getGroups())));
                 }
             }
             groups.getGroups().forEach(group -> group.getFollower().checkWithdrawal(from, heartbeat.getRound()));

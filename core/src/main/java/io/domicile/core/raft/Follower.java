@@ -65,7 +65,7 @@ public final class Follower {
         return replicatedIndex;
     }
 
-    public ClaimReply receiveClaim(RemoteReplica from, Claim claim, long round) {
+    public ClaimReply.Builder receiveClaim(RemoteReplica from, Claim claim, long round) {
         ClaimReply.Builder reply = ClaimReply.newBuilder()
                 .setPartition(claim.getPartition())
                 .setHome(claim.getHome())
@@ -80,9 +80,7 @@ public final class Follower {
             group.advanceCommitIndex(Math.min(claim.getCommitIndex(), group.log.getLastIndex()));
             reply.setSupported(!group.isRecovering()).setReady(isCaughtUp());
         }
-        return reply.setTerm(group.state.getTerm())
-                .setHolder(group.log.getLastIndex() > 0)
-                .build();
+        return reply.setTerm(group.state.getTerm()).setHolder(group.log.getLastIndex() > 0);
     }
 
     /** Ends support early if the leader's later heartbeat omitted the claim, which means that it stepped down. */

@@ -51,6 +51,7 @@ final class Replicator {
     private boolean merging;
 
     private long readySinceMillis = NOT_READY;
+    private boolean warmingUp;
 
     Replicator(RaftGroup group, RemoteReplica replica, boolean probing) {
         this.group = group;
@@ -95,6 +96,11 @@ final class Replicator {
                 && readySinceMillis <= group.context.getNowMillis() - durationMillis;
     }
 
+    /** Returns whether the follower should take over only if no other can. */
+    boolean isWarmingUp() {
+        return warmingUp;
+    }
+
     /** Returns the latest heartbeat reply in which the follower supported this leadership. */
     HeartbeatReply getLastSupport() {
         return lastSupport;
@@ -104,6 +110,7 @@ final class Replicator {
         if (reply.getSupported() && heartbeat.getRound() > lastSupport.getRound()) {
             lastSupport = heartbeat;
         }
+        warmingUp = reply.getWarmingUp();
         boolean ready = reply.getReady() && replica.peer().isHealthy();
         readySinceMillis = ready ? Math.min(readySinceMillis, group.context.getNowMillis()) : NOT_READY;
     }

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands leadership to the home replica once it has caught up, or to any voter when this replica is unhealthy or being
+ * Hands leadership to the home replica once it has caught up and warmed up, or to any voter when this replica is unhealthy or being
  * replaced. The leader stops proposing, waits until the successor has its whole log, and steps down before it tells it.
  */
 final class Succession {
@@ -72,10 +72,12 @@ final class Succession {
                     != replicator.getReplica().id()) {
                 continue;
             }
-            if (region == group.getHome() && replicator.isReadyFor(urgent ? 0 : FAILBACK_DELAY_MILLIS)) {
+            if (region == group.getHome()
+                    && !replicator.isWarmingUp()
+                    && replicator.isReadyFor(urgent ? 0 : FAILBACK_DELAY_MILLIS)) {
                 return replicator;
             }
-            if (urgent && selected == null && replicator.isReadyFor(0)) {
+            if (urgent && (selected == null || selected.isWarmingUp()) && replicator.isReadyFor(0)) {
                 selected = replicator;
             }
         }

@@ -120,6 +120,10 @@ public final class ShardContext {
         counts[counter.ordinal()] += amount;
     }
 
+    public long getCount(Counter counter) {
+        return counts[counter.ordinal()];
+    }
+
     public Map<String, Long> getCounts() {
         Map<String, Long> countsByName = new TreeMap<>();
         for (Counter counter : Counter.values()) {

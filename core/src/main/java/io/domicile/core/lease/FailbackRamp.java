@@ -1,0 +1,60 @@
+package io.domicile.core.lease;
+
+import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import java.util.List;
+
+/**
+ * Lets a new process under load take its groups back one at a time. Until the JVM has compiled the request path, a request
+ * costs several times more, and all groups at once would saturate the shard. The first groups drive the compiler with a
+ * fraction of the traffic. A shard with little load takes every group at once.
+ */
+final class FailbackRamp {
+    /** A compiler thread is busy for 15 to 25 s after a node starts under load. */
+    private static final long DURATION_MILLIS = 30_000;
+
+    private static final long SAMPLE_MILLIS = 500;
+
+    /** Requests and applied entries per second, from which the shard counts as loaded. */
+    private static final long MIN_WORK_RATE = 500;
+
+    private static final long NOT_STARTED = -1;
+
+    private final ShardContext context;
+    private long startMillis = NOT_STARTED;
+    private long sampleMillis;
+    private long sampledWorkCount;
+    private boolean loaded;
+
+    FailbackRamp(ShardContext context) {
+        this.context = context;
+    }
+
+    void sampleLoad() {
+        long elapsedMillis = context.getNowMillis() - sampleMillis;
+        if (elapsedMillis >= SAMPLE_MILLIS) {
+            long workCount = context.getCount(Counter.REQUESTS) + context.getCount(Counter.ENTRIES_APPLIED);
+            loaded = (workCount - sampledWorkCount) * 1_000 >= MIN_WORK_RATE * elapsedMillis;
+            sampleMillis += elapsedMillis;
+            sampledWorkCount = workCount;
+        }
+    }
+
+    /**
+     * Returns whether the shard prefers not to lead {@code group} yet. The ramp starts with the first call, so the caller
+     * asks only about groups that have caught up.
+     */
+    boolean isPostponed(RaftGroup group, List<RaftGroup> allGroups) {
+        startMillis = startMillis == NOT_STARTED ? context.getNowMillis() : startMillis;
+        long elapsedMillis = context.getNowMillis() - startMillis;
+        if (!loaded || elapsedMillis >= DURATION_MILLIS) {
+            return false;
+        }
+        List<RaftGroup> homeGroups = allGroups.stream()
+                .filter(other -> other.getHome() == context.getRegion())
+                .toList();
+        int index = homeGroups.indexOf(group);
+        return index < 0 || elapsedMillis < DURATION_MILLIS * index / homeGroups.size();
+    }
+}
