@@ -117,6 +117,8 @@ public final class DomicileServer implements AutoCloseable {
         }
         DomicileServer server = new DomicileServer(setup, directory, holder, auditLog);
         try {
+            // Not in the background: two threads that initialize dependent classes can deadlock.
+            ClassPreloader.preloadModules();
             server.startShards();
             server.startServices();
         } catch (IOException | RuntimeException e) {
