@@ -304,6 +304,11 @@ public final class Shard {
         }
 
         @Override
+        public void notifyGeneration(Digest digest, int generation) {
+            checkpointer.noteGeneration(digest, generation);
+        }
+
+        @Override
         public void requestPurge() {
             checkpointer.requestPurge();
         }

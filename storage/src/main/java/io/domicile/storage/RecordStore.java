@@ -79,12 +79,14 @@ public interface RecordStore extends AutoCloseable {
     /** Lists the customers whose header has {@code has_unfinished_moves}, in digest order. */
     List<Digest> listCustomersWithUnfinishedMoves();
 
-    /** Makes every earlier change durable. The caller has at most one checkpoint or purge in progress. */
+    /** Makes every earlier change durable. The caller has at most one checkpoint in progress. */
     void checkpoint(Runnable onDurable);
 
     /**
-     * Does a checkpoint, then physically erases, from files and memory, all record data (imports included) whose
-     * generation was below its customer's when the call was made. That covers data written before a crash.
+     * Physically erases, from files and memory, all record data (imports included) whose generation was below its
+     * customer's when the call was made. That covers data written before a crash. It first makes durable the customers
+     * that were removed or whose generation has risen, but no others. The caller has at most one purge in progress,
+     * which may overlap a checkpoint.
      */
     void purge(Runnable onErased);
 

@@ -1,7 +1,10 @@
 package io.domicile.storage;
 
 import com.google.protobuf.ByteString;
+import io.domicile.protocol.Digest;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's log of opaque records, shared by all its Raft groups, with one sync per batch.
@@ -10,6 +13,9 @@ import java.util.function.Consumer;
  * 1, which continue across truncations and restarts. A crash keeps a prefix that includes every durable record.
  */
 public interface WriteAheadLog extends AutoCloseable {
+    /** The part of a record that {@link #eraseContents} can overwrite: data of one generation of one customer. */
+    record Contents(Digest owner, int generation, ByteString bytes) {}
+
     /** Passes every record that has not been truncated to {@code consumer}, in order. Called once, before any append. */
     void replay(Consumer<ByteString> consumer);
 
@@ -19,8 +25,16 @@ public interface WriteAheadLog extends AutoCloseable {
      */
     boolean isDamaged();
 
-    /** Buffers a record and returns its position. */
-    long append(ByteString record);
+    /** Buffers a record that has no contents, and returns its position. */
+    default long append(ByteString record) {
+        return append(record, null);
+    }
+
+    /**
+     * Buffers a record and returns its position. Replay yields {@code record} followed by the bytes of {@code contents},
+     * or {@code record} alone once their erasure has begun.
+     */
+    long append(ByteString record, @Nullable Contents contents);
 
     /** Starts to write and sync the buffered records, unless a batch is in progress. It never blocks. */
     void flush();
@@ -42,6 +56,13 @@ public interface WriteAheadLog extends AutoCloseable {
      * @param position a result of {@link #roll}
      */
     void truncate(long position, Runnable onErased);
+
+    /**
+     * Waits until every record appended so far is durable, then overwrites the contents whose generation is below their
+     * owner's in {@code generations}. It covers only records that were appended since the log was opened. The caller
+     * has at most one erasure in progress, and keeps calling {@link #flush}.
+     */
+    void eraseContents(Map<Digest, Integer> generations, Runnable onErased);
 
     /** Returns the size of the records that have not been truncated. */
     long getSizeBytes();

@@ -8,11 +8,14 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +38,12 @@ final class ModelComparison {
     private final RecordStoreContract fixture;
     private final SplittableRandom random;
     private final Map<Digest, OpenImport> imports = new TreeMap<>();
-    /** Each customer's states from the last completed checkpoint on. */
+    private final Map<Digest, Integer> durableIndexes = new TreeMap<>();
+
+    /** The customers that were removed, or whose generation rose, since the last purge or crash. */
+    private final Set<Digest> fencedDigests = new TreeSet<>();
+
+    /** Each customer's states. Those from its element of {@link #durableIndexes} on may survive a crash. */
     private final Map<Digest, List<State>> histories = new TreeMap<>();
 
     /** Marker prefixes of removed customers, of which the first {@link #durableRemovalCount} survive a crash. */
@@ -48,6 +56,7 @@ final class ModelComparison {
     private RecordStore store;
     private RecordStore model = new ModelRecordStore(Runnable::run);
     private boolean checkpointInProgress;
+    private boolean purgeInProgress;
     private long step;
 
     ModelComparison(RecordStoreContract fixture, long seed) {
@@ -75,9 +84,13 @@ final class ModelComparison {
                 } else if (choice < 83) {
                     advanceImport(digest);
                 } else if (choice < 92) {
-                    startCheckpoint(random.nextInt(3) == 0);
+                    if (random.nextInt(3) == 0) {
+                        startPurge();
+                    } else {
+                        startCheckpoint();
+                    }
                 } else if (choice < 98) {
-                    fixture.runUntil(() -> !checkpointInProgress);
+                    fixture.runUntil(() -> !checkpointInProgress && !purgeInProgress);
                 } else {
                     crashAndReopen();
                 }
@@ -86,8 +99,9 @@ final class ModelComparison {
                 compareReads(digest);
                 compareIndexes();
             }
-            startCheckpoint(true);
-            fixture.runUntil(() -> !checkpointInProgress);
+            startCheckpoint();
+            startPurge();
+            fixture.runUntil(() -> !checkpointInProgress && !purgeInProgress);
             crashAndReopen();
         } finally {
             store.close();
@@ -117,6 +131,9 @@ final class ModelComparison {
             }
             removedMarkers.add(getMarkerPrefix(digest));
             nextIncarnations.put(digest, step);
+            if (model.getHeader(digest) != null) {
+                fencedDigests.add(digest);
+            }
             histories.get(digest).add(new State(null, List.of()));
         }
         store.removeCustomers(digests.getFirst(), digests.getLast());
@@ -142,37 +159,53 @@ final class ModelComparison {
         }
     }
 
-    private void startCheckpoint(boolean purge) {
+    private void startCheckpoint() {
         fixture.runUntil(() -> !checkpointInProgress);
         checkpointInProgress = true;
-        Map<Digest, Integer> supersededStateCounts = new TreeMap<>();
-        List<String> erasedMarkers = new ArrayList<>(purge ? removedMarkers : List.of());
-        int removalCount = removedMarkers.size();
+        Runnable markDurable = noteDurableStates(DIGESTS);
+        store.checkpoint(() -> {
+            checkpointInProgress = false;
+            markDurable.run();
+        });
+    }
+
+    private void startPurge() {
+        fixture.runUntil(() -> !purgeInProgress);
+        purgeInProgress = true;
+        List<String> erasedMarkers = new ArrayList<>(removedMarkers);
         for (Digest digest : DIGESTS) {
-            supersededStateCounts.put(digest, histories.get(digest).size() - 1);
-            IntStream.range(0, purge ? getGeneration(digest) : 0)
+            IntStream.range(0, getGeneration(digest))
                     .forEach(generation -> erasedMarkers.add(getMarker(digest, generation)));
         }
-        Runnable onCompleted = () -> {
-            checkpointInProgress = false;
-            durableRemovalCount = removalCount;
-            supersededStateCounts.forEach(
-                    (digest, count) -> histories.get(digest).subList(0, count).clear());
+        Runnable markDurable = noteDurableStates(fencedDigests);
+        fencedDigests.clear();
+        store.purge(() -> {
+            purgeInProgress = false;
+            markDurable.run();
             assertThat(erasedMarkers)
                     .as("markers after the purge at step %d", step)
                     .noneMatch(marker -> fixture.containsBytes(marker.getBytes(UTF_8)));
+        });
+    }
+
+    /** Returns the action that records all removals so far, and the present states of {@code digests}, as durable. */
+    private Runnable noteDurableStates(Collection<Digest> digests) {
+        int removalCount = removedMarkers.size();
+        Map<Digest, Integer> latestIndexes = new TreeMap<>();
+        digests.forEach(
+                digest -> latestIndexes.put(digest, histories.get(digest).size() - 1));
+        return () -> {
+            durableRemovalCount = Math.max(durableRemovalCount, removalCount);
+            latestIndexes.forEach((digest, index) -> durableIndexes.merge(digest, index, Math::max));
         };
-        if (purge) {
-            store.purge(onCompleted);
-        } else {
-            store.checkpoint(onCompleted);
-        }
     }
 
     private void crashAndReopen() {
         store = fixture.reopenAfterCrash(store);
         model = new ModelRecordStore(Runnable::run);
         imports.clear();
+        fencedDigests.clear();
+        purgeInProgress = false;
         removedMarkers.subList(durableRemovalCount, removedMarkers.size()).clear();
         checkpointInProgress = false;
         assertThat(store.isDamaged()).as("damaged at step %d", step).isFalse();
@@ -181,7 +214,7 @@ final class ModelComparison {
             List<State> history = histories.get(digest);
             assertThat(state)
                     .as("customer %s after the crash at step %d", digest, step)
-                    .isIn(history);
+                    .isIn(history.subList(durableIndexes.getOrDefault(digest, 0), history.size()));
             // The recovered state need not be durable yet, so the older ones remain possible.
             history.add(state);
             if (state.header != null) {
@@ -253,6 +286,9 @@ final class ModelComparison {
     }
 
     private CustomerHeader createHeader(Digest digest, int generation) {
+        if (generation > getGeneration(digest)) {
+            fencedDigests.add(digest);
+        }
         return CustomerHeader.newBuilder()
                 .setSequence(step)
                 .setVersion(getIncarnation(digest))

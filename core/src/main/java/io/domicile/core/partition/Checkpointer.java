@@ -5,20 +5,29 @@ import io.domicile.core.raft.PersistentState;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.LogBase;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
- * Saves the store and truncates the write-ahead log, one cycle at a time. A cycle rolls the log and copies the entries
- * that are not applied into the new segment, so a group that cannot commit never delays truncation. Those entries were
- * scrubbed in memory, so a cycle that purges also removes every erased content from the log.
+ * Schedules checkpoints and purges. One of each may be in progress.
+ *
+ * <p>A checkpoint saves the store and truncates the write-ahead log. It rolls the log and copies the entries that are
+ * not applied into the new segment, so a group that cannot commit never delays truncation.
+ *
+ * <p>A purge costs as much as the erased data. The store makes the tombstones durable and overwrites what they cover,
+ * and then the log overwrites the same customers' contents. Replay skips those entries, since the store is past them.
  */
 public final class Checkpointer {
-    /** Requests within this time share one cycle. */
+    /** Requests within this time share one checkpoint or purge. */
     private static final long MIN_INTERVAL_MILLIS = 900;
+
+    private static final int MAX_RAISED_GENERATIONS = 10_000;
 
     private record NotedBase(PersistentState state, LogBase base) {}
 
@@ -27,10 +36,20 @@ public final class Checkpointer {
     private final Peers peers;
     private final WriteAheadLog log;
     private final RecordStore store;
-    private final List<Runnable> waiters = new ArrayList<>();
+    private final List<Runnable> checkpointWaiters = new ArrayList<>();
+    private final List<Runnable> purgeWaiters = new ArrayList<>();
+
+    /** The generations that have risen since the last purge started. */
+    private Map<Digest, Integer> raisedGenerations = new HashMap<>();
+
+    /** The log cannot locate contents from before a restart, and no tombstone covers those of a removed replica. */
+    private boolean purgeNeedsCheckpoint = true;
+
     private boolean purgeRequested;
-    private boolean running;
-    private long nextCycleMillis;
+    private boolean checkpointRunning;
+    private boolean purgeRunning;
+    private long nextCheckpointMillis;
+    private long nextPurgeMillis;
 
     public Checkpointer(ShardContext context, Partitions partitions, Peers peers) {
         this.peers = peers;
@@ -42,7 +61,13 @@ public final class Checkpointer {
 
     /** Runs {@code onDurable} once the store's present state is durable. */
     public void requestCheckpoint(Runnable onDurable) {
-        waiters.add(onDurable);
+        checkpointWaiters.add(onDurable);
+    }
+
+    /** Makes the next purge erase the customer's log entries of generations below {@code generation}. */
+    public void noteGeneration(Digest digest, int generation) {
+        raisedGenerations.put(digest, generation);
+        purgeRequested |= raisedGenerations.size() >= MAX_RAISED_GENERATIONS;
     }
 
     public void requestPurge() {
@@ -52,26 +77,57 @@ public final class Checkpointer {
     /** Runs {@code onErased} once no file holds contents that the present tombstones cover. */
     public void requestPurge(Runnable onErased) {
         requestPurge();
-        waiters.add(onErased);
+        purgeWaiters.add(onErased);
+    }
+
+    /** Does the same as {@link #requestPurge(Runnable)}, and also erases the replicas that have been removed. */
+    public void requestFullPurge(Runnable onErased) {
+        purgeNeedsCheckpoint = true;
+        requestPurge(onErased);
     }
 
     public void tick() {
-        if (running) {
-            return;
+        if (purgeRequested && !purgeRunning && context.getNowMillis() >= nextPurgeMillis) {
+            startPurge();
         }
-        long threshold = context.getSettings().checkpointBytes();
-        boolean requested = purgeRequested || !waiters.isEmpty() || !log.hasCapacity();
-        boolean intervalPassed = context.getNowMillis() >= nextCycleMillis;
-        if (store.getDirtyBytes() >= threshold || (intervalPassed && (requested || log.getSizeBytes() >= threshold))) {
-            startCycle();
+        if (!checkpointRunning && isCheckpointDue()) {
+            startCheckpoint();
         }
     }
 
-    private void startCycle() {
-        running = true;
-        nextCycleMillis = context.getNowMillis() + MIN_INTERVAL_MILLIS;
-        List<Runnable> cycleWaiters = List.copyOf(waiters);
-        waiters.clear();
+    private boolean isCheckpointDue() {
+        long threshold = context.getSettings().checkpointBytes();
+        boolean requested = !checkpointWaiters.isEmpty() || !log.hasCapacity() || log.getSizeBytes() >= threshold;
+        return store.getDirtyBytes() >= threshold || (requested && context.getNowMillis() >= nextCheckpointMillis);
+    }
+
+    private void startPurge() {
+        purgeRunning = true;
+        purgeRequested = false;
+        nextPurgeMillis = context.getNowMillis() + MIN_INTERVAL_MILLIS;
+        context.count(Counter.PURGES);
+        List<Runnable> waiters = List.copyOf(purgeWaiters);
+        purgeWaiters.clear();
+        Map<Digest, Integer> generations = raisedGenerations;
+        raisedGenerations = new HashMap<>();
+        Runnable erase = () -> store.purge(() -> log.eraseContents(generations, () -> {
+            purgeRunning = false;
+            waiters.forEach(Runnable::run);
+        }));
+        if (purgeNeedsCheckpoint) {
+            purgeNeedsCheckpoint = false;
+            requestCheckpoint(erase);
+        } else {
+            erase.run();
+        }
+    }
+
+    private void startCheckpoint() {
+        checkpointRunning = true;
+        nextCheckpointMillis = context.getNowMillis() + MIN_INTERVAL_MILLIS;
+        context.count(Counter.CHECKPOINTS);
+        List<Runnable> waiters = List.copyOf(checkpointWaiters);
+        checkpointWaiters.clear();
         long firstKeptPosition = log.roll();
         List<NotedBase> bases = new ArrayList<>();
         for (Partition partition : partitions.getAll()) {
@@ -82,20 +138,12 @@ public final class Checkpointer {
             }
         }
         peers.persistDisks();
-        Runnable onSaved = () -> {
+        store.checkpoint(() -> {
             bases.forEach(noted -> noted.state().persistBase(noted.base()));
             log.truncate(firstKeptPosition, () -> {
-                running = false;
-                cycleWaiters.forEach(Runnable::run);
+                checkpointRunning = false;
+                waiters.forEach(Runnable::run);
             });
-        };
-        context.count(Counter.CHECKPOINTS);
-        if (purgeRequested) {
-            purgeRequested = false;
-            context.count(Counter.PURGES);
-            store.purge(onSaved);
-        } else {
-            store.checkpoint(onSaved);
-        }
+        });
     }
 }

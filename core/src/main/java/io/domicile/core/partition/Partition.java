@@ -282,6 +282,7 @@ public final class Partition implements StateMachine {
                 context.count(
                         Counter.ENTRIES_SCRUBBED, group.getState().getLog().scrub(digest, header.getGeneration()));
             }
+            listener.notifyGeneration(digest, header.getGeneration());
             // The log may hold contents of the changes that were skipped.
             boolean skipsChanges = header.getSequence() > previous.getSequence() + 1;
             if (skipsChanges || previous.getPlacement().getResidence() != Residence.RESIDENCE_ABSENT) {

@@ -14,6 +14,9 @@ public interface PartitionListener {
 
     boolean isMergeRunning(Partition partition);
 
+    /** The customer's generation has risen, so any contents of a lower one must be erased. */
+    void notifyGeneration(Digest digest, int generation);
+
     /** A tombstone has covered contents that this replica stored. */
     void requestPurge();
 

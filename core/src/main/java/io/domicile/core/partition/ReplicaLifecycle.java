@@ -120,7 +120,7 @@ public final class ReplicaLifecycle {
         if (partitions.find(index) == null) {
             removeData(index);
         }
-        checkpointer.requestPurge(() -> {
+        checkpointer.requestFullPurge(() -> {
             pendingReleases.remove(release);
             ReleaseStatement statement = ReleaseStatement.newBuilder()
                     .setFormatVersion(RELEASE_FORMAT_VERSION)
@@ -147,7 +147,7 @@ public final class ReplicaLifecycle {
             return;
         }
         removeData(index);
-        checkpointer.requestPurge(() -> {
+        checkpointer.requestFullPurge(() -> {
             erasingPartitions.remove(index);
             Topology.Replica assigned = findAssigned(index);
             if (assigned != null) {

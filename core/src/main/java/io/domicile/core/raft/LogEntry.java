@@ -63,19 +63,30 @@ public final class LogEntry {
 
     /** Returns the decoded entry, and stops retaining it. */
     public Entry takeDecoded() {
-        Entry entry = decoded;
+        Entry entry = getDecoded();
         decoded = null;
-        try {
-            return entry != null ? entry : Messages.parseShared(Entry.parser(), encoded);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("an entry that was decoded once no longer decodes", e);
-        }
+        return entry;
     }
 
     /** Returns this entry without its contents. */
     public LogEntry scrub() {
-        Entry.Builder entry = takeDecoded().toBuilder();
-        entry.getChangeBuilder().clearMutations().setScrubbed(true);
-        return encode(entry.build());
+        return encode(removeContents());
+    }
+
+    /** Returns the decoded entry without its contents. */
+    Entry removeContents() {
+        Entry entry = getDecoded();
+        Change change = entry.getChange();
+        return entry.toBuilder()
+                .setChange(change.toBuilder().clearMutations().setScrubbed(true))
+                .build();
+    }
+
+    private Entry getDecoded() {
+        try {
+            return decoded != null ? decoded : Messages.parseShared(Entry.parser(), encoded);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("an entry that was decoded once no longer decodes", e);
+        }
     }
 }

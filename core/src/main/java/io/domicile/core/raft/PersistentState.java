@@ -1,13 +1,16 @@
 package io.domicile.core.raft;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.runtime.Durability;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.HardState;
 import io.domicile.protocol.wire.IndexedEntry;
 import io.domicile.protocol.wire.LogBase;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.Trust;
+import io.domicile.storage.WriteAheadLog;
 
 /** The state of one group that survives a restart. Every change is appended to the write-ahead log. */
 public final class PersistentState {
@@ -134,6 +137,8 @@ public final class PersistentState {
         if (index > log.getLastIndex() + 1) {
             log.reset(index - 1, UNKNOWN_TERM, Membership.getDefaultInstance());
         }
+        // A whole log of decoded entries would take several times its size in memory.
+        entry.takeDecoded();
         log.truncateFrom(index);
         log.append(entry);
     }
@@ -160,11 +165,24 @@ public final class PersistentState {
         durability.append(createRecord().setHardState(state).build());
     }
 
+    /** An entry with contents is written scrubbed, followed by an erasable field that overrides it with the whole entry. */
     private void persistEntry(long index) {
-        IndexedEntry.Builder entry = IndexedEntry.newBuilder()
-                .setIndex(index)
-                .setEntry(log.get(index).getEncoded());
-        durability.append(createRecord().setEntry(entry).build());
+        LogEntry entry = log.get(index);
+        Digest owner = entry.getContentOwner();
+        ByteString permanentBytes =
+                owner == null ? entry.getEncoded() : entry.removeContents().toByteString();
+        LogRecord record = createRecord()
+                .setEntry(IndexedEntry.newBuilder().setIndex(index).setEntry(permanentBytes))
+                .build();
+        if (owner == null) {
+            durability.append(record);
+        } else {
+            LogRecord override = LogRecord.newBuilder()
+                    .setEntry(IndexedEntry.newBuilder().setEntry(entry.getEncoded()))
+                    .build();
+            durability.append(
+                    record, new WriteAheadLog.Contents(owner, entry.getGeneration(), override.toByteString()));
+        }
     }
 
     private LogRecord.Builder createRecord() {

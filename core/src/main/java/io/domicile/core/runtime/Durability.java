@@ -28,6 +28,11 @@ public final class Durability {
         log.append(record.toByteString());
     }
 
+    /** Appends a record whose {@code contents} are merged into it at replay, unless they have been erased. */
+    public void append(LogRecord record, WriteAheadLog.Contents contents) {
+        log.append(record.toByteString(), contents);
+    }
+
     /** Runs {@code action} in a later {@link #runDueActions}, in the order of registration. */
     public void runWhenDurable(Runnable action) {
         actions.add(new Action(log.getLastPosition(), action));

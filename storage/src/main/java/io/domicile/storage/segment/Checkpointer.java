@@ -1,21 +1,22 @@
 package io.domicile.storage.segment;
 
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Carries out a checkpoint or a purge: flushes the changed customers, commits, and for a purge erases. */
+/** Carries out a checkpoint or a purge: flushes its customers, commits, and for a purge erases. */
 final class Checkpointer implements Job {
     /**
      * One call.
      *
-     * @param customerCount the changed customers at the time of the call
+     * @param customers those whose pending changes must become durable
      * @param spillCount the spill requests up to the call
      * @param headId {@link SegmentLog#getHeadId} at the time of the call
      * @param eraser null for a checkpoint
      * @param afterCommit runs in the background once the changes are durable
      */
     record Request(
-            int customerCount,
+            Iterator<Customer> customers,
             long spillCount,
             long headId,
             @Nullable Eraser eraser,
@@ -27,7 +28,7 @@ final class Checkpointer implements Job {
     private final Spiller spiller;
     private final Cleaner cleaner;
     private @Nullable Request current;
-    private int flushedCount;
+
     private boolean committed;
 
     Checkpointer(Storage storage, Flusher flusher, Spiller spiller, Cleaner cleaner) {
@@ -43,7 +44,6 @@ final class Checkpointer implements Job {
 
     void startRequest(Request request) {
         current = request;
-        flushedCount = 0;
     }
 
     /** Another job could retire extents that the last commit still needs, and the eraser would overwrite them. */
@@ -58,9 +58,8 @@ final class Checkpointer implements Job {
         if (request == null) {
             return null;
         }
-        if (flushedCount < request.customerCount) {
-            List<Changes> batch = flusher.freezeChanges(request.customerCount - flushedCount);
-            flushedCount += batch.size();
+        List<Changes> batch = flusher.freezeChanges(request.customers);
+        if (!batch.isEmpty()) {
             return () -> flusher.writeChanges(batch);
         }
         boolean awaitsCleaner = request.eraser == null ? cleaner.hasDamagedSegments() : cleaner.hasUntrackedExtents();

@@ -43,6 +43,7 @@ final class Customer {
     /** Generations restart after a removal, so they do not tell which dead extents must be erased. */
     boolean everRemoved;
 
+    boolean changeQueued;
     boolean erasureQueued;
     boolean mergeQueued;
 

@@ -4,8 +4,8 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 
 /** Turns the pending changes of customers into one new run and descriptor each, merging small older runs into it. */
 final class Flusher {
@@ -22,14 +22,19 @@ final class Flusher {
         this.merger = merger;
     }
 
-    /** Takes the changes for one step, of at most {@code maxCount} customers. Later changes form a new layer. */
-    List<Changes> freezeChanges(int maxCount) {
+    /** Takes the changes for one step, of the next {@code customers}. Later changes form a new layer. */
+    List<Changes> freezeChanges(Iterator<Customer> customers) {
         SegmentStoreSettings settings = storage.settings();
         List<Changes> batch = new ArrayList<>();
         long estimatedBytes = 0;
-        while (batch.size() < Math.min(maxCount, settings.stepCustomers()) && estimatedBytes < settings.stepBytes()) {
-            Customer customer = buffer.takeChangedCustomer();
-            Changes changes = Objects.requireNonNull(customer.pending);
+        while (batch.size() < settings.stepCustomers()
+                && estimatedBytes < settings.stepBytes()
+                && customers.hasNext()) {
+            Customer customer = customers.next();
+            Changes changes = customer.pending;
+            if (changes == null) {
+                continue;
+            }
             customer.flushing = changes;
             customer.pending = null;
             batch.add(changes);

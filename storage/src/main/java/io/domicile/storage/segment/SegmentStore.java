@@ -7,6 +7,7 @@ import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.Disk;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
@@ -36,6 +37,7 @@ public final class SegmentStore implements RecordStore {
     private final Spiller spiller;
     private final CleaningPolicy cleaningPolicy;
     private final Checkpointer checkpointer;
+    private final Checkpointer purger;
     private final Pipeline pipeline;
     private boolean damaged;
     private boolean damageCleared;
@@ -53,12 +55,14 @@ public final class SegmentStore implements RecordStore {
         cleaningPolicy = new CleaningPolicy(storage.log(), storage.settings());
         Merger merger = new Merger(storage, cleaningPolicy);
         Cleaner cleaner = new Cleaner(storage, index, cleaningPolicy, recovered.damagedVictims());
-        checkpointer = new Checkpointer(storage, new Flusher(storage, buffer, merger), spiller, cleaner);
+        Flusher flusher = new Flusher(storage, buffer, merger);
+        checkpointer = new Checkpointer(storage, flusher, spiller, cleaner);
+        purger = new Checkpointer(storage, flusher, spiller, cleaner);
         pipeline = new Pipeline(
                 disk.openQueue("store"),
                 storage.log(),
                 storage.space(),
-                List.of(cleaner, spiller, checkpointer, merger, new SpareAllocator(storage)));
+                List.of(cleaner, spiller, checkpointer, purger, merger, new SpareAllocator(storage)));
         index.visitFrom(Digest.MIN, customer -> {
             merger.considerCustomer(customer);
             return true;
@@ -193,12 +197,32 @@ public final class SegmentStore implements RecordStore {
 
     @Override
     public void checkpoint(Runnable onDurable) {
-        startCheckpoint(false, onDurable);
+        if (checkpointer.isInProgress()) {
+            throw new IllegalStateException("A checkpoint is already in progress");
+        }
+        openImports.stream().filter(changes -> !changes.memtable.isEmpty()).forEach(spiller::queueSpill);
+        boolean clearsDamage = damageCleared;
+        startRequest(
+                checkpointer,
+                buffer.drainChangedCustomers(),
+                null,
+                clearsDamage ? damageMarker::remove : () -> {},
+                () -> {
+                    if (clearsDamage) {
+                        damaged = false;
+                        damageCleared = false;
+                    }
+                    onDurable.run();
+                });
     }
 
     @Override
     public void purge(Runnable onErased) {
-        startCheckpoint(true, onErased);
+        if (purger.isInProgress()) {
+            throw new IllegalStateException("A purge is already in progress");
+        }
+        List<Customer> customers = buffer.takeCustomersToErase();
+        startRequest(purger, customers.iterator(), new Eraser(storage, customers), () -> {}, onErased);
     }
 
     @Override
@@ -244,10 +268,10 @@ public final class SegmentStore implements RecordStore {
 
     private void setHeader(Changes changes, CustomerHeader header) {
         Customer customer = changes.customer;
-        // A new customer can have dead extents only from imports, which queue their own erasure.
-        boolean erases = customer.present
-                ? Integer.compareUnsigned(header.getGeneration(), customer.generation) > 0
-                : customer.everRemoved;
+        // A new customer is included if its generation is above 0, because the caller relies on that fence being
+        // durable.
+        boolean erases = Integer.compareUnsigned(header.getGeneration(), customer.generation) > 0
+                || (!customer.present && customer.everRemoved);
         if (erases) {
             buffer.queueErasure(customer);
         }
@@ -263,23 +287,14 @@ public final class SegmentStore implements RecordStore {
         }
     }
 
-    private void startCheckpoint(boolean erases, Runnable onCompleted) {
-        if (checkpointer.isInProgress()) {
-            throw new IllegalStateException("A checkpoint or purge is already in progress");
-        }
-        openImports.stream().filter(changes -> !changes.memtable.isEmpty()).forEach(spiller::queueSpill);
-        boolean clearsDamage = damageCleared;
-        checkpointer.startRequest(new Checkpointer.Request(
-                buffer.getChangedCustomerCount(),
-                spiller.getQueuedCount(),
-                storage.log().getHeadId(),
-                erases ? new Eraser(storage, buffer.takeCustomersToErase()) : null,
-                clearsDamage ? damageMarker::remove : () -> {},
-                () -> {
-                    if (clearsDamage) {
-                        damaged = false;
-                        damageCleared = false;
-                    }
+    private void startRequest(
+            Checkpointer job,
+            Iterator<Customer> customers,
+            @Nullable Eraser eraser,
+            Runnable afterCommit,
+            Runnable onCompleted) {
+        job.startRequest(new Checkpointer.Request(
+                customers, spiller.getQueuedCount(), storage.log().getHeadId(), eraser, afterCommit, () -> {
                     cleaningPolicy.advanceHorizon();
                     onCompleted.run();
                 }));

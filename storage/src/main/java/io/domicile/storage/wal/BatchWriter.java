@@ -1,6 +1,6 @@
 package io.domicile.storage.wal;
 
-import com.google.protobuf.ByteString;
+import io.domicile.storage.WriteAheadLog.Contents;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -25,7 +25,8 @@ final class BatchWriter {
     }
 
     /** Makes {@code frames} durable. The first one starts at {@code startOffset}. */
-    void writeBatch(long startOffset, List<Frame> frames) {
+    ContentsIndex writeBatch(long startOffset, List<Frame> frames) {
+        ContentsIndex index = new ContentsIndex();
         batchOffset = startOffset;
         bufferOffset = startOffset;
         for (Frame frame : frames) {
@@ -33,14 +34,31 @@ final class BatchWriter {
                     .putLong(frame.firstPosition())
                     .putInt(frame.payloadBytes())
                     .flip());
-            for (ByteString record : frame.records()) {
-                putBytes(header.clear().putInt(record.size()).flip());
-                record.asReadOnlyByteBufferList().forEach(this::putBytes);
+            for (FrameRecord record : frame.records()) {
+                putRecord(record, index);
             }
             padUntil(frame.endOffset());
         }
         writeBuffer();
         files.syncRange(startOffset, bufferOffset);
+        return index;
+    }
+
+    private void putRecord(FrameRecord record, ContentsIndex index) {
+        Contents contents = record.contents();
+        putInt(record.bytes().size() | (contents == null ? 0 : FrameRecord.HAS_CONTENTS));
+        record.bytes().asReadOnlyByteBufferList().forEach(this::putBytes);
+        if (contents != null) {
+            putInt(contents.bytes().size());
+            long contentsOffset = bufferOffset + buffer.position();
+            putInt(FrameRecord.computeChecksum(contents.bytes()));
+            contents.bytes().asReadOnlyByteBufferList().forEach(this::putBytes);
+            index.addContents(contents, contentsOffset, bufferOffset + buffer.position());
+        }
+    }
+
+    private void putInt(int value) {
+        putBytes(header.clear().putInt(value).flip());
     }
 
     private void putBytes(ByteBuffer source) {

@@ -1,16 +1,15 @@
 package io.domicile.storage.wal;
 
-import com.google.protobuf.ByteString;
 import java.util.List;
 
 /**
  * Consecutive records that recovery keeps or drops together. The encoding is the first position (8 bytes), the payload
- * size (4 bytes), then each record after its length (4 bytes).
+ * size (4 bytes), then each {@link FrameRecord}.
  *
  * @param payloadBytes the size of the records and their lengths
  * @param endOffset where the next frame starts
  */
-record Frame(long firstPosition, List<ByteString> records, int payloadBytes, long endOffset) {
+record Frame(long firstPosition, List<FrameRecord> records, int payloadBytes, long endOffset) {
     static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
     long getLastPosition() {
@@ -18,6 +17,10 @@ record Frame(long firstPosition, List<ByteString> records, int payloadBytes, lon
     }
 
     long getRecordBytes() {
-        return payloadBytes - (long) Integer.BYTES * records.size();
+        long byteCount = 0;
+        for (FrameRecord record : records) {
+            byteCount += record.getSizeBytes();
+        }
+        return byteCount;
     }
 }

@@ -25,6 +25,7 @@ final class FrameReader {
     private long nextOffset;
     private long nextPosition;
     private boolean foundMalformedFrame;
+    private int partlyErasedBytes;
 
     FrameReader(SegmentFiles files, LogSettings settings, Manifest manifest) {
         this.files = files;
@@ -59,7 +60,7 @@ final class FrameReader {
             return null;
         }
         ByteBuffer encoded = readFrameBytes(Frame.HEADER_BYTES + payloadBytes);
-        List<ByteString> records = encoded == null ? null : decodeRecords(encoded.position(Frame.HEADER_BYTES));
+        List<FrameRecord> records = encoded == null ? null : decodeRecords(encoded.position(Frame.HEADER_BYTES));
         if (records == null) {
             return null;
         }
@@ -78,6 +79,11 @@ final class FrameReader {
         }
         nextPosition = header.getLong();
         return readFrame();
+    }
+
+    /** Returns the size of the last frame's contents whose erasure a crash has interrupted. */
+    int getPartlyErasedBytes() {
+        return partlyErasedBytes;
     }
 
     boolean isValidSector(long offset) {
@@ -103,17 +109,48 @@ final class FrameReader {
         return new Tail(settings.alignToBlock(nonzeroEndOffset), corrupt);
     }
 
-    private @Nullable List<ByteString> decodeRecords(ByteBuffer payload) {
-        List<ByteString> records = new ArrayList<>();
+    private @Nullable List<FrameRecord> decodeRecords(ByteBuffer payload) {
+        List<FrameRecord> records = new ArrayList<>();
+        partlyErasedBytes = 0;
         while (payload.hasRemaining()) {
-            int recordBytes = payload.remaining() < Integer.BYTES ? -1 : payload.getInt();
-            if (recordBytes < 0 || recordBytes > payload.remaining()) {
+            ByteString record = decodeRecord(payload);
+            if (record == null) {
                 foundMalformedFrame = true;
                 return null;
             }
-            records.add(ByteString.copyFrom(payload, recordBytes));
+            records.add(new FrameRecord(record, null));
         }
         return records;
+    }
+
+    /** Returns the next record followed by its contents if those are intact, or null if it is malformed. */
+    private @Nullable ByteString decodeRecord(ByteBuffer payload) {
+        if (payload.remaining() < Integer.BYTES) {
+            return null;
+        }
+        int lengthField = payload.getInt();
+        int recordBytes = lengthField & ~FrameRecord.HAS_CONTENTS;
+        boolean hasContents = recordBytes != lengthField;
+        if (recordBytes > payload.remaining() - (hasContents ? 2 * Integer.BYTES : 0)) {
+            return null;
+        }
+        ByteString record = ByteString.copyFrom(payload, recordBytes);
+        if (!hasContents) {
+            return record;
+        }
+        int contentsBytes = payload.getInt();
+        int checksum = payload.getInt();
+        if (contentsBytes < 0 || contentsBytes > payload.remaining()) {
+            return null;
+        }
+        ByteString contents = ByteString.copyFrom(payload, contentsBytes);
+        if (checksum == FrameRecord.computeChecksum(contents)) {
+            return record.concat(contents);
+        }
+        if (checksum != 0 || !contents.equals(ByteString.copyFrom(new byte[contentsBytes]))) {
+            partlyErasedBytes += Integer.BYTES + contentsBytes;
+        }
+        return record;
     }
 
     /** Returns the first {@code lengthBytes} of the next frame, or null if a sector is not valid. */

@@ -20,7 +20,7 @@ public final class LogScanner {
         /** {@code isLive} says that the manifest covers the record, so the node would replay it. */
         void visitRecord(ByteString record, boolean isLive);
 
-        /** Receives a sector that is not zero and belongs to no intact frame or manifest. */
+        /** Receives a sector that is not zero and belongs to no intact frame or manifest, or partly erased contents. */
         void visitUnattributed(String fileName, long offset, int lengthBytes);
     }
 
@@ -83,14 +83,20 @@ public final class LogScanner {
                     offset >= frameEndOffset && offset % settings.blockBytes() == 0 ? reader.readFrameAt(offset) : null;
             if (frame != null) {
                 boolean isLive = manifest != null && offset >= manifest.startOffset() && offset < manifest.endOffset();
-                frame.records().forEach(record -> visitor.visitRecord(record, isLive));
+                frame.records().forEach(record -> visitor.visitRecord(record.bytes(), isLive));
+                if (reader.getPartlyErasedBytes() > 0) {
+                    reportUnattributed(offset, reader.getPartlyErasedBytes());
+                }
                 frameEndOffset = frame.endOffset();
             } else if (offset >= frameEndOffset || !reader.isValidSector(offset)) {
-                long segmentOffset = settings.getSegmentStart(offset);
-                visitor.visitUnattributed(
-                        SegmentFiles.getFileName(segmentOffset), offset - segmentOffset, settings.sectorBytes());
+                reportUnattributed(offset, settings.sectorBytes());
             }
         }
+    }
+
+    private void reportUnattributed(long offset, int lengthBytes) {
+        long segmentOffset = settings.getSegmentStart(offset);
+        visitor.visitUnattributed(SegmentFiles.getFileName(segmentOffset), offset - segmentOffset, lengthBytes);
     }
 
     private void requireZeros(String name, DiskFile file, long startOffset) {

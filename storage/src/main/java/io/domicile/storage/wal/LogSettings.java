@@ -5,7 +5,7 @@ package io.domicile.storage.wal;
  *
  * @param sectorBytes the unit that has its own checksum; the device must write it atomically, or a torn tail may be
  *     reported as damage
- * @param blockBytes the alignment of frames; a block that holds durable records is never written again
+ * @param blockBytes the alignment of frames; a commit never writes a block that holds durable records
  * @param segmentBytes the size of one file
  * @param reserveBytes the preallocated space that a full disk leaves for the records of checkpoints
  * @param headroomBytes the space that is preallocated beyond the reserve, so that commits do not wait for allocation
@@ -15,7 +15,7 @@ public record LogSettings(
         int sectorBytes, int blockBytes, int segmentBytes, long reserveBytes, long headroomBytes, long maxSpareBytes) {
     private static final int MIN_SECTOR_BYTES = 32;
 
-    public static final LogSettings DEFAULT = new LogSettings(512, 4096, 4 << 20, 8 << 20, 16 << 20, 64 << 20);
+    public static final LogSettings DEFAULT = new LogSettings(512, 4096, 4 << 20, 8 << 20, 16 << 20, 128 << 20);
 
     /** Small enough for many simulated nodes, and for every run to cross segment boundaries. */
     public static final LogSettings SIMULATION = new LogSettings(64, 128, 8192, 8192, 8192, 32_768);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>In every format version, a file starts with the magic number and the version, and ends with its checksum.
  */
 final class ManifestFiles {
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
 
     private static final List<String> FILE_NAMES = List.of("manifest-0", "manifest-1");
     private static final int MAGIC = 0x444D574C;

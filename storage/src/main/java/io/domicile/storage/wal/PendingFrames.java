@@ -1,6 +1,5 @@
 package io.domicile.storage.wal;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +9,7 @@ import java.util.Queue;
 final class PendingFrames {
     private final LogSettings settings;
     private final Queue<Frame> sealedFrames = new ArrayDeque<>();
-    private List<ByteString> openRecords = new ArrayList<>();
+    private List<FrameRecord> openRecords = new ArrayList<>();
     private int openPayloadBytes;
     private long sealedEndOffset;
     private long nextPosition;
@@ -21,8 +20,8 @@ final class PendingFrames {
         this.nextPosition = nextPosition;
     }
 
-    long addRecord(ByteString record) {
-        int payloadBytes = Integer.BYTES + record.size();
+    long addRecord(FrameRecord record) {
+        int payloadBytes = record.getEncodedBytes();
         // Small frames let a backlog drain into whatever space is allocated.
         if (openPayloadBytes + payloadBytes > settings.getTransferBytes()) {
             sealFrame();

@@ -29,6 +29,24 @@ final class Sectors {
         buffer.putInt(index, computeChecksum(buffer, index, offset));
     }
 
+    /**
+     * Zeroes the part of the sector's payload that lies from {@code fromIndex} to {@code toIndex} of {@code buffer}, and
+     * updates the checksum. A corrupt sector stays invalid. Returns whether any of those bytes was not zero.
+     */
+    boolean clearRange(ByteBuffer buffer, int index, long offset, int fromIndex, int toIndex) {
+        int startIndex = Math.max(fromIndex, index + HEADER_BYTES);
+        int endIndex = Math.min(toIndex, index + sectorBytes);
+        if (startIndex >= endIndex
+                || Arrays.equals(buffer.array(), startIndex, endIndex, zeros, 0, endIndex - startIndex)) {
+            return false;
+        }
+        boolean valid = isValid(buffer, index, offset);
+        Arrays.fill(buffer.array(), startIndex, endIndex, (byte) 0);
+        int newChecksum = computeChecksum(buffer, index, offset);
+        buffer.putInt(index, valid ? newChecksum : ~newChecksum);
+        return true;
+    }
+
     boolean isZero(ByteBuffer buffer, int index) {
         return Arrays.equals(buffer.array(), index, index + sectorBytes, zeros, 0, sectorBytes);
     }

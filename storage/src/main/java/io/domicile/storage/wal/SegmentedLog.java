@@ -1,11 +1,16 @@
 package io.domicile.storage.wal;
 
 import com.google.protobuf.ByteString;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.WorkQueue;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -24,15 +29,19 @@ public final class SegmentedLog implements WriteAheadLog {
 
     private record Truncation(long startOffset, long startPosition, long awaitedPosition, Runnable onErased) {}
 
+    private record Erasure(Map<Digest, Integer> generations, long awaitedPosition, Runnable onErased) {}
+
     private final LogSettings settings;
     private final SegmentFiles files;
     private final BatchWriter writer;
     private final LogMaintenance maintenance;
+    private final ContentsEraser eraser;
     private final WorkQueue commitQueue;
     private final WorkQueue maintenanceQueue;
     private final PendingFrames pendingFrames;
     private final LongPredicate commitGate;
     private final NavigableMap<Long, Long> rollOffsetsByPosition = new TreeMap<>();
+    private final Deque<ContentsIndex> contentsIndexes = new ArrayDeque<>();
 
     private Manifest manifest;
     private long durableOffset;
@@ -43,6 +52,7 @@ public final class SegmentedLog implements WriteAheadLog {
     private boolean allocationFailed;
     private int flushesUntilAllocation;
     private @Nullable Truncation truncation;
+    private @Nullable Erasure erasure;
 
     private SegmentedLog(
             Disk disk,
@@ -56,6 +66,7 @@ public final class SegmentedLog implements WriteAheadLog {
         this.files = files;
         this.writer = new BatchWriter(files, settings);
         this.maintenance = new LogMaintenance(disk, settings, files, manifestFiles);
+        this.eraser = new ContentsEraser(files, settings);
         this.commitQueue = disk.openQueue("log-commit");
         this.maintenanceQueue = disk.openQueue("log-maintenance");
         this.pendingFrames = new PendingFrames(settings, recovered.nextOffset(), recovered.nextPosition());
@@ -109,7 +120,7 @@ public final class SegmentedLog implements WriteAheadLog {
                 throw new IllegalStateException(
                         "The log's frame at offset " + reader.getNextOffset() + " became corrupt after recovery");
             }
-            frame.records().forEach(consumer);
+            frame.records().forEach(record -> consumer.accept(record.bytes()));
         }
     }
 
@@ -119,12 +130,13 @@ public final class SegmentedLog implements WriteAheadLog {
     }
 
     @Override
-    public long append(ByteString record) {
-        if (record.size() > MAX_RECORD_BYTES) {
+    public long append(ByteString bytes, @Nullable Contents contents) {
+        FrameRecord record = new FrameRecord(bytes, contents);
+        if (record.getSizeBytes() > MAX_RECORD_BYTES) {
             throw new IllegalArgumentException(
-                    "A log record of " + record.size() + " bytes exceeds the limit of " + MAX_RECORD_BYTES);
+                    "A log record of " + record.getSizeBytes() + " bytes exceeds the limit of " + MAX_RECORD_BYTES);
         }
-        pendingBytes += record.size();
+        pendingBytes += record.getSizeBytes();
         return pendingFrames.addRecord(record);
     }
 
@@ -146,7 +158,10 @@ public final class SegmentedLog implements WriteAheadLog {
         }
         long startOffset = durableOffset;
         commitInProgress = true;
-        commitQueue.execute(() -> writer.writeBatch(startOffset, frames), () -> {
+        commitQueue.submit(() -> writer.writeBatch(startOffset, frames), index -> {
+            if (!index.isEmpty()) {
+                contentsIndexes.add(index);
+            }
             commitInProgress = false;
             durableOffset = frames.getLast().endOffset();
             durablePosition = frames.getLast().getLastPosition();
@@ -159,6 +174,8 @@ public final class SegmentedLog implements WriteAheadLog {
         boolean commitBlocked = getSpareBytes() < 0 && !allocationFailed;
         if (truncation != null && durablePosition >= truncation.awaitedPosition && !commitBlocked) {
             startTruncation(truncation);
+        } else if (erasure != null && durablePosition >= erasure.awaitedPosition && !commitBlocked) {
+            startErasure(erasure);
         } else if (getSpareBytes() < settings.reserveBytes() + settings.headroomBytes()) {
             if (flushesUntilAllocation == 0) {
                 startAllocation();
@@ -191,8 +208,23 @@ public final class SegmentedLog implements WriteAheadLog {
                     maintenanceInProgress = false;
                     manifest = newManifest;
                     truncation = null;
+                    while (!contentsIndexes.isEmpty()
+                            && contentsIndexes.getFirst().getEndOffset() <= request.startOffset) {
+                        contentsIndexes.removeFirst();
+                    }
                     request.onErased.run();
                 });
+    }
+
+    private void startErasure(Erasure request) {
+        List<ContentsIndex> indexes = request.generations.isEmpty() ? List.of() : List.copyOf(contentsIndexes);
+        long startOffset = manifest.startOffset();
+        maintenanceInProgress = true;
+        maintenanceQueue.execute(() -> eraser.eraseContents(indexes, request.generations, startOffset), () -> {
+            maintenanceInProgress = false;
+            erasure = null;
+            request.onErased.run();
+        });
     }
 
     @Override
@@ -224,6 +256,15 @@ public final class SegmentedLog implements WriteAheadLog {
         }
         rollOffsetsByPosition.headMap(position).clear();
         truncation = new Truncation(startOffset, position, getLastPosition(), onErased);
+    }
+
+    @Override
+    public void eraseContents(Map<Digest, Integer> generations, Runnable onErased) {
+        if (erasure != null) {
+            throw new IllegalStateException(
+                    "An erasure through position " + erasure.awaitedPosition + " is in progress");
+        }
+        erasure = new Erasure(new HashMap<>(generations), getLastPosition(), onErased);
     }
 
     /** Includes checksums and padding, since those decide the disk usage and the time to replay. */

@@ -134,7 +134,7 @@ final class RecordedWorkload {
         };
         checkpointInProgress = true;
         if (purge) {
-            store.purge(onCompleted);
+            simulation.startCheckpointAndPurge(store, onCompleted);
         } else {
             store.checkpoint(onCompleted);
         }

@@ -209,6 +209,7 @@ final class SegmentStoreBenchmark {
     }
 
     private void measureErasure() {
+        host.awaitCallback(store::checkpoint);
         host.awaitCallback(store::purge);
         host.runForSeconds(2);
         int erasureCount = Math.min(ERASURES_PER_PURGE, generations.length);

@@ -131,6 +131,7 @@ class SegmentStoreCorruptionTest {
 
         store.clearDamage();
         workload.purgeAndCheckErasure(store);
+        simulation.awaitCallback(store::checkpoint);
         store = simulation.reopenAfterCrash();
         assertThat(store.isDamaged()).isFalse();
         assertThat(readStates(store)).isEqualTo(states);

@@ -1,5 +1,6 @@
 package io.domicile.storage.segment;
 
+import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.ManualScheduler;
 import io.domicile.storage.disk.SimulatedDisk;
@@ -46,6 +47,18 @@ final class SimulatedStore {
     SegmentStore reopenAfterCrash() {
         disk.crash();
         return openStore();
+    }
+
+    /** Starts both at once, and runs {@code onCompleted} after the later one. */
+    void startCheckpointAndPurge(RecordStore store, Runnable onCompleted) {
+        AtomicBoolean oneCompleted = new AtomicBoolean();
+        Runnable callback = () -> {
+            if (oneCompleted.getAndSet(true)) {
+                onCompleted.run();
+            }
+        };
+        store.checkpoint(callback);
+        store.purge(callback);
     }
 
     void awaitCallback(Consumer<Runnable> operation) {

@@ -228,7 +228,8 @@ class SegmentedLogTest {
         }
         long mutationCount = device.getMutationCount();
 
-        assertThatThrownBy(() -> SegmentedLog.open(openDirectory(), SETTINGS)).hasMessageContaining("format version 2");
+        assertThatThrownBy(() -> SegmentedLog.open(openDirectory(), SETTINGS))
+                .hasMessageContaining("format version " + (ManifestFiles.FORMAT_VERSION + 1));
         assertThat(device.getMutationCount()).isEqualTo(mutationCount);
     }
 

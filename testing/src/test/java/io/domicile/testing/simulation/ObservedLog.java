@@ -1,9 +1,11 @@
 package io.domicile.testing.simulation;
 
 import com.google.protobuf.ByteString;
+import io.domicile.protocol.Digest;
 import io.domicile.storage.WriteAheadLog;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -32,9 +34,10 @@ final class ObservedLog implements WriteAheadLog {
     }
 
     @Override
-    public long append(ByteString record) {
+    public long append(ByteString bytes, Contents contents) {
+        ByteString record = contents == null ? bytes : bytes.concat(contents.bytes());
         appendObserver.accept(record);
-        long position = delegate.append(record);
+        long position = delegate.append(bytes, contents);
         Markers.visitWriteNumbers(
                 record.toString(StandardCharsets.ISO_8859_1),
                 writeNumber -> pendingWrites.add(new PendingWrite(position, writeNumber)));
@@ -74,6 +77,11 @@ final class ObservedLog implements WriteAheadLog {
     @Override
     public void truncate(long position, Runnable onErased) {
         delegate.truncate(position, onErased);
+    }
+
+    @Override
+    public void eraseContents(Map<Digest, Integer> generations, Runnable onErased) {
+        delegate.eraseContents(generations, onErased);
     }
 
     @Override

@@ -82,7 +82,12 @@ enum PlantedBug {
             "core.move.Settlement", "listEarlierMoves(customer, move).isEmpty()", "true", Invariant.ERASURE),
     DONE_INSIDE_RESIDENCE_WINDOW(
             "core.move.Eraser", "Limits.RESIDENCE_WINDOW_MILLIS * 11 / 10", "0", Invariant.RESIDENCY),
-    CHECKPOINT_INSTEAD_OF_PURGE("core.partition.Checkpointer", "store.purge(", "store.checkpoint(", Invariant.ERASURE),
+    STORE_NOT_PURGED(
+            "core.partition.Checkpointer",
+            "store.purge(",
+            "((java.util.concurrent.Executor) Runnable::run).execute(",
+            Invariant.ERASURE),
+    LOG_NOT_PURGED("core.partition.Checkpointer", "raisedGenerations.put(digest, generation);", "", Invariant.ERASURE),
     RELEASE_WITHOUT_PURGE(
             "core.partition.ReplicaLifecycle",
             "customers.removeRange(topology.getFirstDigest(index), topology.getLastDigest(index));",

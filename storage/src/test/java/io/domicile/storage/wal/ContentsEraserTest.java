@@ -1,0 +1,189 @@
+package io.domicile.storage.wal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.Digest;
+import io.domicile.storage.WriteAheadLog.Contents;
+import io.domicile.storage.disk.Disk;
+import io.domicile.storage.disk.ManualScheduler;
+import io.domicile.storage.disk.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ContentsEraserTest {
+    private static final LogSettings SETTINGS = new LogSettings(64, 128, 1024, 512, 512, 3072);
+
+    /** They share one half each, so a comparison of half a digest would erase the wrong customer. */
+    private static final List<Digest> OWNERS = List.of(new Digest(1, 1), new Digest(1, 2), new Digest(2, 1));
+
+    private static final Map<Digest, Integer> GENERATIONS = Map.of(OWNERS.get(0), 2, OWNERS.get(1), 1);
+
+    private record Written(ByteString record, Contents contents) {
+        boolean isSuperseded() {
+            return contents.generation() < GENERATIONS.getOrDefault(contents.owner(), 0);
+        }
+
+        ByteString getWholeRecord() {
+            return record.concat(contents.bytes());
+        }
+
+        ByteString getErasedRecord() {
+            return isSuperseded() ? record : getWholeRecord();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void erasureOverwritesOnlySupersededContents(long seed) {
+        Scenario scenario = new Scenario(seed);
+        scenario.appendRecords();
+        scenario.log.truncate(scenario.log.roll(), () -> {});
+        scenario.written.clear();
+        scenario.appendRecords();
+
+        assertThat(scenario.eraseContents()).isTrue();
+
+        assertThat(scenario.replayAfterCrash())
+                .isEqualTo(
+                        scenario.written.stream().map(Written::getErasedRecord).toList());
+        assertThat(scenario.device.containsBytes("~~~~~~".getBytes(UTF_8))).isFalse();
+        assertThat(scenario.countUnattributedBytes()).isZero();
+    }
+
+    @Test
+    void crashAtEveryMutationKeepsOtherContentsAndReportsNoDamage() {
+        assertThat(LongStream.range(0, 12)
+                        .map(ContentsEraserTest::crashAtEveryMutation)
+                        .sum())
+                .as("crashes after which the scanner reports partly erased contents")
+                .isPositive();
+    }
+
+    /** Returns the number of crashes that left partly erased contents. */
+    private static int crashAtEveryMutation(long seed) {
+        int tornCount = 0;
+        boolean completed = false;
+        for (int crashIndex = 0; !completed; crashIndex++) {
+            Scenario scenario = new Scenario(seed);
+            scenario.appendRecords();
+            scenario.flushUntilIdle();
+            scenario.device.armCrashPoint(crashIndex, () -> scenario.crashed = true);
+            completed = scenario.eraseContents();
+
+            List<ByteString> replayed = scenario.replayAfterCrash();
+            assertThat(scenario.log.isDamaged()).isFalse();
+            assertThat(replayed)
+                    .zipSatisfy(
+                            scenario.written,
+                            (actual, written) -> assertThat(
+                                            List.of(written.getWholeRecord(), written.getErasedRecord()))
+                                    .contains(actual));
+            tornCount += scenario.countUnattributedBytes() > 0 ? 1 : 0;
+        }
+        return tornCount;
+    }
+
+    @Test
+    void erasureDoesNotHideCorruptionOfItsSector() {
+        Scenario scenario = new Scenario(1);
+        scenario.log.append(
+                ByteString.copyFromUtf8("record"), new Contents(OWNERS.get(0), 0, ByteString.copyFromUtf8("secret")));
+        scenario.flushUntilIdle();
+        int recordOffset = Sectors.HEADER_BYTES + Frame.HEADER_BYTES + Integer.BYTES;
+        scenario.device.corruptBit("log/" + SegmentFiles.getFileName(0), recordOffset);
+
+        assertThat(scenario.eraseContents()).isTrue();
+
+        assertThat(scenario.device.containsBytes("secret".getBytes(UTF_8))).isFalse();
+        assertThat(scenario.replayAfterCrash()).isEmpty();
+        assertThat(scenario.log.isDamaged()).isTrue();
+    }
+
+    private static final class Scenario implements LogScanner.Visitor {
+        final ManualScheduler scheduler = new ManualScheduler();
+        final List<Written> written = new ArrayList<>();
+        final SplittableRandom random;
+        final SimulatedDisk device;
+        SegmentedLog log;
+        boolean crashed;
+        private long unattributedBytes;
+
+        Scenario(long seed) {
+            random = new SplittableRandom(seed);
+            device = new SimulatedDisk(seed, scheduler, SimulatedDisk.Settings.DEFAULT);
+            SegmentedLog.format(openDirectory(), SETTINGS);
+            log = SegmentedLog.open(openDirectory(), SETTINGS);
+        }
+
+        /** Superseded contents consist of tildes. Some contents span segments, and the last ones are not durable yet. */
+        void appendRecords() {
+            for (int index = 0; index < 40; index++) {
+                if (random.nextInt(4) == 0) {
+                    flushUntilIdle();
+                }
+                Digest owner = OWNERS.get(random.nextInt(OWNERS.size()));
+                int generation = random.nextInt(3);
+                String character = generation < GENERATIONS.getOrDefault(owner, 0) ? "~" : "+";
+                ByteString bytes = ByteString.copyFromUtf8(
+                        character.repeat(1 + random.nextInt(random.nextInt(8) == 0 ? 2500 : 150)));
+                Written record =
+                        new Written(ByteString.copyFromUtf8("record-" + index), new Contents(owner, generation, bytes));
+                written.add(record);
+                log.append(record.record(), record.contents());
+            }
+        }
+
+        /** Returns whether the erasure completed before a crash. */
+        boolean eraseContents() {
+            AtomicBoolean erased = new AtomicBoolean();
+            log.eraseContents(GENERATIONS, () -> erased.set(true));
+            flushUntilIdle();
+            return erased.get();
+        }
+
+        void flushUntilIdle() {
+            do {
+                log.flush();
+            } while (scheduler.runNextEvent() && !crashed);
+        }
+
+        List<ByteString> replayAfterCrash() {
+            device.crash();
+            log = SegmentedLog.open(openDirectory(), SETTINGS);
+            List<ByteString> replayed = new ArrayList<>();
+            log.replay(replayed::add);
+            return replayed;
+        }
+
+        long countUnattributedBytes() {
+            unattributedBytes = 0;
+            new LogScanner(openDirectory(), SETTINGS, this).scanDirectory();
+            return unattributedBytes;
+        }
+
+        @Override
+        public void visitRecord(ByteString record, boolean isLive) {
+            assertThat(isLive).isTrue();
+        }
+
+        @Override
+        public void visitUnattributed(String fileName, long offset, int lengthBytes) {
+            unattributedBytes += lengthBytes;
+        }
+
+        private Disk openDirectory() {
+            return device.openDirectory("log", Runnable::run, failure -> {
+                throw new AssertionError(failure);
+            });
+        }
+    }
+}
