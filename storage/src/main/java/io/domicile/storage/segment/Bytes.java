@@ -6,7 +6,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
-/** Big-endian reads from byte arrays without a buffer object, and the checksum that all formats use. */
+/** Big-endian access to byte arrays without a buffer object, and the checksum that all formats use. */
 final class Bytes {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -15,6 +15,10 @@ final class Bytes {
 
     static int getInt(byte[] bytes, int offset) {
         return (int) INTS.get(bytes, offset);
+    }
+
+    static void putInt(byte[] bytes, int offset, int value) {
+        INTS.set(bytes, offset, value);
     }
 
     static long getLong(byte[] bytes, int offset) {

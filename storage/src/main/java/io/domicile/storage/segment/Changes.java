@@ -10,11 +10,11 @@ final class Changes {
     /** This layer hides all older ones. */
     final boolean cleared;
 
-    /** Null in an import that is not installed, and for a removal. */
+    /** The customer's header when a step took these changes. Null before that, and for a removal. */
     @Nullable
     CustomerHeader header;
 
-    Memtable memtable = new Memtable();
+    Memtable memtable;
 
     /** The part of an import that the running step writes out. It is older than {@link #memtable}. */
     @Nullable
@@ -27,9 +27,11 @@ final class Changes {
     byte @Nullable [] lastSpilledKey;
 
     boolean spillQueued;
+    boolean installed;
     boolean abandoned;
 
-    Changes(Customer customer, int generation, boolean cleared) {
+    Changes(Customer customer, int generation, boolean cleared, Memtable memtable) {
+        this.memtable = memtable;
         this.customer = customer;
         this.generation = generation;
         this.cleared = cleared;

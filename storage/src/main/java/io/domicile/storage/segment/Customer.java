@@ -5,7 +5,7 @@ import io.domicile.protocol.wire.CustomerHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The index entry of one customer. Its records are in three layers, from newest to oldest: {@link #pending},
+ * The index entry of one customer. Its records are in three layers, from newest to oldest: {@link #pendingPage} or {@link #pending},
  * {@link #flushing} and {@link #extents}.
  */
 final class Customer {
@@ -18,9 +18,16 @@ final class Customer {
     long sequence;
     int generation;
 
-    /** The newest header while the {@link HeaderCache} keeps it. It is stale unless {@link #present}. */
+    long version;
+    long watermarkMillis;
+    long latestRequestMillis;
+
+    /** The other fields of the newest header while the {@link HeaderCache} keeps them. Stale unless {@link #present}. */
     @Nullable
-    CustomerHeader cachedHeader;
+    CustomerHeader headerTemplate;
+
+    /** The handle of the pending changes while they are in the {@link PagePool}. {@link #pending} is null meanwhile. */
+    int pendingPage = PagePool.NO_PAGE;
 
     @Nullable
     Changes pending;
@@ -45,7 +52,6 @@ final class Customer {
 
     boolean changeQueued;
     boolean erasureQueued;
-    boolean mergeQueued;
 
     Customer(long digestHigh, long digestLow) {
         this.digestHigh = digestHigh;
@@ -56,7 +62,11 @@ final class Customer {
         return new Digest(digestHigh, digestLow);
     }
 
-    /** Returns the newest record or deletion of {@code key}. */
+    boolean hasPendingChanges() {
+        return pending != null || pendingPage != PagePool.NO_PAGE;
+    }
+
+    /** Returns the newest record or deletion of {@code key}, apart from {@link #pendingPage}. */
     @Nullable
     EncodedRecord findRecord(ExtentReader reader, byte[] key) {
         for (Changes layer = getNewestLayer(); layer != null; layer = getOlderLayer(layer)) {
@@ -78,8 +88,7 @@ final class Customer {
         cursor.addRuns(extents, 0, extents.length);
     }
 
-    @Nullable
-    Changes getNewestLayer() {
+    private @Nullable Changes getNewestLayer() {
         return pending != null ? pending : flushing;
     }
 

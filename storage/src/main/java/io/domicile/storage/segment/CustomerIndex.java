@@ -15,6 +15,9 @@ final class CustomerIndex {
     private static final int CACHE_SLOTS_PER_LEAF = 4 * LEAF_CAPACITY;
     private static final int MAX_CACHE_SLOTS = 1 << 20;
 
+    /** Storing a reference into an old array costs the garbage collector more than a search, so few misses replace. */
+    private static final int CONFLICTS_PER_REPLACEMENT = 16;
+
     /** Sorted customers, with a copy of each digest's high half so that a search touches one array. */
     private static final class Node {
         long[] highs = new long[INITIAL_CAPACITY];
@@ -61,7 +64,9 @@ final class CustomerIndex {
 
     private Node[] leaves = {new Node()};
 
-    /** The last customer found for each value of the digest's lowest bits. Entries never leave the index. */
+    private int conflictCount;
+
+    /** A customer that was found, for each value of the digest's lowest bits. Entries never leave the index. */
     private @Nullable Customer[] cache = new Customer[INITIAL_CAPACITY];
 
     @Nullable
@@ -75,7 +80,9 @@ final class CustomerIndex {
         if (!leaf.matchesAt(index, digest.high(), digest.low())) {
             return null;
         }
-        cache[getSlot(digest)] = leaf.customers[index];
+        if (cached == null || ++conflictCount % CONFLICTS_PER_REPLACEMENT == 0) {
+            cache[getSlot(digest)] = leaf.customers[index];
+        }
         return leaf.customers[index];
     }
 

@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * A record or a deletion in its on-disk encoding, as a slice of an immutable array: key length (2 bytes), flags (1),
+ * A record or a deletion in its on-disk encoding, as a slice of an array: key length (2 bytes), flags (1),
  * key, version (8), expiry time (8, only if flagged), value.
  */
 final class EncodedRecord {
@@ -116,6 +116,10 @@ final class EncodedRecord {
 
     void writeTo(ByteBuffer target) {
         target.put(bytes, offset, lengthBytes);
+    }
+
+    void writeTo(byte[] target, int targetOffset) {
+        System.arraycopy(bytes, offset, target, targetOffset, lengthBytes);
     }
 
     private int getKeyEnd() {

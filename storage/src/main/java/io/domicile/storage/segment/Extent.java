@@ -4,6 +4,7 @@ import io.domicile.protocol.Digest;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A contiguous, self-describing key range of one run: the unit that is located, copied and erased.
@@ -26,10 +27,18 @@ final class Extent {
     private static final int ROW_KEY_END_OFFSET = 8;
 
     private final byte[] bytes;
+    private final int startOffset;
+    private final int loadedBytes;
 
     /** Wraps a prefix of an extent for which {@link #hasValidMetadata} is true. */
-    Extent(byte[] bytes) {
+    Extent(byte[] bytes, int startOffset, int loadedBytes) {
         this.bytes = bytes;
+        this.startOffset = startOffset;
+        this.loadedBytes = loadedBytes;
+    }
+
+    Extent(byte[] bytes) {
+        this(bytes, 0, bytes.length);
     }
 
     static byte[] encode(Digest digest, int generation, List<List<EncodedRecord>> blocks) {
@@ -87,52 +96,69 @@ final class Extent {
                         == Bytes.computeChecksum(bytes, offset + DIGEST_OFFSET, offset + metadataBytes);
     }
 
-    byte[] getLoadedBytes() {
-        return bytes;
+    /** Returns the block if it was loaded with the metadata. */
+    @Nullable
+    Block findLoadedBlock(int blockIndex) {
+        int endOffset = getBlockEnd(blockIndex);
+        return endOffset > loadedBytes
+                ? null
+                : new Block(bytes, startOffset + getBlockStart(blockIndex), startOffset + endOffset);
+    }
+
+    /** Returns a loaded byte at or before {@code offset}, which brings it into the CPU cache. */
+    byte peekByte(int offset) {
+        return bytes[startOffset + Math.min(offset, loadedBytes - 1)];
     }
 
     Digest getDigest() {
-        return new Digest(Bytes.getLong(bytes, DIGEST_OFFSET), Bytes.getLong(bytes, DIGEST_OFFSET + Long.BYTES));
+        return new Digest(
+                Bytes.getLong(bytes, startOffset + DIGEST_OFFSET),
+                Bytes.getLong(bytes, startOffset + DIGEST_OFFSET + Long.BYTES));
     }
 
     int getGeneration() {
-        return Bytes.getInt(bytes, GENERATION_OFFSET);
+        return Bytes.getInt(bytes, startOffset + GENERATION_OFFSET);
     }
 
     int getLengthBytes() {
-        return Bytes.getInt(bytes, LENGTH_OFFSET);
+        return Bytes.getInt(bytes, startOffset + LENGTH_OFFSET);
     }
 
     int getBlockCount() {
-        return Bytes.getInt(bytes, BLOCK_COUNT_OFFSET);
+        return Bytes.getInt(bytes, startOffset + BLOCK_COUNT_OFFSET);
     }
 
     int getBlockStart(int blockIndex) {
-        return blockIndex == 0 ? peekMetadataLength(bytes, 0) : getBlockEnd(blockIndex - 1);
+        return blockIndex == 0 ? peekMetadataLength(bytes, startOffset) : getBlockEnd(blockIndex - 1);
     }
 
     int getBlockEnd(int blockIndex) {
-        return Bytes.getInt(bytes, getRowOffset(blockIndex));
+        return Bytes.getInt(bytes, startOffset + getRowOffset(blockIndex));
     }
 
     /** Returns whether the block that starts at {@code offset} of {@code source} matches its checksum. */
     boolean isBlockIntact(int blockIndex, byte[] source, int offset) {
         int endOffset = offset + getBlockEnd(blockIndex) - getBlockStart(blockIndex);
-        return Bytes.getInt(bytes, getRowOffset(blockIndex) + ROW_CHECKSUM_OFFSET)
+        return Bytes.getInt(bytes, startOffset + getRowOffset(blockIndex) + ROW_CHECKSUM_OFFSET)
                 == Bytes.computeChecksum(source, offset, endOffset);
     }
 
     boolean mayContainKey(int keyHash) {
         return BloomFilter.mayContainKey(
-                bytes, getRowOffset(getBlockCount()), Bytes.getInt(bytes, FILTER_LENGTH_OFFSET), keyHash);
+                bytes,
+                startOffset + getRowOffset(getBlockCount()),
+                Bytes.getInt(bytes, startOffset + FILTER_LENGTH_OFFSET),
+                keyHash);
     }
 
     /** Returns whether the first key of the block is greater than {@code key}. */
     boolean startsAfter(int blockIndex, byte[] key) {
         int keyOffset = blockIndex == 0
-                ? getRowOffset(getBlockCount()) + Bytes.getInt(bytes, FILTER_LENGTH_OFFSET)
+                ? getRowOffset(getBlockCount()) + Bytes.getInt(bytes, startOffset + FILTER_LENGTH_OFFSET)
                 : getKeyEnd(blockIndex - 1);
-        return Arrays.compareUnsigned(bytes, keyOffset, getKeyEnd(blockIndex), key, 0, key.length) > 0;
+        return Arrays.compareUnsigned(
+                        bytes, startOffset + keyOffset, startOffset + getKeyEnd(blockIndex), key, 0, key.length)
+                > 0;
     }
 
     /** Returns the last block that does not start after {@code key}, or the first block if there is none. */
@@ -151,7 +177,7 @@ final class Extent {
     }
 
     private int getKeyEnd(int blockIndex) {
-        return Bytes.getInt(bytes, getRowOffset(blockIndex) + ROW_KEY_END_OFFSET);
+        return Bytes.getInt(bytes, startOffset + getRowOffset(blockIndex) + ROW_KEY_END_OFFSET);
     }
 
     private static int getRowOffset(int blockIndex) {

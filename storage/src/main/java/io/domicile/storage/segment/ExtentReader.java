@@ -1,6 +1,5 @@
 package io.domicile.storage.segment;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -14,18 +13,14 @@ final class ExtentReader {
     /** The first read of a large extent, which covers the metadata of an ordinary customer. */
     private static final int METADATA_PREFETCH_BYTES = 512;
 
-    private static final int CACHE_ENTRY_OVERHEAD_BYTES = 80;
-
     private final SegmentFiles files;
     private final SegmentStoreSettings settings;
-    /** A hit does not reorder the entries: that would cost more CPU cache misses than the lookup itself. */
-    private final Long2ObjectLinkedOpenHashMap<byte[]> cache = new Long2ObjectLinkedOpenHashMap<>();
-
-    private long cachedBytes;
+    private final ExtentCache cache;
 
     ExtentReader(SegmentFiles files, SegmentStoreSettings settings) {
         this.files = files;
         this.settings = settings;
+        this.cache = new ExtentCache(settings.cacheBytes());
     }
 
     /** Returns the newest record or deletion of {@code key} in the whole runs from {@code fromIndex} to {@code toIndex}. */
@@ -64,29 +59,27 @@ final class ExtentReader {
     }
 
     Extent getExtent(long address) {
-        byte[] bytes = cache.get(address);
-        if (bytes == null) {
-            bytes = loadExtent(address).getLoadedBytes();
-            cache.put(address, bytes);
-            cachedBytes += getWeightBytes(bytes);
-            while (cachedBytes > settings.cacheBytes()) {
-                cachedBytes -= getWeightBytes(cache.removeFirst());
-            }
+        Extent extent = cache.findExtent(address);
+        if (extent == null) {
+            byte[] bytes = loadExtent(address);
+            cache.putExtent(address, bytes);
+            extent = new Extent(bytes);
         }
-        return new Extent(bytes);
+        return extent;
     }
 
-    /** Returns the loaded bytes of an extent if it is cached. */
-    byte @Nullable [] peekCachedBytes(long address) {
-        return cache.get(address);
+    @Nullable
+    Extent findCachedExtent(long address) {
+        return cache.findExtent(address);
     }
 
     Block readBlock(long address, Extent extent, int blockIndex) {
+        Block loadedBlock = extent.findLoadedBlock(blockIndex);
+        if (loadedBlock != null) {
+            return loadedBlock;
+        }
         int startOffset = extent.getBlockStart(blockIndex);
         int endOffset = extent.getBlockEnd(blockIndex);
-        if (endOffset <= extent.getLoadedBytes().length) {
-            return new Block(extent.getLoadedBytes(), startOffset, endOffset);
-        }
         byte[] bytes = files.readBytes(address, startOffset, endOffset - startOffset);
         if (!extent.isBlockIntact(blockIndex, bytes, 0)) {
             throw files.reportCorruption("block", address);
@@ -97,14 +90,11 @@ final class ExtentReader {
     /** Forgets extents, which must happen before their bytes are erased or their addresses reused. */
     void evictExtents(long[] addresses) {
         for (long address : addresses) {
-            byte[] bytes = cache.remove(address);
-            if (bytes != null) {
-                cachedBytes -= getWeightBytes(bytes);
-            }
+            cache.evictExtent(address);
         }
     }
 
-    private Extent loadExtent(long address) {
+    private byte[] loadExtent(long address) {
         int lengthBytes = Address.getLength(address);
         boolean loadsBlocks = lengthBytes <= settings.blockBytes();
         byte[] bytes =
@@ -124,10 +114,6 @@ final class ExtentReader {
                 throw files.reportCorruption("block", address);
             }
         }
-        return extent;
-    }
-
-    private static int getWeightBytes(byte[] loadedBytes) {
-        return loadedBytes.length + CACHE_ENTRY_OVERHEAD_BYTES;
+        return bytes;
     }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 
 /** Turns the pending changes of customers into one new run and descriptor each, merging small older runs into it. */
 final class Flusher {
@@ -31,12 +32,12 @@ final class Flusher {
                 && estimatedBytes < settings.stepBytes()
                 && customers.hasNext()) {
             Customer customer = customers.next();
-            Changes changes = customer.pending;
+            Changes changes = buffer.takePending(customer);
             if (changes == null) {
                 continue;
             }
             customer.flushing = changes;
-            customer.pending = null;
+            changes.header = customer.present ? Objects.requireNonNull(HeaderCache.findHeader(customer)) : null;
             batch.add(changes);
             estimatedBytes += changes.memtable.getEncodedBytes()
                     + Math.min(settings.extentBytes(), Runs.sumBytes(customer.extents));
@@ -115,7 +116,8 @@ final class Flusher {
         boolean large = Runs.sumBytes(extents, 0, oldestRunEnd)
                 > (long) LARGE_RUN_BLOCKS * storage.settings().blockBytes();
         long shadowedBytes = 0;
-        for (EncodedRecord record : memtable.getRecords()) {
+        RecordCursor cursor = memtable.openCursor(MergingCursor.MIN_KEY, false);
+        for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
             if (record.isDeleted() || (large && !record.isExpiring())) {
                 byte[] key = record.copyKey();
                 EncodedRecord shadowed = reader.findRecord(extents, 0, oldestRunEnd, key);

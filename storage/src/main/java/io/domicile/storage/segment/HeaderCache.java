@@ -2,27 +2,95 @@ package io.domicile.storage.segment;
 
 import io.domicile.protocol.wire.CustomerHeader;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps decoded headers in their index entries, so that a hit needs no second lookup. Eviction is FIFO. */
+/**
+ * Keeps headers in their index entries, as counters and a template with all other fields. A write changes only the
+ * counters, so it creates no long-lived object. Customers without moves share a few templates, which always stay in
+ * memory. The other templates are evicted in FIFO order.
+ */
 final class HeaderCache {
-    /** Each header is allowed this many bytes of {@link SegmentStoreSettings#cacheBytes}, in addition to extents. */
-    private static final int CACHE_BYTES_PER_HEADER = 256;
+    /** Each template is allowed this many bytes of {@link SegmentStoreSettings#cacheBytes}, in addition to extents. */
+    private static final int CACHE_BYTES_PER_TEMPLATE = 512;
 
-    private final Queue<Customer> customers = new ArrayDeque<>();
+    private static final int MAX_SHARED_TEMPLATES = 4096;
+
+    private final Map<CustomerHeader, CustomerHeader> sharedTemplates = new HashMap<>();
+
+    /** One element for each time that a customer got a template of its own. */
+    private final Queue<Customer> evictionQueue = new ArrayDeque<>();
+
     private final long capacity;
 
     HeaderCache(SegmentStoreSettings settings) {
-        capacity = settings.cacheBytes() / CACHE_BYTES_PER_HEADER;
+        capacity = settings.cacheBytes() / CACHE_BYTES_PER_TEMPLATE;
     }
 
+    /** Returns the header of a customer that is present, or null if only its descriptor has it. */
+    static @Nullable CustomerHeader findHeader(Customer customer) {
+        CustomerHeader template = customer.headerTemplate;
+        return template == null
+                ? null
+                : template.toBuilder()
+                        .setSequence(customer.sequence)
+                        .setVersion(customer.version)
+                        .setWatermarkMillis(customer.watermarkMillis)
+                        .setLatestRequestMillis(customer.latestRequestMillis)
+                        .build();
+    }
+
+    /** Sets the customer's header. It is not evicted while the customer has unsaved changes. */
     void putHeader(Customer customer, CustomerHeader header) {
-        if (customer.cachedHeader == null) {
-            customers.add(customer);
+        customer.present = true;
+        customer.generation = header.getGeneration();
+        customer.sequence = header.getSequence();
+        customer.version = header.getVersion();
+        customer.watermarkMillis = header.getWatermarkMillis();
+        customer.latestRequestMillis = header.getLatestRequestMillis();
+        CustomerHeader template = header.toBuilder()
+                .clearSequence()
+                .clearVersion()
+                .clearWatermarkMillis()
+                .clearLatestRequestMillis()
+                .build();
+        if (Objects.equals(template, customer.headerTemplate)) {
+            return;
         }
-        customer.cachedHeader = header;
-        if (customers.size() > capacity) {
-            customers.remove().cachedHeader = null;
+        if (isShareable(template) && sharedTemplates.size() < Math.min(capacity, MAX_SHARED_TEMPLATES)) {
+            sharedTemplates.putIfAbsent(template, template);
         }
+        CustomerHeader sharedTemplate = findSharedTemplate(template);
+        customer.headerTemplate = sharedTemplate != null ? sharedTemplate : template;
+        if (sharedTemplate == null) {
+            evictionQueue.add(customer);
+            // A second attempt makes up for the customers that could not be evicted earlier.
+            evictOldest();
+            evictOldest();
+        }
+    }
+
+    private void evictOldest() {
+        if (evictionQueue.size() <= capacity) {
+            return;
+        }
+        Customer customer = evictionQueue.remove();
+        if (customer.hasPendingChanges() || customer.flushing != null) {
+            evictionQueue.add(customer);
+        } else if (customer.headerTemplate != null && findSharedTemplate(customer.headerTemplate) == null) {
+            customer.headerTemplate = null;
+        }
+    }
+
+    private @Nullable CustomerHeader findSharedTemplate(CustomerHeader template) {
+        return isShareable(template) ? sharedTemplates.get(template) : null;
+    }
+
+    private static boolean isShareable(CustomerHeader template) {
+        return template.getPlacement().getMovesCount() == 0
+                && template.getPlacement().getStream() == 0;
     }
 }

@@ -54,6 +54,8 @@ final class ManifestFiles {
         }
         capacityBytes = bytes.length;
         writeCopy(NAMES.get(1 - NAMES.indexOf(newestName)), bytes);
+        // A torn write may have left rows of a longer manifest after this one.
+        writeCopy(Objects.requireNonNull(newestName), bytes);
         return newest;
     }
 

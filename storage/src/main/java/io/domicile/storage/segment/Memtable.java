@@ -1,65 +1,83 @@
 package io.domicile.storage.segment;
 
-import io.domicile.protocol.wire.StoredRecord;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The sorted mutations of one customer that are not in a run yet. */
+/** The sorted mutations of one customer that are not in a run yet, in pages. A large record has a page of its own. */
 final class Memtable {
-    private static final Comparator<byte[]> KEY_ORDER = Arrays::compareUnsigned;
-    /** The tree node, the key's copy and the array headers. */
-    private static final int ENTRY_OVERHEAD_BYTES = 112;
+    /** The page's object, its array's header and its list element. */
+    private static final int PAGE_OVERHEAD_BYTES = 48;
 
-    private final TreeMap<byte[], EncodedRecord> records = new TreeMap<>(KEY_ORDER);
+    private final int maxPageBytes;
+
+    /** In key order. None is empty. */
+    private final List<Page> pages = new ArrayList<>(1);
+
     private long encodedBytes;
+    private long memoryBytes;
 
-    /** Applies mutations in order, and returns the change of {@link #getMemoryBytes}. */
-    long applyMutations(List<StoredRecord> mutations) {
-        long previousBytes = getMemoryBytes();
-        for (StoredRecord mutation : mutations) {
-            EncodedRecord record = EncodedRecord.encode(mutation);
-            EncodedRecord replaced = records.put(record.copyKey(), record);
-            encodedBytes += record.getLengthBytes() - (replaced == null ? 0 : replaced.getLengthBytes());
+    Memtable(int maxPageBytes) {
+        this.maxPageBytes = maxPageBytes;
+    }
+
+    /** Adds a copy of {@code page} to an empty memtable. */
+    void addPage(Page page) {
+        if (page.getRecordCount() > 0) {
+            insertPage(0, page.copyPage());
+            for (int index = 0; index < page.getRecordCount(); index++) {
+                encodedBytes += page.getRecord(index).getLengthBytes();
+            }
         }
-        return getMemoryBytes() - previousBytes;
+    }
+
+    void putRecord(EncodedRecord record) {
+        encodedBytes += record.getLengthBytes();
+        if (pages.isEmpty()) {
+            insertRecords(0, List.of(record));
+            return;
+        }
+        byte[] key = record.copyKey();
+        int pageIndex = PageCursor.findPage(pages, key);
+        int searchResult = pages.get(pageIndex).searchKey(key);
+        if (searchResult >= 0) {
+            encodedBytes -= pages.get(pageIndex).getRecord(searchResult).getLengthBytes();
+        } else if (isLarge(pageIndex)) {
+            // A large record is never copied for the sake of a neighbor.
+            pageIndex += searchResult == -1 ? 0 : 1;
+            searchResult = -1;
+            if (pageIndex == pages.size() || isLarge(pageIndex)) {
+                insertRecords(pageIndex, List.of(record));
+                return;
+            }
+        }
+        if (isLarge(pageIndex) || !pages.get(pageIndex).tryPutRecord(searchResult, record)) {
+            rebuildPage(pageIndex, searchResult, record);
+        }
     }
 
     @Nullable
     EncodedRecord findRecord(byte[] key) {
-        return records.get(key);
+        return pages.isEmpty()
+                ? null
+                : pages.get(PageCursor.findPage(pages, key)).findRecord(key);
     }
 
-    Collection<EncodedRecord> getRecords() {
-        return records.values();
-    }
-
-    /** The arguments are those of {@link MergingCursor}. */
+    /** Opens a cursor over a memtable that is not empty. The arguments are those of {@link MergingCursor}. */
     RecordCursor openCursor(byte @Nullable [] startKey, boolean reverse) {
-        NavigableMap<byte[], EncodedRecord> range = records;
-        if (startKey != null) {
-            range = reverse ? records.headMap(startKey, false) : records.tailMap(startKey, true);
-        }
-        Iterator<EncodedRecord> iterator =
-                (reverse ? range.descendingMap() : range).values().iterator();
-        return () -> iterator.hasNext() ? iterator.next() : null;
+        return new PageCursor(pages, startKey, reverse);
     }
 
     boolean isEmpty() {
-        return records.isEmpty();
+        return pages.isEmpty();
     }
 
     byte[] getFirstKey() {
-        return records.firstKey();
+        return pages.getFirst().getRecord(0).copyKey();
     }
 
     byte[] getLastKey() {
-        return records.lastKey();
+        return pages.getLast().getRecord(pages.getLast().getRecordCount() - 1).copyKey();
     }
 
     long getEncodedBytes() {
@@ -67,6 +85,46 @@ final class Memtable {
     }
 
     long getMemoryBytes() {
-        return encodedBytes + (long) ENTRY_OVERHEAD_BYTES * records.size();
+        return memoryBytes;
+    }
+
+    private boolean isLarge(int pageIndex) {
+        return pages.get(pageIndex).getCapacityBytes() > maxPageBytes;
+    }
+
+    private void rebuildPage(int pageIndex, int searchResult, EncodedRecord record) {
+        Page page = pages.remove(pageIndex);
+        memoryBytes -= PAGE_OVERHEAD_BYTES + page.getCapacityBytes();
+        List<EncodedRecord> records = new ArrayList<>(page.getRecordCount() + 1);
+        for (int index = 0; index < page.getRecordCount(); index++) {
+            records.add(page.getRecord(index));
+        }
+        if (searchResult < 0) {
+            records.add(-searchResult - 1, record);
+        } else {
+            records.set(searchResult, record);
+        }
+        insertRecords(pageIndex, records);
+    }
+
+    /** Inserts sorted records as pages that have room for more, halving the list until each part fits. */
+    private void insertRecords(int pageIndex, List<EncodedRecord> records) {
+        int liveBytes = Page.HEADER_BYTES;
+        for (EncodedRecord record : records) {
+            liveBytes += Page.computeSizeBytes(record);
+        }
+        if (liveBytes > maxPageBytes - maxPageBytes / 4 && records.size() > 1) {
+            insertRecords(pageIndex, records.subList(records.size() / 2, records.size()));
+            insertRecords(pageIndex, records.subList(0, records.size() / 2));
+            return;
+        }
+        Page page = new Page(Math.max(liveBytes, Math.min(2 * liveBytes, maxPageBytes)));
+        records.forEach(page::appendRecord);
+        insertPage(pageIndex, page);
+    }
+
+    private void insertPage(int pageIndex, Page page) {
+        pages.add(pageIndex, page);
+        memoryBytes += PAGE_OVERHEAD_BYTES + page.getCapacityBytes();
     }
 }

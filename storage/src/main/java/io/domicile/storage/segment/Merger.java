@@ -2,10 +2,10 @@ package io.domicile.storage.segment;
 
 import io.domicile.protocol.wire.CustomerHeader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.Objects;
-import java.util.Queue;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** Merges runs that are too large to merge within a checkpoint, one customer at a time and in resumable steps. */
@@ -35,7 +35,7 @@ final class Merger implements Job {
 
     private final Storage storage;
     private final CleaningPolicy cleaningPolicy;
-    private final Queue<Customer> candidates = new ArrayDeque<>();
+    private final SequencedSet<Customer> candidates = new LinkedHashSet<>();
     private @Nullable Merge current;
 
     Merger(Storage storage, CleaningPolicy cleaningPolicy) {
@@ -45,8 +45,8 @@ final class Merger implements Job {
 
     /** Queues the customer if its runs should be merged. */
     void considerCustomer(Customer customer) {
-        if (!customer.mergeQueued && selectFirstExtent(customer) < customer.extents.length) {
-            customer.mergeQueued = true;
+        if (selectFirstExtent(customer) < customer.extents.length) {
+
             candidates.add(customer);
         }
     }
@@ -68,9 +68,7 @@ final class Merger implements Job {
     @Override
     public @Nullable Step planStep() {
         while (current == null && !candidates.isEmpty()) {
-            Customer customer = candidates.remove();
-            customer.mergeQueued = false;
-            current = planMerge(customer);
+            current = planMerge(candidates.removeFirst());
         }
         Merge merge = current;
         return merge == null ? null : () -> continueMerge(merge);

@@ -34,6 +34,10 @@ final class MergingCursor implements RecordCursor {
         this.reverse = reverse;
     }
 
+    void addPage(Page page) {
+        sources.add(new Source(new PageCursor(List.of(page), startKey, reverse)));
+    }
+
     void addMemtable(Memtable memtable) {
         if (!memtable.isEmpty()) {
             sources.add(new Source(memtable.openCursor(startKey, reverse)));

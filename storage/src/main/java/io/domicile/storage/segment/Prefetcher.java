@@ -1,11 +1,11 @@
 package io.domicile.storage.segment;
 
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.wire.CustomerHeader;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Loads the index entries, headers and extent metadata of several customers into the CPU cache.
+ * Loads the index entries, pending changes and extent metadata of several customers into the CPU cache.
  *
  * <p>One lookup is a chain of dependent cache misses. Each loop here takes one step of that chain for all customers, so
  * the processor overlaps their misses.
@@ -14,13 +14,15 @@ final class Prefetcher {
     private static final int CACHE_LINE_BYTES = 64;
 
     private final CustomerIndex index;
+    private final ChangeBuffer buffer;
     private final ExtentReader reader;
 
     /** Keeps the compiler from removing the loads. */
     @SuppressWarnings("UnusedVariable")
     private long sink;
 
-    Prefetcher(CustomerIndex index, ExtentReader reader) {
+    Prefetcher(CustomerIndex index, ChangeBuffer buffer, ExtentReader reader) {
+        this.buffer = buffer;
         this.index = index;
         this.reader = reader;
     }
@@ -37,26 +39,26 @@ final class Prefetcher {
         long sum = 0;
         for (int position = 0; position < count; position++) {
             Customer customer = customers[position];
-            CustomerHeader header = customer.cachedHeader;
+            Page page = buffer.findPage(customer);
             sum += customer.digestLow + customer.extents.length;
-            sum += header == null
+            sum += page == null || page.getRecordCount() == 0
                     ? 0
-                    : header.getSequence() + header.getPlacement().getHome();
+                    : page.getRecord(0).getLengthBytes();
         }
         // Most customers have one large run, and their recent changes in a small one.
-        byte[][] metadata = new byte[2 * count][];
+        @Nullable Extent[] metadata = new Extent[2 * count];
         for (int position = 0; position < count; position++) {
             long[] extents = customers[position].extents;
             if (extents.length > 0) {
-                metadata[2 * position] = reader.peekCachedBytes(extents[0]);
-                metadata[2 * position + 1] = reader.peekCachedBytes(extents[extents.length - 1]);
+                metadata[2 * position] = reader.findCachedExtent(extents[0]);
+                metadata[2 * position + 1] = reader.findCachedExtent(extents[extents.length - 1]);
             }
         }
-        for (byte[] bytes : metadata) {
-            if (bytes != null) {
-                sum += bytes[Math.min(CACHE_LINE_BYTES, bytes.length - 1)]
-                        + bytes[Math.min(2 * CACHE_LINE_BYTES, bytes.length - 1)]
-                        + bytes[Math.min(3 * CACHE_LINE_BYTES, bytes.length - 1)];
+        for (Extent extent : metadata) {
+            if (extent != null) {
+                sum += extent.peekByte(CACHE_LINE_BYTES)
+                        + extent.peekByte(2 * CACHE_LINE_BYTES)
+                        + extent.peekByte(3 * CACHE_LINE_BYTES);
             }
         }
         sink = sum;

@@ -16,6 +16,7 @@ final class Recovery {
     record Result(
             Storage storage,
             CustomerIndex index,
+            HeaderCache headerCache,
             ChangeBuffer buffer,
             NavigableSet<Digest> unfinishedMoves,
             List<Cleaner.Victim> damagedVictims) {}
@@ -26,7 +27,8 @@ final class Recovery {
     private final DamageMarker damageMarker;
     private final long purgedSegmentId;
     private final CustomerIndex index = new CustomerIndex();
-    private final ChangeBuffer buffer = new ChangeBuffer();
+    private final HeaderCache headerCache;
+    private final ChangeBuffer buffer;
     private final NavigableSet<Digest> unfinishedMoves = new TreeSet<>();
     private final List<Cleaner.Victim> damagedVictims = new ArrayList<>();
     private @Nullable Customer lastCustomer;
@@ -35,6 +37,8 @@ final class Recovery {
         this.storage = storage;
         this.files = storage.files();
         this.log = storage.log();
+        this.headerCache = new HeaderCache(storage.settings());
+        this.buffer = new ChangeBuffer(storage.settings());
         this.damageMarker = damageMarker;
         this.purgedSegmentId = purgedSegmentId;
     }
@@ -61,7 +65,13 @@ final class Recovery {
         recovery.rebuildIndex();
         space.measureSpace();
         damageMarker.allowRemoval();
-        return new Result(storage, recovery.index, recovery.buffer, recovery.unfinishedMoves, recovery.damagedVictims);
+        return new Result(
+                storage,
+                recovery.index,
+                recovery.headerCache,
+                recovery.buffer,
+                recovery.unfinishedMoves,
+                recovery.damagedVictims);
     }
 
     private void openSegments(Disk disk, NavigableSet<Integer> unlistedSlots) {
@@ -122,20 +132,20 @@ final class Recovery {
             }
         } else if (!Runs.containsAddress(customer.extents, entry.getExtentAddress())) {
             customer.deadExtents = Runs.concatenate(customer.deadExtents, new long[] {entry.getExtentAddress()});
-            if (mayAwaitErasure(customer, entry)) {
+            if (mayAwaitErasure(customer)) {
                 buffer.queueErasure(customer);
             }
         }
     }
 
-    private boolean mayAwaitErasure(Customer customer, FooterEntry deadExtent) {
+    private boolean mayAwaitErasure(Customer customer) {
         if (customer.descriptor == Address.NONE) {
             // The extent is newer than any descriptor, so it is of an import or merge that never finished.
             return true;
         }
-        boolean obsolete =
-                customer.everRemoved || Integer.compareUnsigned(deadExtent.getGeneration(), customer.generation) < 0;
-        return obsolete && log.getSegment(customer.descriptor).id >= purgedSegmentId;
+        // A purge zeroes dead extents of the present generation too, and a crash may have left those torn.
+        boolean fenced = customer.everRemoved || customer.generation != 0;
+        return fenced && log.getSegment(customer.descriptor).id >= purgedSegmentId;
     }
 
     private void loadDescriptor(Customer customer, Segment segment, FooterEntry entry) {
@@ -160,9 +170,7 @@ final class Recovery {
         for (long extent : descriptor.extents()) {
             log.getSegment(extent).countExtent(extent, 1);
         }
-        customer.present = true;
-        customer.sequence = header.getSequence();
-        customer.generation = header.getGeneration();
+        headerCache.putHeader(customer, header);
         customer.extents = descriptor.extents();
         customer.shadowedBytes = descriptor.shadowedBytes();
         if (header.getHasUnfinishedMoves()) {
@@ -212,7 +220,7 @@ final class Recovery {
         customer.everRemoved = true;
         customer.extents = Runs.EMPTY;
         unfinishedMoves.remove(customer.getDigest());
-        buffer.setPending(new Changes(customer, 0, true));
+        buffer.setPending(buffer.createChanges(customer, 0, true));
         buffer.queueErasure(customer);
     }
 }

@@ -47,8 +47,8 @@ public final class SegmentStore implements RecordStore {
         damaged = damageMarker.isPresent();
         storage = recovered.storage();
         index = recovered.index();
-        headerCache = new HeaderCache(storage.settings());
-        prefetcher = new Prefetcher(index, storage.shardReader());
+        headerCache = recovered.headerCache();
+        prefetcher = new Prefetcher(index, recovered.buffer(), storage.shardReader());
         buffer = recovered.buffer();
         unfinishedMoves = recovered.unfinishedMoves();
         spiller = new Spiller(storage, buffer);
@@ -95,12 +95,9 @@ public final class SegmentStore implements RecordStore {
         if (customer == null || !customer.present) {
             return null;
         }
-        CustomerHeader header = customer.cachedHeader;
+        CustomerHeader header = HeaderCache.findHeader(customer);
         if (header == null) {
-            Changes changes = customer.getNewestLayer();
-            header = changes != null
-                    ? changes.header
-                    : storage.files().readDescriptor(customer.descriptor).header();
+            header = storage.files().readDescriptor(customer.descriptor).header();
             headerCache.putHeader(customer, Objects.requireNonNull(header));
         }
         return header;
@@ -109,7 +106,15 @@ public final class SegmentStore implements RecordStore {
     @Override
     public @Nullable StoredRecord getRecord(Digest digest, ByteString key) {
         Customer customer = index.find(digest);
-        EncodedRecord record = customer == null ? null : customer.findRecord(storage.shardReader(), key.toByteArray());
+        if (customer == null) {
+            return null;
+        }
+        byte[] keyBytes = key.toByteArray();
+        Page page = buffer.findPage(customer);
+        EncodedRecord record = page == null ? null : page.findRecord(keyBytes);
+        if (record == null) {
+            record = customer.findRecord(storage.shardReader(), keyBytes);
+        }
         return record == null || record.isDeleted() ? null : record.decode();
     }
 
@@ -127,6 +132,10 @@ public final class SegmentStore implements RecordStore {
         byte[] lowerBound = fromKey.toByteArray();
         byte[] upperBound = toKey == null ? null : toKey.toByteArray();
         MergingCursor cursor = new MergingCursor(storage.shardReader(), reverse ? upperBound : lowerBound, reverse);
+        Page page = buffer.findPage(customer);
+        if (page != null) {
+            cursor.addPage(page);
+        }
         customer.addSourcesTo(cursor);
         for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
             boolean pastEnd = reverse
@@ -142,18 +151,16 @@ public final class SegmentStore implements RecordStore {
     public void apply(Digest digest, CustomerHeader header, boolean clear, List<StoredRecord> mutations) {
         mutations.forEach(EncodedRecord::checkSize);
         Customer customer = index.findOrAdd(digest);
-        Changes changes = customer.pending;
-        if (changes == null || clear) {
-            changes = new Changes(customer, header.getGeneration(), clear);
-            replacePending(changes);
+        if (clear) {
+            replacePending(buffer.createChanges(customer, header.getGeneration(), true));
         }
-        setHeader(changes, header);
-        buffer.addMutations(changes, mutations);
+        buffer.applyMutations(customer, mutations);
+        setHeader(customer, header);
     }
 
     @Override
     public Import beginImport(Digest digest, int generation) {
-        Changes changes = new Changes(index.findOrAdd(digest), generation, true);
+        Changes changes = buffer.createChanges(index.findOrAdd(digest), generation, true);
         openImports.add(changes);
         return new OpenImport(changes);
     }
@@ -167,7 +174,7 @@ public final class SegmentStore implements RecordStore {
             if (customer.present) {
                 customer.present = false;
                 unfinishedMoves.remove(customer.getDigest());
-                replacePending(new Changes(customer, 0, true));
+                replacePending(buffer.createChanges(customer, 0, true));
             }
             customer.everRemoved = true;
             buffer.queueErasure(customer);
@@ -266,8 +273,7 @@ public final class SegmentStore implements RecordStore {
         buffer.setPending(changes);
     }
 
-    private void setHeader(Changes changes, CustomerHeader header) {
-        Customer customer = changes.customer;
+    private void setHeader(Customer customer, CustomerHeader header) {
         // A new customer is included if its generation is above 0, because the caller relies on that fence being
         // durable.
         boolean erases = Integer.compareUnsigned(header.getGeneration(), customer.generation) > 0
@@ -275,11 +281,9 @@ public final class SegmentStore implements RecordStore {
         if (erases) {
             buffer.queueErasure(customer);
         }
-        changes.header = header;
+
         headerCache.putHeader(customer, header);
-        customer.present = true;
-        customer.sequence = header.getSequence();
-        customer.generation = header.getGeneration();
+
         if (header.getHasUnfinishedMoves()) {
             unfinishedMoves.add(customer.getDigest());
         } else if (!unfinishedMoves.isEmpty()) {
@@ -324,7 +328,8 @@ public final class SegmentStore implements RecordStore {
         public void install(CustomerHeader header) {
             Changes installed = endImport();
             replacePending(installed);
-            setHeader(installed, header);
+            installed.installed = true;
+            setHeader(installed.customer, header);
         }
 
         @Override

@@ -30,6 +30,11 @@ public record SegmentStoreSettings(
         }
     }
 
+    /** Returns the size of the largest page that holds several pending changes. */
+    int getPageBytes() {
+        return Math.clamp(4L * blockBytes, 128, 4096);
+    }
+
     public SegmentStoreSettings withCacheBytes(long newCacheBytes) {
         return new SegmentStoreSettings(segmentBytes, extentBytes, blockBytes, stepBytes, stepCustomers, newCacheBytes);
     }

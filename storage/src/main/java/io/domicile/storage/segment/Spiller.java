@@ -29,7 +29,7 @@ final class Spiller implements Job {
     void abandonChanges(Changes changes) {
         changes.abandoned = true;
         buffer.releaseBytes(changes.memtable.getMemoryBytes());
-        changes.memtable = new Memtable();
+        changes.memtable = buffer.createMemtable();
         if (changes.spillingMemtable != null || changes.spilledExtents.length > 0) {
             queueSpill(changes);
         }
@@ -56,12 +56,12 @@ final class Spiller implements Job {
             return () -> retireSpilledExtents(changes);
         }
         Memtable memtable = changes.memtable;
-        if (changes.header != null || memtable.isEmpty()) {
+        if (changes.installed || memtable.isEmpty()) {
             // An installed import is written by its checkpoint.
             return () -> () -> {};
         }
         changes.spillingMemtable = memtable;
-        changes.memtable = new Memtable();
+        changes.memtable = buffer.createMemtable();
         return () -> spillMemtable(changes, memtable);
     }
 

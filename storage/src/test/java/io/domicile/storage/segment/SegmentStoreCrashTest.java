@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Crashes a workload at every write, sync and directory operation, and then crashes the recovery too. */
 class SegmentStoreCrashTest {
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
+    @ValueSource(longs = {1, 2, 3, 4, 5, 12})
     void recoversFromCrashAtEveryMutation(long seed) {
         int mutationCount = 0;
         while (crashAndCheck(seed, mutationCount)) {
