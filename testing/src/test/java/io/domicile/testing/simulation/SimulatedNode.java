@@ -1,6 +1,7 @@
 package io.domicile.testing.simulation;
 
 import io.domicile.core.host.ShardIdentity;
+import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Topology;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.storage.segment.CorruptDataException;
@@ -21,6 +22,9 @@ final class SimulatedNode {
 
     /** The operator may have removed the node, so it gets no restore that nothing would erase. */
     boolean isLeaving;
+
+    /** Takes effect at the next start. */
+    ShardSettings shardSettings;
 
     private final Cluster cluster;
     private final Environment environment;
@@ -45,6 +49,7 @@ final class SimulatedNode {
         configuredTopology = topology;
         this.cluster = cluster;
         this.machine = machine;
+        shardSettings = cluster.scenario.shardSettings();
         environment = cluster.environment;
         random = environment.createRandom("node " + machine.name);
         device = formatDevice(isInitial ? ShardIdentity.INITIAL_DISK_ID : random.nextLong(2, Long.MAX_VALUE));

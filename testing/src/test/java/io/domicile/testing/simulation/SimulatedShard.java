@@ -77,7 +77,7 @@ final class SimulatedShard implements Network {
                 store,
                 this::signBody,
                 openDirectory("signing-" + index).openQueue("signing"));
-        shard = new Shard(identity, cluster.scenario.shardSettings(), host);
+        shard = new Shard(identity, node.shardSettings, host);
     }
 
     static String getLogDirectory(int shardIndex) {

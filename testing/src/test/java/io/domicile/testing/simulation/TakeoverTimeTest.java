@@ -3,6 +3,7 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.core.host.ShardSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +61,31 @@ class TakeoverTimeTest {
             script.runForMillis(1_000);
 
             assertThat(countElections(script)).isEqualTo(electionCount);
+        });
+    }
+
+    @Test
+    void nodeWithAnotherSupportTimeGetsNoLease() {
+        FaultScript.run(script -> {
+            SimulatedNode home = script.getNode(EU, 0);
+            ShardSettings settings = home.shardSettings;
+            home.shardSettings = new ShardSettings(
+                    4 * settings.supportMillis(),
+                    settings.checkpointBytes(),
+                    settings.retainedLogBytes(),
+                    settings.chunkBytes(),
+                    settings.maxPendingRequests(),
+                    settings.idempotencyRetentionMillis(),
+                    settings.homeFollowMillis());
+            home.holdDown(false);
+            home.release();
+            script.runForMillis(10_000);
+            script.cutLinks((from, to) -> from == home.machine || to == home.machine);
+            script.write(EU, "key", "new");
+
+            assertThat(script.await(script.askNode(home, script.createGet("key")))
+                            .hasTransaction())
+                    .isFalse();
         });
     }
 
