@@ -18,6 +18,9 @@ public final class Limits {
 
     public static final int MAX_LISTED_MOVES = 1000;
 
+    /** In the list of what a move waits for: its copy has not started, because too many others are running. */
+    public static final String MOVE_QUEUE_NAME = "other moves";
+
     /** A jurisdiction keeps this many finished moves of a customer, with their receipts, and allows as many unfinished. */
     public static final int MAX_RETAINED_MOVES = 100;
 

@@ -11,6 +11,7 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.Move;
 import io.domicile.client.Placement;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,9 @@ final class PlacementDriver {
 
     /** Moves to a jurisdiction without a quorum pile up, and at the normal rate their payments would outweigh the load. */
     private static final long BLOCKED_PAYMENT_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A move request without an answer for this long is being refused and retried inside the client. */
+    private static final long ACCEPTANCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final long MIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_POLL_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -116,6 +120,11 @@ final class PlacementDriver {
         private boolean isChangeFinished;
         private long longestNanos;
 
+        /** The move was refused as overloaded or waits behind others, so it cannot stall a payment yet. */
+        private boolean isMoveQueued;
+
+        private long lastPaymentNanos;
+
         StallProbe(Customer customer, int destination) {
             this.customer = customer;
             this.destination = destination;
@@ -131,6 +140,7 @@ final class PlacementDriver {
 
         private void sendPayment() {
             long nowNanos = context.clock().getNanos();
+            lastPaymentNanos = nowNanos;
             boolean isLast = isFinished()
                     || nowNanos > RunClock.toNanos(context.workload().durationSeconds());
             runner.startRequest(
@@ -140,6 +150,16 @@ final class PlacementDriver {
                     RequestRunner.getHomeRegion(customer),
                     nowNanos,
                     latencyNanos -> handlePayment(latencyNanos, isLast));
+        }
+
+        private void sendPaymentWhenDue() {
+            if (isMoveQueued
+                    && !isFinished()
+                    && context.clock().getNanos() - lastPaymentNanos < BLOCKED_PAYMENT_GAP_NANOS) {
+                tasks.scheduleTask(MIN_POLL_NANOS, this::sendPaymentWhenDue);
+            } else {
+                sendPayment();
+            }
         }
 
         private void handlePayment(long latencyNanos, boolean isLast) {
@@ -154,7 +174,7 @@ final class PlacementDriver {
             } else {
                 tasks.scheduleTask(
                         context.regions().hasQuorum(destination) ? PAYMENT_GAP_NANOS : BLOCKED_PAYMENT_GAP_NANOS,
-                        this::sendPayment);
+                        this::sendPaymentWhenDue);
             }
         }
     }
@@ -241,6 +261,9 @@ final class PlacementDriver {
             status = null;
             residence.beginMove(destination, destinationHome);
             probe = new StallProbe(customer, destination);
+            tasks.scheduleTask(
+                    ACCEPTANCE_TIMEOUT_NANOS,
+                    () -> setQueued(status == null || status.waitingFor().contains(Limits.MOVE_QUEUE_NAME)));
             sendRequest();
         }
 
@@ -254,6 +277,7 @@ final class PlacementDriver {
         @Override
         public void handleResult(Move move, long receivedNanos) {
             status = move;
+            setQueued(move.waitingFor().contains(Limits.MOVE_QUEUE_NAME));
             switch (move.state()) {
                 case COPYING, CUTTING_OVER -> schedulePoll(receivedNanos);
                 case ERASING -> {
@@ -298,6 +322,12 @@ final class PlacementDriver {
         private void schedulePoll(long nowNanos) {
             long delayNanos = Math.clamp((nowNanos - startNanos) / POLL_AGE_DIVISOR, MIN_POLL_NANOS, MAX_POLL_NANOS);
             tasks.scheduleTask(delayNanos, this::sendRequest);
+        }
+
+        private void setQueued(boolean isQueued) {
+            if (probe != null) {
+                probe.isMoveQueued = isQueued;
+            }
         }
 
         private void stopProbe() {

@@ -8,6 +8,7 @@ package io.domicile.core.host;
  * @param retainedLogBytes applied entries kept in memory for followers that are behind
  * @param chunkBytes size of one message of replication, catch-up or a move
  * @param maxPendingRequests waiting and uncommitted requests above which new ones are shed
+ * @param maxTransfers moves that are copied at once to one jurisdiction; twice as many may wait
  * @param homeFollowMillis how long all requests must come from one other region before the home moves there
  */
 public record ShardSettings(
@@ -16,8 +17,9 @@ public record ShardSettings(
         long retainedLogBytes,
         int chunkBytes,
         int maxPendingRequests,
+        int maxTransfers,
         long idempotencyRetentionMillis,
         long homeFollowMillis) {
     public static final ShardSettings DEFAULT =
-            new ShardSettings(400, 64 << 20, 64 << 20, 512 << 10, 20_000, 24 * 3_600_000L, 30_000);
+            new ShardSettings(400, 64 << 20, 64 << 20, 512 << 10, 20_000, 64, 24 * 3_600_000L, 30_000);
 }

@@ -43,8 +43,8 @@ public final class MoveDriver {
     private static final long IDLE_MILLIS = 1_000;
     private static final int MAX_STEPS_PER_TICK = 400;
 
-    /** Bounds the chunks held for one destination, so that an unavailable one cannot crowd out the others. */
-    private static final int MAX_TRANSFERS_PER_DESTINATION = 64;
+    /** The queue of one destination holds this many times the most transfers. Further moves are refused. */
+    private static final int QUEUE_FACTOR = 2;
 
     private static final class Progress {
         final Map<Integer, Settlement> settlements = new HashMap<>();
@@ -70,7 +70,8 @@ public final class MoveDriver {
     private final StepQueue transferSteps = new StepQueue();
 
     private final StepQueue otherSteps = new StepQueue();
-    private final Map<String, List<Transfer>> transfersByDestination = new HashMap<>();
+    private final Map<String, TransferSlots> slotsByDestination = new LinkedHashMap<>();
+    private final TransferLimit transferLimit;
     private int streamCount;
 
     public MoveDriver(
@@ -86,6 +87,7 @@ public final class MoveDriver {
         this.customers = customers;
         this.router = router;
         this.border = border;
+        transferLimit = new TransferLimit(context.getSettings().maxTransfers());
         eraser = new Eraser(context, partitions, customers, checkpointer, this::receiveOwnStatement);
         services = new Settlement.Services(context, border, peers, eraser);
     }
@@ -93,6 +95,14 @@ public final class MoveDriver {
     /** Schedules the customer's next step. */
     public void wake(Digest digest) {
         ready.add(digest);
+    }
+
+    /** Returns whether a new move to {@code destination} would find too many others waiting. */
+    public boolean isQueueFull(String destination) {
+        TransferSlots slots = slotsByDestination.get(destination);
+        return slots != null
+                && slots.getQueuedCount()
+                        >= QUEUE_FACTOR * context.getSettings().maxTransfers();
     }
 
     /** Looks for unfinished moves in a partition in which this shard has gained a leadership. */
@@ -146,6 +156,9 @@ public final class MoveDriver {
             status.setReceipt(move.getReceipt());
         } else if (Moves.isUndecided(move)) {
             status.addWaitingFor(move.getDestinationJurisdiction());
+            if (getSlots(move.getDestinationJurisdiction()).isQueued(customer.getDigest())) {
+                status.addWaitingFor(Limits.MOVE_QUEUE_NAME);
+            }
         } else if (!Moves.isFinished(move)) {
             Settlement settlement = findSettlement(customer.getDigest(), move.getAttempt());
             status.addAllWaitingFor(
@@ -170,6 +183,8 @@ public final class MoveDriver {
     public void tick() {
         eraser.tick();
         long nowMillis = context.getNowMillis();
+        transferLimit.recordTick(nowMillis);
+        slotsByDestination.values().forEach(slots -> slots.visitAdmissible(transferLimit.getLimit(), this::wake));
         transferSteps.drainDueSteps(nowMillis, MAX_STEPS_PER_TICK, this::wake);
         otherSteps.drainDueSteps(nowMillis, MAX_STEPS_PER_TICK, this::wake);
     }
@@ -188,6 +203,12 @@ public final class MoveDriver {
         Partition partition = partitions.find(digest);
         Leader leader = partition == null ? null : partition.getOwner(header).getLeader();
         Progress progress = progressByCustomer.computeIfAbsent(digest, _ -> new Progress());
+        Move undecided = leader == null ? null : Moves.findUndecided(header.getPlacement());
+        slotsByDestination.forEach((destination, slots) -> {
+            if (undecided == null || !undecided.getDestinationJurisdiction().equals(destination)) {
+                slots.removeFromQueue(digest);
+            }
+        });
         if (leader == null || !header.getHasUnfinishedMoves()) {
             closeTransfer(progress);
             progressByCustomer.remove(digest);
@@ -230,33 +251,35 @@ public final class MoveDriver {
     }
 
     private long advanceTransfer(OwnedCustomer customer, Progress progress, Move move) {
-        List<Transfer> transfers =
-                transfersByDestination.computeIfAbsent(move.getDestinationJurisdiction(), _ -> new ArrayList<>());
+        TransferSlots slots = getSlots(move.getDestinationJurisdiction());
         if (progress.transfer == null) {
             boolean frozen = move.getState() == MoveState.MOVE_STATE_CUTTING_OVER;
-            if (!frozen && transfers.size() >= MAX_TRANSFERS_PER_DESTINATION) {
-                return context.drawDeadline(2 * POLL_MILLIS) - context.getNowMillis();
+            boolean wasQueued = slots.isQueued(customer.getDigest());
+            // A freeze by an earlier leader stalls writes until its transfer starts.
+            if (!slots.tryAdmit(customer.getDigest(), frozen ? Integer.MAX_VALUE : transferLimit.getLimit())) {
+                context.count(Counter.MOVES_QUEUED, wasQueued ? 0 : 1);
+                return IDLE_MILLIS;
             }
             context.count(Counter.MOVE_STREAMS_RESTARTED, frozen ? 1 : 0);
             // No release happens during a move, so one group's terms order all its streams.
             long stream = customer.getGroup().getState().getTerm() << 32 | Integer.toUnsignedLong(++streamCount);
             progress.transfer = new Transfer(context, border, move, stream, customers.openExport(customer.getDigest()));
-            transfers.add(progress.transfer);
+            slots.addTransfer(progress.transfer);
         }
         // The transfers to one destination share a link, so they also share the bytes of one full window.
+        long otherBytes = slots.sumUnacknowledgedBytes() - progress.transfer.getUnacknowledgedBytes();
         long maxWindowBytes =
-                (long) ChunkWindow.MAX_CHUNK_COUNT * context.getSettings().chunkBytes();
-        for (Transfer other : transfers) {
-            maxWindowBytes -= other.equals(progress.transfer) ? 0 : other.getUnacknowledgedBytes();
-        }
+                (long) ChunkWindow.MAX_CHUNK_COUNT * context.getSettings().chunkBytes() - otherBytes;
         return progress.transfer.advance(customer, move, maxWindowBytes);
+    }
+
+    private TransferSlots getSlots(String destination) {
+        return slotsByDestination.computeIfAbsent(destination, _ -> new TransferSlots());
     }
 
     private void closeTransfer(Progress progress) {
         if (progress.transfer != null) {
-            transfersByDestination
-                    .getOrDefault(progress.transfer.getDestination(), List.of())
-                    .remove(progress.transfer);
+            getSlots(progress.transfer.getDestination()).removeTransfer(progress.transfer);
             progress.transfer.close();
             progress.transfer = null;
         }

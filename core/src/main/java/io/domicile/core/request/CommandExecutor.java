@@ -116,7 +116,7 @@ final class CommandExecutor {
             responder.accept(refusal);
             return;
         }
-        refusal = placements.checkPlacementVersion(customer, request);
+        refusal = placements.checkAdmission(customer, request);
         if (refusal != null) {
             responder.accept(markResidence(refusal, customer.getAppliedHeader()));
             return;

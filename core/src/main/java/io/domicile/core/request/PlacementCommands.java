@@ -41,15 +41,26 @@ final class PlacementCommands {
                         .setPinned(placement.getPinned()));
     }
 
+    /** Returns why a re-home or a move cannot be evaluated now, or null. The refusal is retryable. */
+    Response.@Nullable Builder checkAdmission(OwnedCustomer customer, Request request) {
+        if (!request.hasRehome() && !request.hasStartMove()) {
+            return null;
+        }
+        String destination = request.getStartMove().getDestinationJurisdiction();
+        if (driver.isQueueFull(destination) && Moves.findUndecided(customer.getPlacement()) == null) {
+            context.count(Counter.MOVES_SHED);
+            return Failures.create(
+                    FailureCode.FAILURE_CODE_OVERLOADED, "too many moves to " + destination + " are waiting");
+        }
+        return checkPlacementVersion(customer, request);
+    }
+
     /**
      * Refuses a re-home or a move that was issued for an earlier placement. A caller repeats a request whose outcome is
      * unknown, and the abandoned attempt may arrive after the customer has left and returned, or after an abort. Only a
      * call that is still open retries with the version in the refusal. Returns null if the request may proceed.
      */
-    Response.@Nullable Builder checkPlacementVersion(OwnedCustomer customer, Request request) {
-        if (!request.hasRehome() && !request.hasStartMove()) {
-            return null;
-        }
+    private Response.@Nullable Builder checkPlacementVersion(OwnedCustomer customer, Request request) {
         long version =
                 customer.getPlacement().getEpoch() + customer.getPlacement().getAttempt();
         long expectedVersion = request.getExpectedPlacementVersion();

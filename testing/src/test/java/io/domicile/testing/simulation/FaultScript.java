@@ -99,6 +99,7 @@ final class FaultScript {
                 defaults.retainedLogBytes(),
                 chunkBytes,
                 defaults.maxPendingRequests(),
+                defaults.maxTransfers(),
                 defaults.idempotencyRetentionMillis(),
                 defaults.homeFollowMillis());
     }

@@ -59,6 +59,7 @@ record Scenario(
                 drawLogUniform(random, 100, 100_000),
                 drawLogUniform(random, 400, 16_000),
                 drawChance(random, 0.2) ? random.nextInt(2, 8) : 1_000,
+                drawElement(random, List.of(1, 1, 2, ShardSettings.DEFAULT.maxTransfers())),
                 ShardSettings.DEFAULT.idempotencyRetentionMillis(),
                 drawChance(random, 0.3) ? drawLogUniform(random, 20, 1_000) : ShardSettings.DEFAULT.homeFollowMillis());
         int extentBytes = drawLogUniform(random, 256, 8_192);
