@@ -24,11 +24,13 @@ import org.slf4j.LoggerFactory;
 public final class CatchUp {
     private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
 
+    private record SenderKey(RemoteReplica peer, int slot) {}
+
     private final ShardContext context;
     private final Customers customers;
     private final Checkpointer checkpointer;
-    private final Map<Partition, CopyReceiver> receivers = new LinkedHashMap<>();
-    private final Map<RemoteReplica, CopySender> senders = new LinkedHashMap<>();
+    private final Map<Partition, CopyWindow> windows = new LinkedHashMap<>();
+    private final Map<SenderKey, CopySender> senders = new LinkedHashMap<>();
     private final LinkedHashMap<Partition, RemoteReplica> queuedMerges = new LinkedHashMap<>();
     private final Set<Partition> awaitingCheckpoint = new HashSet<>();
     private @Nullable Merge merge;
@@ -46,7 +48,7 @@ public final class CatchUp {
                 .toList();
         if (!peers.isEmpty() && context.hasCapacity()) {
             RemoteReplica peer = peers.get(context.getHost().random().nextInt(peers.size()));
-            getReceiver(partition).request(digest, minSequence, peer);
+            getWindow(partition).request(digest, minSequence, peer);
         }
     }
 
@@ -67,9 +69,11 @@ public final class CatchUp {
 
     public void receive(Partition partition, RemoteReplica from, PeerMessage message) {
         switch (message.getBodyCase()) {
-            case LIST_REQUEST -> getSender(partition, from).receiveListRequest(message.getListRequest());
-            case COPY_REQUEST -> getSender(partition, from).receiveCopyRequest(message.getCopyRequest());
-            case COPY_REPLY -> getReceiver(partition).receiveReply(from, message.getCopyReply());
+            case LIST_REQUEST -> getSender(partition, from, 0).receiveListRequest(message.getListRequest());
+            case COPY_REQUEST ->
+                getSender(partition, from, message.getCopyRequest().getSlot())
+                        .receiveCopyRequest(message.getCopyRequest());
+            case COPY_REPLY -> getWindow(partition).receiveReply(from, message.getCopyReply());
             case LIST_REPLY -> {
                 if (merge != null) {
                     merge.receivePage(message.getListReply());
@@ -80,8 +84,8 @@ public final class CatchUp {
     }
 
     public void removePartition(Partition partition) {
-        receivers.remove(partition);
-        senders.keySet().removeIf(replica -> replica.partition() == partition.getIndex());
+        windows.remove(partition);
+        senders.keySet().removeIf(key -> key.peer().partition() == partition.getIndex());
         queuedMerges.remove(partition);
         awaitingCheckpoint.remove(partition);
         if (merge != null && merge.getPartition().equals(partition)) {
@@ -91,17 +95,17 @@ public final class CatchUp {
 
     public void tick() {
         senders.values().forEach(CopySender::tick);
-        receivers.values().forEach(CopyReceiver::tick);
+        windows.values().forEach(CopyWindow::tick);
         if (merge == null && !queuedMerges.isEmpty()) {
             Map.Entry<Partition, RemoteReplica> next = queuedMerges.pollFirstEntry();
             LOG.info("{}: merges partition {}", context, next.getKey().getIndex());
             context.count(Counter.MERGES_STARTED);
-            merge = new Merge(context, next.getKey(), customers, getReceiver(next.getKey()), next.getValue());
+            merge = new Merge(context, next.getKey(), customers, getWindow(next.getKey()), next.getValue());
         }
         if (merge != null) {
             advanceMerge(merge);
         }
-        receivers.values().forEach(CopyReceiver::flush);
+        windows.values().forEach(CopyWindow::flush);
     }
 
     private void advanceMerge(Merge current) {
@@ -124,11 +128,13 @@ public final class CatchUp {
         }
     }
 
-    private CopyReceiver getReceiver(Partition partition) {
-        return receivers.computeIfAbsent(partition, _ -> new CopyReceiver(context, partition, customers));
+    private CopyWindow getWindow(Partition partition) {
+        return windows.computeIfAbsent(partition, _ -> new CopyWindow(context, partition, customers));
     }
 
-    private CopySender getSender(Partition partition, RemoteReplica peer) {
-        return senders.computeIfAbsent(peer, _ -> new CopySender(context, partition, customers, peer));
+    private CopySender getSender(Partition partition, RemoteReplica peer, int slot) {
+        return senders.computeIfAbsent(
+                new SenderKey(peer, Math.floorMod(slot, CopyWindow.SLOT_COUNT)),
+                _ -> new CopySender(context, partition, customers, peer));
     }
 }

@@ -18,7 +18,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies customers of one partition from peers, with one request in flight, which also paces the sender. A customer is
+ * One slot of a {@link CopyWindow}: copies customers from peers, with one request in flight. A customer is
  * asked for once; whoever still needs it afterwards asks again.
  */
 final class CopyReceiver {
@@ -39,6 +39,7 @@ final class CopyReceiver {
     private final Partition partition;
     private final Customers customers;
     private final LinkedHashMap<Digest, Need> needs = new LinkedHashMap<>();
+    private final int slot;
     private long requestId;
     private long resendMillis;
     private @Nullable Flight flight;
@@ -46,7 +47,8 @@ final class CopyReceiver {
     /** The customer that the last reply left incomplete. */
     private @Nullable Digest importing;
 
-    CopyReceiver(ShardContext context, Partition partition, Customers customers) {
+    CopyReceiver(ShardContext context, Partition partition, Customers customers, int slot) {
+        this.slot = slot;
         this.context = context;
         this.partition = partition;
         this.customers = customers;
@@ -54,6 +56,14 @@ final class CopyReceiver {
 
     boolean isQueued(Digest digest) {
         return needs.containsKey(digest);
+    }
+
+    boolean hasRequestInFlight() {
+        return flight != null;
+    }
+
+    boolean isImporting() {
+        return importing != null;
     }
 
     void request(Digest digest, long minSequence, RemoteReplica peer) {
@@ -72,7 +82,6 @@ final class CopyReceiver {
         for (int index = 0; index < reply.getChunksCount(); index++) {
             receiveChunk(answered.digests().get(index), reply.getChunks(index));
         }
-        flush();
     }
 
     void tick() {
@@ -91,7 +100,7 @@ final class CopyReceiver {
         if (flight != null || needs.isEmpty()) {
             return;
         }
-        CopyRequest.Builder request = CopyRequest.newBuilder();
+        CopyRequest.Builder request = CopyRequest.newBuilder().setSlot(slot);
         List<Digest> digests = new ArrayList<>();
         RemoteReplica peer = null;
         Iterator<Map.Entry<Digest, Need>> iterator = needs.entrySet().iterator();

@@ -20,7 +20,7 @@ import io.domicile.storage.RecordStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Answers one peer's list and copy requests for one partition, if the peer's disk is a holder. */
+/** Answers one peer's list and copy requests for one partition and slot, if the peer's disk is a holder. */
 final class CopySender {
     private static final int LISTED_CUSTOMER_BYTES = 128;
     private static final long EXPORT_TIMEOUT_MILLIS = 3_000;
@@ -90,7 +90,8 @@ final class CopySender {
         }
         lastRequestId = request.getRequestId();
         lastRequestMillis = context.getNowMillis();
-        CopyReply.Builder reply = CopyReply.newBuilder().setRequestId(lastRequestId);
+        CopyReply.Builder reply =
+                CopyReply.newBuilder().setRequestId(lastRequestId).setSlot(request.getSlot());
         long remainingBytes = context.getSettings().chunkBytes();
         for (CustomerPosition position : request.getCustomersList()) {
             CustomerChunk chunk = readChunk(position, continues, remainingBytes);

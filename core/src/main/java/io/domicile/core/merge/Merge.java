@@ -27,7 +27,7 @@ final class Merge {
     private final ShardContext context;
     private final Partition partition;
     private final Customers customers;
-    private final CopyReceiver receiver;
+    private final CopyWindow window;
     private final RemoteReplica peer;
     private final long session;
 
@@ -38,15 +38,17 @@ final class Merge {
     private @Nullable Digest nextDigest;
 
     private @Nullable ListReply firstPage;
+    private int lastPageSize;
+    private boolean hasNewPage;
     private long requestId;
     private long nextListMillis;
     private int unansweredCount;
 
-    Merge(ShardContext context, Partition partition, Customers customers, CopyReceiver receiver, RemoteReplica peer) {
+    Merge(ShardContext context, Partition partition, Customers customers, CopyWindow window, RemoteReplica peer) {
         this.context = context;
         this.partition = partition;
         this.customers = customers;
-        this.receiver = receiver;
+        this.window = window;
         this.peer = peer;
         session = peer.getSession();
         nextDigest = context.getTopology().getFirstDigest(partition.getIndex());
@@ -79,6 +81,8 @@ final class Merge {
             firstPage = page.toBuilder().clearCustomers().build();
         }
         missing.addAll(page.getCustomersList());
+        lastPageSize = page.getCustomersCount();
+        hasNewPage = true;
         nextDigest = page.getHasMore()
                 ? Positions.getDigest(page.getCustomersList().getLast()).getSuccessor()
                 : null;
@@ -91,14 +95,14 @@ final class Merge {
         if (context.isBacklogged() || !context.hasCapacity()) {
             return;
         }
-        if (!missing.isEmpty()) {
-            if (!receiver.isQueued(Positions.getDigest(missing.peek()))) {
-                missing.stream()
-                        .filter(this::isMissing)
-                        .forEach(position ->
-                                receiver.request(Positions.getDigest(position), position.getSequence(), peer));
-            }
-        } else if (nextDigest != null && context.getNowMillis() >= nextListMillis) {
+        if (!missing.isEmpty() && (hasNewPage || !window.isQueued(Positions.getDigest(missing.peek())))) {
+            hasNewPage = false;
+            missing.stream()
+                    .filter(this::isMissing)
+                    .forEach(position -> window.request(Positions.getDigest(position), position.getSequence(), peer));
+        }
+        // The next page is listed while this one is copied, so that the window does not drain between them.
+        if (nextDigest != null && missing.size() <= lastPageSize / 2 && context.getNowMillis() >= nextListMillis) {
             nextListMillis = context.getNowMillis() + LIST_TIMEOUT_MILLIS;
             unansweredCount++;
             requestId = context.getHost().random().nextLong(1, Long.MAX_VALUE);

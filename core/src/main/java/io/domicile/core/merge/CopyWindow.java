@@ -1,0 +1,67 @@
+package io.domicile.core.merge;
+
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.Partition;
+import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CopyReply;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Copies customers of one partition with several requests in flight. A customer's digest selects one of the window's
+ * slots, each an independent {@link CopyReceiver}, so a lost frame or a large customer delays only its own slot.
+ */
+final class CopyWindow {
+    static final int SLOT_COUNT = 4;
+
+    /** Above this many checkpoints of unsaved changes, only one request is in flight, so that the disk sets the pace. */
+    private static final int PACING_CHECKPOINTS = 2;
+
+    private final ShardContext context;
+    private final List<CopyReceiver> receivers;
+    private int firstSlot;
+
+    CopyWindow(ShardContext context, Partition partition, Customers customers) {
+        this.context = context;
+        receivers = IntStream.range(0, SLOT_COUNT)
+                .mapToObj(slot -> new CopyReceiver(context, partition, customers, slot))
+                .toList();
+    }
+
+    boolean isQueued(Digest digest) {
+        return getReceiver(digest).isQueued(digest);
+    }
+
+    void request(Digest digest, long minSequence, RemoteReplica peer) {
+        getReceiver(digest).request(digest, minSequence, peer);
+    }
+
+    void receiveReply(RemoteReplica from, CopyReply reply) {
+        int slot = Math.floorMod(reply.getSlot(), SLOT_COUNT);
+        receivers.get(slot).receiveReply(from, reply);
+        firstSlot = slot + 1;
+        flush();
+    }
+
+    void tick() {
+        receivers.forEach(CopyReceiver::tick);
+    }
+
+    /** Sends a request for each idle slot. The sender would drop a copy that paused, so a continuation is not paced. */
+    void flush() {
+        boolean paced = context.getHost().store().getDirtyBytes()
+                > PACING_CHECKPOINTS * context.getSettings().checkpointBytes();
+        for (int offset = 0; offset < SLOT_COUNT; offset++) {
+            CopyReceiver receiver = receivers.get((firstSlot + offset) % SLOT_COUNT);
+            if (!paced || receiver.isImporting() || receivers.stream().noneMatch(CopyReceiver::hasRequestInFlight)) {
+                receiver.flush();
+            }
+        }
+    }
+
+    private CopyReceiver getReceiver(Digest digest) {
+        return receivers.get(Math.floorMod(digest.low(), SLOT_COUNT));
+    }
+}
