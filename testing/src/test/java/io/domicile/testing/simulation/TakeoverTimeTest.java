@@ -75,6 +75,7 @@ class TakeoverTimeTest {
                     settings.retainedLogBytes(),
                     settings.chunkBytes(),
                     settings.maxPendingRequests(),
+                    settings.maxTransfers(),
                     settings.idempotencyRetentionMillis(),
                     settings.homeFollowMillis());
             home.holdDown(false);
