@@ -34,6 +34,7 @@ final class PlacementDriver {
     /** A move request without an answer for this long is being refused and retried inside the client. */
     private static final long ACCEPTANCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final long MIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_POLL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -243,6 +244,7 @@ final class PlacementDriver {
         private final long startNanos = context.clock().getNanos();
         private @Nullable StallProbe probe;
         private @Nullable Move status;
+        private boolean hasUnknownOutcome;
 
         MoveExecution(Customer customer) {
             this.customer = customer;
@@ -300,7 +302,13 @@ final class PlacementDriver {
 
         @Override
         public void handleError(DomicileException error, long receivedNanos) {
-            if (error.isRetryable() || error.getCode() == ErrorCode.MOVE_IN_PROGRESS) {
+            hasUnknownOutcome |= error.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+            if (error.getCode() == ErrorCode.OVERLOADED && status == null && !hasUnknownOutcome) {
+                // Like an operator, it backs off. The wait counts toward the move's time to done.
+                stopProbe();
+                residence.finishMove();
+                tasks.scheduleTask(Math.min(receivedNanos - startNanos, MAX_BACKOFF_NANOS), this::beginAttempt);
+            } else if (error.isRetryable() || error.getCode() == ErrorCode.MOVE_IN_PROGRESS) {
                 schedulePoll(receivedNanos);
             } else {
                 addViolation(customer, Kind.UNEXPECTED_ERROR, "move: " + error.getMessage() + "; " + formatStatus());
