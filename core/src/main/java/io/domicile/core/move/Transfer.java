@@ -33,6 +33,9 @@ final class Transfer {
     /** After this long without a reply, a stream is given up once its delta has grown by {@link #DELTA_ROUND_CHUNKS}. */
     private static final long SILENCE_TIMEOUT_MILLIS = 10_000;
 
+    /** A destination that was rebuilt from one survivor can lack acknowledged chunks, and then never answers the next. */
+    private static final long STREAM_TIMEOUT_MILLIS = 60_000;
+
     private final ShardContext context;
     private final Border border;
     private final Move begunMove;
@@ -102,8 +105,8 @@ final class Transfer {
             nextFreezeMillis = nowMillis + THAW_MILLIS;
             return proposeFrozen(customer, move, false);
         }
-        if (!window.isEmpty() && !frozen && isOutgrown(nowMillis)) {
-            // The driver starts a new stream, so the changed keys do not pile up while the destination is down.
+        if (!window.isEmpty() && !frozen && (isOutgrown(nowMillis) || hasTimedOut(nowMillis))) {
+            // The driver starts a new stream, which depends on no earlier chunk and has no changed keys.
             context.count(Counter.MOVE_STREAMS_RESTARTED);
             export.close();
             return POLL_MILLIS;
@@ -149,6 +152,10 @@ final class Transfer {
         return nowMillis - progressMillis > SILENCE_TIMEOUT_MILLIS
                 && export.getChangedBytes() - progressChangedBytes
                         > (long) DELTA_ROUND_CHUNKS * context.getSettings().chunkBytes();
+    }
+
+    private boolean hasTimedOut(long nowMillis) {
+        return nowMillis - progressMillis > STREAM_TIMEOUT_MILLIS;
     }
 
     private boolean isFreezeDue(long nowMillis) {

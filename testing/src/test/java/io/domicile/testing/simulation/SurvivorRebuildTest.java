@@ -125,6 +125,27 @@ class SurvivorRebuildTest {
         });
     }
 
+    @Test
+    void inboundMoveFinishesAfterAcknowledgedChunksWereLost() {
+        FaultScript.run(FaultScript.createSettings(400), script -> {
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            for (int index = 0; index < 200; index++) {
+                script.write(US, "document/" + index, "v".repeat(400));
+            }
+            cutOffSurvivorFromFirstRegion(script);
+            int attempt = script.startMove(US, EU);
+            script.waitUntil(() -> script.getCounter(script.getNode(US, 0), "move_chunks_sent") > 50);
+            List<SimulatedNode> emptied = destroyTwoDisks(script);
+            script.cluster.monitor.acceptDataLoss();
+            script.runForMillis(ORDER_INTERVAL_MILLIS);
+            script.healLinks();
+            repeatOrderUntilSettled(script, emptied);
+
+            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
+            assertThat(script.read(EU, "document/0")).hasSize(400);
+        });
+    }
+
     private static void cutOffSurvivorFromFirstRegion(FaultScript script) {
         script.runForMillis(300);
         Machine leader = script.getNode(EU, 0).machine;
