@@ -34,6 +34,24 @@ public interface RecordStore extends AutoCloseable {
         void discard();
     }
 
+    /** The result of {@link #loadRecords}. */
+    enum LoadStatus {
+        /** The reads can run now without waiting for the disk. */
+        READY,
+        /** The callback will run once what they missed is in memory. They may then miss more. */
+        LOADING,
+        /** The reads would wait, and too many loads are in progress to start theirs. */
+        OVERLOADED
+    }
+
+    /**
+     * Finds out whether {@code reads} would wait for the disk, and if so loads their data in the background.
+     *
+     * @param reads calls {@link #getRecord} and {@link #scanRecords}, and has no effects. It may run once as a trial, in
+     *     which records that are not in memory appear to be missing.
+     */
+    LoadStatus loadRecords(Runnable reads, Runnable onLoaded);
+
     /** Hints that these customers are about to be read or changed. It has no visible effect, and does no I/O. */
     default void prefetchCustomers(List<Digest> digests) {}
 

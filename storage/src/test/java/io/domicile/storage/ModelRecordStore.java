@@ -47,6 +47,11 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public LoadStatus loadRecords(Runnable reads, Runnable onLoaded) {
+        return LoadStatus.READY;
+    }
+
+    @Override
     public @Nullable CustomerHeader getHeader(Digest digest) {
         Customer customer = customers.get(digest);
         return customer == null ? null : customer.header;

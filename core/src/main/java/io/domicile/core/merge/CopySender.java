@@ -1,8 +1,10 @@
 package io.domicile.core.merge;
 
+import com.google.protobuf.ByteString;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Export;
 import io.domicile.core.partition.Partition;
+import io.domicile.core.partition.RecordLoad;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
@@ -32,6 +34,11 @@ final class CopySender {
     private final Partition partition;
     private final Customers customers;
     private final RemoteReplica peer;
+    private final RecordLoad recordLoad = new RecordLoad();
+
+    /** The request whose customers are being loaded from disk. */
+    private @Nullable CopyRequest deferredRequest;
+
     private long session;
     private long lastRequestId;
     private long lastRequestMillis;
@@ -74,6 +81,7 @@ final class CopySender {
             session = peer.getSession();
             lastRequestId = 0;
             closeExport();
+            deferredRequest = null;
         }
         if (!partition.isHolder(peer)) {
             return;
@@ -84,6 +92,11 @@ final class CopySender {
             }
             return;
         }
+        if (!recordLoad.isReady(customers.getStore(), () -> tryReads(request), () -> {})) {
+            deferredRequest = request;
+            return;
+        }
+        deferredRequest = null;
         boolean continues = request.getContinuedRequestId() != 0;
         if (request.getContinuedRequestId() != lastRequestId) {
             closeExport();
@@ -107,8 +120,24 @@ final class CopySender {
     }
 
     void tick() {
+        if (deferredRequest != null && session == peer.getSession()) {
+            receiveCopyRequest(deferredRequest);
+        }
         if (!isExportOpen() || context.getNowMillis() - lastRequestMillis > EXPORT_TIMEOUT_MILLIS) {
             closeExport();
+        }
+    }
+
+    /** A customer that is not in memory counts as empty, so a trial also loads the customers of later requests. */
+    private void tryReads(CopyRequest request) {
+        long remainingBytes = context.getSettings().chunkBytes();
+        if (openExport != null && request.getContinuedRequestId() != 0) {
+            openExport.tryChunk(remainingBytes);
+            return;
+        }
+        for (int index = 0; index < request.getCustomersCount() && remainingBytes > 0; index++) {
+            remainingBytes -= customers.tryScan(
+                    Positions.getDigest(request.getCustomers(index)), ByteString.EMPTY, remainingBytes);
         }
     }
 

@@ -24,6 +24,7 @@ final class Transfer {
     private static final long FREEZE_TIMEOUT_MILLIS = 2_000;
     private static final long THAW_MILLIS = 1_000;
     private static final long POLL_MILLIS = 100;
+    private static final long LOAD_POLL_MILLIS = 1;
 
     /** If this many delta chunks barely shrink the delta, the writer is too fast for the copy, and freezes throttle it. */
     private static final int DELTA_ROUND_CHUNKS = 16;
@@ -124,13 +125,18 @@ final class Transfer {
             }
             recordProgress();
         }
+        long delayMillis = POLL_MILLIS;
         while (hasNextChunk(frozen, nowMillis) && hasRoom(maxWindowBytes)) {
+            if (!export.isChunkLoaded(context.getSettings().chunkBytes())) {
+                delayMillis = LOAD_POLL_MILLIS;
+                break;
+            }
             window.addChunk(readChunk(customer.getAppliedHeader(), frozen));
         }
         context.count(
                 Counter.MOVE_CHUNKS_REPEATED,
                 window.sendDueChunks(nowMillis, (chunk, retryCount) -> border.sendChunk(customer, chunk, retryCount)));
-        return POLL_MILLIS;
+        return delayMillis;
     }
 
     /** The window drains before a freeze, so that writes wait only for the last delta. */

@@ -1,5 +1,6 @@
 package io.domicile.core.partition;
 
+import com.google.protobuf.ByteString;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Change;
@@ -51,6 +52,16 @@ public final class Customers {
             return CustomerHeader.newBuilder().setPlacement(placement).build();
         }
         return header;
+    }
+
+    /** Reads about {@code maxBytes} of records from {@code fromKey} on as a trial, and returns their size. */
+    public long tryScan(Digest digest, ByteString fromKey, long maxBytes) {
+        long[] byteCount = {0};
+        store.scanRecords(digest, fromKey, null, false, record -> {
+            byteCount[0] += record.getSerializedSize();
+            return byteCount[0] < maxBytes;
+        });
+        return byteCount[0];
     }
 
     public Export openExport(Digest digest) {

@@ -21,6 +21,7 @@ public final class Export {
     /** The keys to send again, with the size of their latest mutation. */
     private final LinkedHashMap<ByteString, Integer> changedKeys = new LinkedHashMap<>();
 
+    private final RecordLoad recordLoad = new RecordLoad();
     private long changedBytes;
     private ByteString nextKey = ByteString.EMPTY;
     private long remainingBytes;
@@ -47,6 +48,18 @@ public final class Export {
 
     public long getChangedBytes() {
         return changedBytes;
+    }
+
+    /** Returns whether the next chunk of the scan is in memory. If not, it starts to load it, and the caller polls. */
+    public boolean isChunkLoaded(long chunkBytes) {
+        return scanned || recordLoad.isReady(customers.getStore(), () -> tryChunk(chunkBytes), () -> {});
+    }
+
+    /** Reads the next chunk of the scan as a trial, without advancing. */
+    public void tryChunk(long chunkBytes) {
+        if (!scanned) {
+            customers.tryScan(digest, nextKey, chunkBytes);
+        }
     }
 
     /** Returns the next mutations, ending with the one that reaches {@code chunkBytes}. */

@@ -4,6 +4,7 @@ import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.Leader;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.storage.RecordStore;
 import org.jspecify.annotations.Nullable;
 
 /** Work that must run at the leader of the group that owns a customer. The {@link Router} ends it in exactly one way. */
@@ -11,6 +12,7 @@ public abstract class RoutedTask {
     final Digest digest;
     final long minSequence;
     final boolean needsQuorum;
+    final RecordLoad recordLoad = new RecordLoad();
 
     /** When the task first had to wait, or -1. */
     long waitingSinceMillis = -1;
@@ -32,6 +34,9 @@ public abstract class RoutedTask {
         this.minSequence = minSequence;
         this.needsQuorum = needsQuorum;
     }
+
+    /** Makes the reads that {@link #execute} will probably make, and ignores their results. */
+    protected void tryReads(RecordStore store) {}
 
     /** Runs the task, or returns false to wait for the customer's next change. */
     protected abstract boolean execute(OwnedCustomer customer);

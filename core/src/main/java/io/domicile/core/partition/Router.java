@@ -9,6 +9,7 @@ import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.storage.RecordStore;
 import org.jspecify.annotations.Nullable;
 
 /** The one place that decides whether this replica is a customer's accepting home. */
@@ -77,12 +78,19 @@ public final class Router {
             }
         } else if (!leader.isServing() || !confirmLeadership(task, leader)) {
             defer(task, group, header);
+        } else if (!isLoaded(task)) {
+            defer(task, task, header);
         } else if (isBlocked(partition, group, digest)
                 || !task.execute(new OwnedCustomer(digest, partition, leader, customers, header))) {
             defer(task, digest, header);
         } else {
             partition.countWork();
         }
+    }
+
+    private boolean isLoaded(RoutedTask task) {
+        RecordStore store = customers.getStore();
+        return task.recordLoad.isReady(store, () -> task.tryReads(store), () -> waitList.wake(task));
     }
 
     private static boolean isBlocked(Partition partition, RaftGroup group, Digest digest) {

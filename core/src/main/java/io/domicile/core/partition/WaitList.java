@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Tasks that wait for a change of a customer (keyed by digest) or of a group (keyed by the group). */
+/** Tasks that wait for a change of a customer or of a group, or for their own records. The key is the digest, the group or the task. */
 public final class WaitList {
     private final Map<Object, List<Runnable>> waiting = new LinkedHashMap<>();
     private final ArrayDeque<Runnable> ready = new ArrayDeque<>();

@@ -70,7 +70,10 @@ public final class LogEntry {
 
     /** Returns this entry without its contents. */
     public LogEntry scrub() {
-        return encode(removeContents());
+        LogEntry scrubbed = encode(removeContents());
+        // The decoded header may share the array that holds the contents.
+        scrubbed.decoded = null;
+        return scrubbed;
     }
 
     /** Returns the decoded entry without its contents. */

@@ -25,6 +25,7 @@ import io.domicile.protocol.wire.RelayedRequest;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
+import io.domicile.storage.RecordStore;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -174,6 +175,11 @@ public final class RequestHandler {
         @Override
         public void accept(Response.Builder response) {
             responder.respond(response.setCallId(request.getCallId()).build());
+        }
+
+        @Override
+        protected void tryReads(RecordStore store) {
+            TrialReads.readRecords(store, Requests.getDigest(request), request);
         }
 
         @Override

@@ -67,7 +67,7 @@ final class TransactionEvaluator {
         return Response.newBuilder().setTransaction(results);
     }
 
-    private static boolean needsRecord(Operation operation) {
+    static boolean needsRecord(Operation operation) {
         boolean overwrites = operation.getType() == OperationType.OPERATION_TYPE_PUT
                 || operation.getType() == OperationType.OPERATION_TYPE_DELETE;
         return !overwrites || operation.hasIfVersion() || operation.getIfAbsent() || operation.getIfPresent();

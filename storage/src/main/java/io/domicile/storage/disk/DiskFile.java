@@ -12,6 +12,16 @@ public interface DiskFile extends AutoCloseable {
     /** Fills the remainder of {@code target}. Throws if the range passes the end of the file. */
     void read(long offset, ByteBuffer target);
 
+    /** Does the same as {@link #read}, faster if the range is in the page cache, but stalling all threads if it is not. */
+    default void readCached(long offset, ByteBuffer target) {
+        read(offset, target);
+    }
+
+    /** Returns false if a read of the range would wait for the device. It does not wait itself. */
+    default boolean isCached(long offset, int lengthBytes) {
+        return true;
+    }
+
     /** Writes the remainder of {@code source}. The range must be inside the file, so a write needs no free space. */
     void write(long offset, ByteBuffer source);
 

@@ -15,8 +15,8 @@ import java.nio.channels.FileChannel;
 import java.util.concurrent.Semaphore;
 
 /**
- * A file whose small reads copy from a read-only mapping, which saves a system call each. Writes and large reads remain
- * system calls. Linux keeps both views coherent. A device error in a mapped read throws {@link InternalError}.
+ * A file whose small cached reads copy from a read-only mapping, which saves a system call each. Other reads are
+ * system calls, because a page fault delays safepoints. Linux keeps both views coherent. A device error in a mapped read throws {@link InternalError}.
  */
 final class MappedFile implements DiskFile {
     /** Outside the page cache, a longer read would fault once per page instead of issuing one request. */
@@ -57,6 +57,17 @@ final class MappedFile implements DiskFile {
 
     @Override
     public void read(long offset, ByteBuffer target) {
+        file.read(offset, target);
+    }
+
+    @Override
+    public boolean isCached(long offset, int lengthBytes) {
+        return offset + lengthBytes > mapping.byteSize()
+                || mapping.asSlice(offset, lengthBytes).isLoaded();
+    }
+
+    @Override
+    public void readCached(long offset, ByteBuffer target) {
         int byteCount = target.remaining();
         if (byteCount <= MAX_MAPPED_READ_BYTES && offset + byteCount <= mapping.byteSize()) {
             MemorySegment.copy(mapping, offset, MemorySegment.ofBuffer(target), 0, byteCount);

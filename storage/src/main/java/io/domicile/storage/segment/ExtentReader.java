@@ -14,13 +14,19 @@ final class ExtentReader {
     private static final int METADATA_PREFETCH_BYTES = 512;
 
     private final SegmentFiles files;
+    private final ExtentSource source;
     private final SegmentStoreSettings settings;
     private final ExtentCache cache;
 
-    ExtentReader(SegmentFiles files, SegmentStoreSettings settings) {
+    ExtentReader(SegmentFiles files, ExtentSource source, SegmentStoreSettings settings) {
+        this.source = source;
         this.files = files;
         this.settings = settings;
         this.cache = new ExtentCache(settings.cacheBytes());
+    }
+
+    ExtentSource getSource() {
+        return source;
     }
 
     /** Returns the newest record or deletion of {@code key} in the whole runs from {@code fromIndex} to {@code toIndex}. */
@@ -80,7 +86,7 @@ final class ExtentReader {
         }
         int startOffset = extent.getBlockStart(blockIndex);
         int endOffset = extent.getBlockEnd(blockIndex);
-        byte[] bytes = files.readBytes(address, startOffset, endOffset - startOffset);
+        byte[] bytes = source.readBytes(address, startOffset, endOffset - startOffset);
         if (!extent.isBlockIntact(blockIndex, bytes, 0)) {
             throw files.reportCorruption("block", address);
         }
@@ -97,13 +103,13 @@ final class ExtentReader {
     private byte[] loadExtent(long address) {
         int lengthBytes = Address.getLength(address);
         boolean loadsBlocks = lengthBytes <= settings.blockBytes();
-        byte[] bytes =
-                files.readBytes(address, 0, loadsBlocks ? lengthBytes : Math.min(lengthBytes, METADATA_PREFETCH_BYTES));
+        byte[] bytes = source.readBytes(
+                address, 0, loadsBlocks ? lengthBytes : Math.min(lengthBytes, METADATA_PREFETCH_BYTES));
         if (!loadsBlocks) {
             int metadataBytes = Math.clamp(Extent.peekMetadataLength(bytes, 0), 0, lengthBytes);
             bytes = metadataBytes <= bytes.length
                     ? Arrays.copyOf(bytes, metadataBytes)
-                    : files.readBytes(address, 0, metadataBytes);
+                    : source.readBytes(address, 0, metadataBytes);
         }
         Extent extent = new Extent(bytes);
         if (!Extent.hasValidMetadata(bytes, 0) || extent.getLengthBytes() != lengthBytes) {

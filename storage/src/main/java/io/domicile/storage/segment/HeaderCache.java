@@ -1,5 +1,6 @@
 package io.domicile.storage.segment;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.protocol.wire.CustomerHeader;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -64,7 +65,7 @@ final class HeaderCache {
             sharedTemplates.putIfAbsent(template, template);
         }
         CustomerHeader sharedTemplate = findSharedTemplate(template);
-        customer.headerTemplate = sharedTemplate != null ? sharedTemplate : template;
+        customer.headerTemplate = sharedTemplate != null ? sharedTemplate : copyTemplate(template);
         if (sharedTemplate == null) {
             evictionQueue.add(customer);
             // A second attempt makes up for the customers that could not be evicted earlier.
@@ -87,6 +88,15 @@ final class HeaderCache {
 
     private @Nullable CustomerHeader findSharedTemplate(CustomerHeader template) {
         return isShareable(template) ? sharedTemplates.get(template) : null;
+    }
+
+    /** The byte fields of a move may share the array of the log entry that held them, which has contents too. */
+    private static CustomerHeader copyTemplate(CustomerHeader template) {
+        try {
+            return CustomerHeader.parseFrom(template.toByteArray());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("An encoded header does not decode", e);
+        }
     }
 
     private static boolean isShareable(CustomerHeader template) {

@@ -59,7 +59,13 @@ final class Recovery {
         }
         SegmentLog log = new SegmentLog(files, manifestFiles, manifest, settings.segmentBytes());
         DiskSpace space = new DiskSpace(disk, files, settings.segmentBytes());
-        Storage storage = new Storage(settings, files, log, space, new ExtentReader(files, settings));
+        Storage storage = new Storage(
+                settings,
+                files,
+                log,
+                space,
+                new ExtentReader(files, new ExtentSource(files), settings),
+                new ExtentSource(files));
         Recovery recovery = new Recovery(storage, damageMarker, manifest.purgedSegmentId());
         recovery.openSegments(disk, slots);
         recovery.rebuildIndex();

@@ -7,6 +7,8 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.regex.Pattern;
 
 /**
@@ -20,11 +22,14 @@ final class SegmentFiles implements AutoCloseable {
     private static final int TRANSFER_BYTES = 256 << 10;
 
     /** An open file and the id of the segment in it. */
-    private record Handle(DiskFile file, long segmentId) {}
+    private record Handle(DiskFile file, long segmentId, long sizeBytes) {}
 
     private final Disk disk;
     private final DamageMarker damageMarker;
     private final Map<Integer, Handle> handles = new ConcurrentHashMap<>();
+
+    /** Keeps a file open during {@link #loadRange}. */
+    private final ReadWriteLock releaseLock = new ReentrantReadWriteLock();
     /** Slots that have a segment or a spare file. */
     private final BitSet occupiedSlots = new BitSet();
     /** Slots whose file is all zeros. */
@@ -56,6 +61,20 @@ final class SegmentFiles implements AutoCloseable {
         return bytes;
     }
 
+    /** Brings a range into the page cache. Its segment may have been released, or its slot reused, since it was live. */
+    void loadRange(long address, int offset, int lengthBytes) {
+        releaseLock.readLock().lock();
+        try {
+            Handle handle = handles.get(Address.getSlot(address));
+            long fileOffset = Address.getOffset(address) + (long) offset;
+            if (handle != null && fileOffset + lengthBytes <= handle.sizeBytes) {
+                handle.file.read(fileOffset, ByteBuffer.allocate(lengthBytes));
+            }
+        } finally {
+            releaseLock.readLock().unlock();
+        }
+    }
+
     byte[] readFooter(Segment segment) {
         byte[] footer = new byte[segment.sizeBytes - segment.footerStart];
         getFile(segment.slot).read(segment.footerStart, ByteBuffer.wrap(footer));
@@ -80,7 +99,7 @@ final class SegmentFiles implements AutoCloseable {
 
     DiskFile openFile(int slot, long segmentId) {
         DiskFile file = disk.openFileForRandomReads(getFileName(slot));
-        handles.put(slot, new Handle(file, segmentId));
+        handles.put(slot, new Handle(file, segmentId, file.getSizeBytes()));
         occupiedSlots.set(slot);
         return file;
     }
@@ -124,8 +143,13 @@ final class SegmentFiles implements AutoCloseable {
 
     /** Closes a file that is durably zero, and keeps it as a spare or deletes it. */
     void releaseFile(int slot) {
-        getFile(slot).close();
-        handles.remove(slot);
+        releaseLock.writeLock().lock();
+        try {
+            getFile(slot).close();
+            handles.remove(slot);
+        } finally {
+            releaseLock.writeLock().unlock();
+        }
         if (getSpareCount() < MAX_SPARE_COUNT) {
             spareSlots.set(slot);
         } else {

@@ -6,6 +6,7 @@ import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.Disk;
+import io.domicile.storage.segment.ExtentSource.MissException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -39,6 +40,7 @@ public final class SegmentStore implements RecordStore {
     private final Checkpointer checkpointer;
     private final Checkpointer purger;
     private final Pipeline pipeline;
+    private final Loader loader;
     private boolean damaged;
     private boolean damageCleared;
 
@@ -51,6 +53,7 @@ public final class SegmentStore implements RecordStore {
         prefetcher = new Prefetcher(index, recovered.buffer(), storage.shardReader());
         buffer = recovered.buffer();
         unfinishedMoves = recovered.unfinishedMoves();
+        loader = new Loader(disk, storage.files(), storage.shardReader().getSource());
         spiller = new Spiller(storage, buffer);
         cleaningPolicy = new CleaningPolicy(storage.log(), storage.settings());
         Merger merger = new Merger(storage, cleaningPolicy);
@@ -90,6 +93,11 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public LoadStatus loadRecords(Runnable reads, Runnable onLoaded) {
+        return loader.loadRecords(reads, onLoaded);
+    }
+
+    @Override
     public @Nullable CustomerHeader getHeader(Digest digest) {
         Customer customer = index.find(digest);
         if (customer == null || !customer.present) {
@@ -113,7 +121,11 @@ public final class SegmentStore implements RecordStore {
         Page page = buffer.findPage(customer);
         EncodedRecord record = page == null ? null : page.findRecord(keyBytes);
         if (record == null) {
-            record = customer.findRecord(storage.shardReader(), keyBytes);
+            try {
+                record = customer.findRecord(storage.shardReader(), keyBytes);
+            } catch (MissException miss) {
+                loader.addMiss(customer, miss, false);
+            }
         }
         return record == null || record.isDeleted() ? null : record.decode();
     }
@@ -136,14 +148,18 @@ public final class SegmentStore implements RecordStore {
         if (page != null) {
             cursor.addPage(page);
         }
-        customer.addSourcesTo(cursor);
-        for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
-            boolean pastEnd = reverse
-                    ? record.compareKey(lowerBound) < 0
-                    : upperBound != null && record.compareKey(upperBound) >= 0;
-            if (pastEnd || (!record.isDeleted() && !visitor.test(record.decode()))) {
-                return;
+        try {
+            customer.addSourcesTo(cursor);
+            for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
+                boolean pastEnd = reverse
+                        ? record.compareKey(lowerBound) < 0
+                        : upperBound != null && record.compareKey(upperBound) >= 0;
+                if (pastEnd || (!record.isDeleted() && !visitor.test(record.decode()))) {
+                    return;
+                }
             }
+        } catch (MissException miss) {
+            loader.addMiss(customer, miss, true);
         }
     }
 
@@ -262,6 +278,7 @@ public final class SegmentStore implements RecordStore {
     @Override
     public void close() {
         pipeline.close();
+        loader.close();
         storage.files().close();
     }
 

@@ -6,10 +6,15 @@ package io.domicile.storage.segment;
  * @param shardReader the reader of the shard's thread
  */
 record Storage(
-        SegmentStoreSettings settings, SegmentFiles files, SegmentLog log, DiskSpace space, ExtentReader shardReader) {
+        SegmentStoreSettings settings,
+        SegmentFiles files,
+        SegmentLog log,
+        DiskSpace space,
+        ExtentReader shardReader,
+        ExtentSource stepSource) {
     /** Creates a reader for one step, so that its cache never needs invalidation. */
     ExtentReader createStepReader() {
-        return new ExtentReader(files, settings);
+        return new ExtentReader(files, stepSource, settings);
     }
 
     /**

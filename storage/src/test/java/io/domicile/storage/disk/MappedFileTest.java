@@ -56,7 +56,7 @@ class MappedFileTest {
 
     private byte[] readBytes(int offset, int byteCount) {
         ByteBuffer target = ByteBuffer.allocate(3 + byteCount).position(3);
-        file.read(offset, target);
+        file.readCached(offset, target);
         assertThat(target.remaining()).isZero();
         return Arrays.copyOfRange(target.array(), 3, 3 + byteCount);
     }

@@ -10,6 +10,8 @@ import java.util.function.Consumer;
 
 /** One process's view of a directory of a {@link SimulatedDisk}. It is unusable once that process has ended. */
 final class SimulatedDirectory implements Disk {
+    private static final int CHECKS_PER_CACHE_MISS = 37;
+
     private final SimulatedDisk device;
     private final String directory;
     private final int processId;
@@ -107,6 +109,7 @@ final class SimulatedDirectory implements Disk {
         private final SimulatedFile file;
         private final int alignmentBytes;
         private boolean closed;
+        private int checkCount;
 
         FileHandle(SimulatedFile file, int alignmentBytes) {
             this.file = file;
@@ -125,6 +128,12 @@ final class SimulatedDirectory implements Disk {
                 throw new UncheckedIOException(new EOFException("Read at offset " + offset + " passes the file's end"));
             }
             file.read((int) offset, target);
+        }
+
+        /** Misses at a fixed interval, so that the seed's random numbers do not depend on it. */
+        @Override
+        public boolean isCached(long offset, int lengthBytes) {
+            return ++checkCount % CHECKS_PER_CACHE_MISS != 0;
         }
 
         @Override

@@ -30,6 +30,11 @@ record ObservedDisk(Disk delegate, Consumer<String> observer) implements Disk {
         }
 
         @Override
+        public boolean isCached(long offset, int lengthBytes) {
+            return delegate.isCached(offset, lengthBytes);
+        }
+
+        @Override
         public void writeZeros(long offset, long lengthBytes) {
             delegate.writeZeros(offset, lengthBytes);
         }

@@ -49,6 +49,11 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
+    public LoadStatus loadRecords(Runnable reads, Runnable onLoaded) {
+        return delegate.loadRecords(reads, onLoaded);
+    }
+
+    @Override
     public CustomerHeader getHeader(Digest digest) {
         return delegate.getHeader(digest);
     }
