@@ -19,6 +19,10 @@
       <artifactId>domicile-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.domicile</groupId>
+      <artifactId>domicile-storage</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>

@@ -23,7 +23,7 @@ public final class ContentGenerator {
 
     private static final int RUN_ID_BYTES = 4;
 
-    /** Two check digits. A log sector's header can cut a marker, and the rest must not name another customer. */
+    /** Two check digits, so that a damaged or partly overwritten marker rarely names another customer. */
     private static final int CHECK_MODULUS = 1 << 10;
 
     private static final String RUN_ID_ALPHABET = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";

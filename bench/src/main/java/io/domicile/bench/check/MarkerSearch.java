@@ -1,5 +1,6 @@
 package io.domicile.bench.check;
 
+import io.domicile.storage.wal.SectorHeaders;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileVisitResult;
@@ -8,10 +9,17 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 
-/** Searches the files of one running node for the markers of all customers, in one pass. Not thread-safe. */
+/**
+ * Searches the files of one running node for the markers of all customers, in one pass. Not thread-safe.
+ *
+ * <p>A write-ahead log is searched as one stream without its sector headers. Otherwise a header would hide the marker that it
+ * cuts, and its checksum could complete the first part to another customer's marker.
+ */
 public final class MarkerSearch {
     static final int BUFFER_BYTES = 1 << 20;
 
@@ -19,10 +27,16 @@ public final class MarkerSearch {
     private final List<Customer> customers;
     private final int jurisdiction;
     private final ViolationLog violations;
-    private final byte[] buffer = new byte[BUFFER_BYTES];
+    private final byte[] buffer = new byte[ContentGenerator.MARKER_BYTES + BUFFER_BYTES];
     private final BitSet foundCustomers = new BitSet();
     private final BitSet foundResidents = new BitSet();
     private long byteCount;
+
+    /** The bytes at the start of {@link #buffer} that precede the next read. */
+    private int carriedCount;
+
+    /** The log offset at which the last searched file ended, if it was a log segment. */
+    private long nextLogOffset = SectorHeaders.NOT_A_SEGMENT;
 
     /** {@code customers} is ordered by customer index, and {@code jurisdiction} is that of the node. */
     public MarkerSearch(
@@ -35,17 +49,14 @@ public final class MarkerSearch {
 
     /** Records one violation for each customer whose marker is under {@code directory} but may not be. */
     public void searchDirectory(Path directory) throws IOException {
+        List<Path> files = new ArrayList<>();
         Files.walkFileTree(directory.toRealPath(), new SimpleFileVisitor<>() {
             @Override
-            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
-                try {
-                    if (attributes.isRegularFile()) {
-                        searchFile(file);
-                    }
-                    return FileVisitResult.CONTINUE;
-                } catch (IOException exception) {
-                    return visitFileFailed(file, exception);
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+                if (attributes.isRegularFile()) {
+                    files.add(file);
                 }
+                return FileVisitResult.CONTINUE;
             }
 
             @Override
@@ -57,6 +68,14 @@ public final class MarkerSearch {
                 throw exception;
             }
         });
+        Collections.sort(files);
+        for (Path file : files) {
+            try {
+                searchFile(file);
+            } catch (NoSuchFileException _) {
+                carriedCount = 0;
+            }
+        }
     }
 
     public long getByteCount() {
@@ -69,12 +88,21 @@ public final class MarkerSearch {
     }
 
     private void searchFile(Path file) throws IOException {
+        long logOffset = SectorHeaders.parseSegmentOffset(String.valueOf(file.getFileName()));
+        boolean isLogSegment = logOffset != SectorHeaders.NOT_A_SEGMENT;
+        if (!isLogSegment || logOffset != nextLogOffset) {
+            carriedCount = 0;
+        }
+        nextLogOffset = logOffset;
         try (InputStream input = Files.newInputStream(file)) {
-            int carriedCount = 0;
             int readCount;
-            while ((readCount = input.readNBytes(buffer, carriedCount, buffer.length - carriedCount)) > 0) {
+            while ((readCount = input.readNBytes(buffer, carriedCount, BUFFER_BYTES)) > 0) {
                 byteCount += readCount;
                 int length = carriedCount + readCount;
+                if (isLogSegment) {
+                    length = SectorHeaders.removeHeaders(buffer, carriedCount, length, nextLogOffset);
+                    nextLogOffset += readCount;
+                }
                 searchBuffer(file, length);
                 carriedCount = Math.min(length, ContentGenerator.MARKER_BYTES - 1);
                 System.arraycopy(buffer, length - carriedCount, buffer, 0, carriedCount);

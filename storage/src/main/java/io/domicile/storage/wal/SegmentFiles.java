@@ -39,8 +39,8 @@ final class SegmentFiles implements AutoCloseable {
     /** Returns the start offsets of the files in the directory, in ascending order. */
     List<Long> listSegments() {
         return disk.listFiles().stream()
-                .filter(NAME_PATTERN.asMatchPredicate())
-                .map(name -> HexFormat.fromHexDigitsToLong(name.substring(NAME_PREFIX.length())))
+                .filter(SegmentFiles::isSegmentName)
+                .map(SegmentFiles::parseOffset)
                 .toList();
     }
 
@@ -146,5 +146,13 @@ final class SegmentFiles implements AutoCloseable {
 
     static String getFileName(long segmentOffset) {
         return NAME_PREFIX + HexFormat.of().toHexDigits(segmentOffset);
+    }
+
+    static boolean isSegmentName(String fileName) {
+        return NAME_PATTERN.matcher(fileName).matches();
+    }
+
+    static long parseOffset(String fileName) {
+        return HexFormat.fromHexDigitsToLong(fileName.substring(NAME_PREFIX.length()));
     }
 }
