@@ -29,7 +29,7 @@ final class ExtentSource {
     private static final int READS_PER_SAMPLE = 64;
 
     /** The source is cold until this many checks in a row have found their range in the page cache. */
-    static final int WARM_HIT_COUNT = 4096;
+    private static final int WARM_HIT_COUNT = 4096;
 
     private final SegmentFiles files;
     private int readCount;
