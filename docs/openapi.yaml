@@ -577,7 +577,7 @@ components:
         destination_home: {type: string, description: Absent for an erasure.}
         waiting_for:
           type: array
-          description: Nodes, jurisdictions or earlier moves.
+          description: Nodes, jurisdictions, earlier moves, or `other moves` while the copy is queued.
           items: {type: string}
         started_at: {type: string, format: date-time}
         finished_at: {type: string, format: date-time}
