@@ -22,5 +22,9 @@
       <groupId>io.domicile</groupId>
       <artifactId>domicile-storage</artifactId>
     </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
   </dependencies>
 </project>

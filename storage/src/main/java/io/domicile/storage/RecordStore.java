@@ -55,6 +55,9 @@ public interface RecordStore extends AutoCloseable {
     /** Hints that these customers are about to be read or changed. It has no visible effect, and does no I/O. */
     default void prefetchCustomers(List<Digest> digests) {}
 
+    /** Like {@link #prefetchCustomers}, for customers whose records will be changed but not read. */
+    default void prefetchChanges(List<Digest> digests) {}
+
     @Nullable
     CustomerHeader getHeader(Digest digest);
 

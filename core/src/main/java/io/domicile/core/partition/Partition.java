@@ -29,6 +29,8 @@ public final class Partition implements StateMachine {
     /** How long a gap may stay open before the customer is copied from a peer. */
     static final long COPY_DELAY_MILLIS = 60;
 
+    private static final int PREFETCH_COUNT = 16;
+
     private final ShardContext context;
     private final int index;
     private final ReplicaSet replicas;
@@ -46,6 +48,10 @@ public final class Partition implements StateMachine {
     private final @Nullable Leader[] announcedLeaders = new Leader[Topology.REGION_COUNT];
 
     private long workCount;
+
+    /** Keeps the compiler from removing the loads of {@link #prefetchEntries}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
 
     public Partition(
             ShardContext context,
@@ -137,8 +143,11 @@ public final class Partition implements StateMachine {
     public void applyCommitted(RaftGroup group) {
         int home = group.getHome();
         processedIndexes[home] = getProcessedIndex(group);
-        while (processedIndexes[home] < group.getCommitIndex()) {
+        for (long count = 0; processedIndexes[home] < group.getCommitIndex(); count++) {
             long entryIndex = ++processedIndexes[home];
+            if (count % PREFETCH_COUNT == 0) {
+                prefetchEntries(group, entryIndex);
+            }
             Entry entry = group.getState().getLog().get(entryIndex).takeDecoded();
             if (entry.hasChange()) {
                 processChange(group, entryIndex, entry.getChange());
@@ -220,6 +229,20 @@ public final class Partition implements StateMachine {
     private long getProcessedIndex(RaftGroup group) {
         return Math.max(
                 processedIndexes[group.getHome()], group.getState().getLog().getBaseIndex());
+    }
+
+    /** Overlaps the cache misses of the committed entries from {@code firstIndex} on, which would otherwise be serial. */
+    private void prefetchEntries(RaftGroup group, long firstIndex) {
+        long lastIndex = Math.min(group.getCommitIndex(), firstIndex + PREFETCH_COUNT - 1);
+        List<Digest> owners = new ArrayList<>(PREFETCH_COUNT);
+        for (long entryIndex = firstIndex; entryIndex <= lastIndex; entryIndex++) {
+            LogEntry entry = group.getState().getLog().get(entryIndex);
+            prefetchSink += entry.prefetchDecoded();
+            if (entry.getContentOwner() != null) {
+                owners.add(entry.getContentOwner());
+            }
+        }
+        customers.getStore().prefetchChanges(owners);
     }
 
     private void processChange(RaftGroup group, long entryIndex, Change change) {

@@ -7,6 +7,7 @@ import io.domicile.protocol.Messages;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.Membership;
+import io.domicile.protocol.wire.StoredRecord;
 import org.jspecify.annotations.Nullable;
 
 /** An entry in its encoded form, which replication and the write-ahead log share, and until it is applied decoded. */
@@ -59,6 +60,19 @@ public final class LogEntry {
 
     public int getGeneration() {
         return generation;
+    }
+
+    /** Loads the decoded entry into the CPU cache. The result has no meaning. */
+    public long prefetchDecoded() {
+        Change change = (decoded != null ? decoded : Entry.getDefaultInstance()).getChange();
+        long sum = change.getHeader().getSequence();
+        for (int index = 0; index < change.getMutationsCount(); index++) {
+            StoredRecord mutation = change.getMutations(index);
+            sum += mutation.getKey().size() + mutation.getValue().size();
+        }
+        return encoded.isEmpty()
+                ? sum
+                : sum + encoded.byteAt(0) + encoded.byteAt(encoded.size() / 2) + encoded.byteAt(encoded.size() - 1);
     }
 
     /** Returns the decoded entry, and stops retaining it. */

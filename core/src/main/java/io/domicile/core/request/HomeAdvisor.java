@@ -4,9 +4,8 @@ import io.domicile.core.move.Moves;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.runtime.ShardContext;
-import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Placement;
-import java.util.LinkedHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 
 /**
  * Notices a customer whose requests have all come from one other region for a while. A single request from elsewhere
@@ -31,7 +30,9 @@ final class HomeAdvisor {
     }
 
     private final ShardContext context;
-    private final LinkedHashMap<Digest, Streak> streaks = new LinkedHashMap<>();
+
+    /** By the low half of the digest, so that a lookup reads one array. A collision can only misplace a home. */
+    private final Long2ObjectLinkedOpenHashMap<Streak> streaks = new Long2ObjectLinkedOpenHashMap<>();
 
     HomeAdvisor(ShardContext context) {
         this.context = context;
@@ -40,7 +41,7 @@ final class HomeAdvisor {
     /** Counts a request, and returns whether the home should now move to {@code clientRegion}. */
     boolean observeRequest(OwnedCustomer customer, int clientRegion) {
         Placement placement = customer.getPlacement();
-        Streak streak = streaks.remove(customer.getDigest());
+        Streak streak = streaks.remove(customer.getDigest().low());
         if (clientRegion == placement.getHome()
                 || context.getRegion() != placement.getHome()
                 || placement.getPinned()) {
@@ -55,9 +56,9 @@ final class HomeAdvisor {
                 && Moves.findUndecided(placement) == null) {
             return true;
         }
-        streaks.put(customer.getDigest(), streak);
+        streaks.put(customer.getDigest().low(), streak);
         if (streaks.size() > MAX_TRACKED_CUSTOMERS) {
-            streaks.pollFirstEntry();
+            streaks.removeFirst();
         }
         return false;
     }

@@ -74,7 +74,8 @@ public final class RequestHandler {
 
     public void receive(Request request, Role role, Responder responder) {
         context.count(Counter.REQUESTS);
-        ClientTask task = new ClientTask(request, role, responder);
+        Digest digest = Requests.getDigest(request);
+        ClientTask task = new ClientTask(digest, request, role, responder);
         if (role == Role.APP && Requests.needsAdmin(request)) {
             task.accept(Failures.create(FailureCode.FAILURE_CODE_PERMISSION_DENIED, "the request needs role admin"));
             return;
@@ -86,7 +87,6 @@ public final class RequestHandler {
             task.accept(operatorCommands.apply(request));
             return;
         }
-        Digest digest = Requests.getDigest(request);
         Response.Builder answer = validate(request, digest);
         if (answer == null && request.hasProbe()) {
             answer = confirmLocally(digest);
@@ -165,8 +165,8 @@ public final class RequestHandler {
         private final Role role;
         private final Responder responder;
 
-        ClientTask(Request request, Role role, Responder responder) {
-            super(Requests.getDigest(request), request.getMinSequence(), request.getQuorumRead());
+        ClientTask(Digest digest, Request request, Role role, Responder responder) {
+            super(digest, request.getMinSequence(), request.getQuorumRead());
             this.request = request;
             this.role = role;
             this.responder = responder;

@@ -40,6 +40,15 @@ final class Page {
         return Bytes.getInt(bytes, startOffset);
     }
 
+    /** Loads the header, the first records and the table into the CPU cache. No load depends on another. */
+    int prefetchLines() {
+        return bytes[startOffset]
+                + bytes[startOffset + capacityBytes / 8]
+                + bytes[startOffset + capacityBytes / 4]
+                + bytes[startOffset + capacityBytes / 2]
+                + bytes[startOffset + capacityBytes - 1];
+    }
+
     /** Returns a view that is valid until the page changes. */
     EncodedRecord getRecord(int index) {
         int slotOffset = getSlotOffset(index);

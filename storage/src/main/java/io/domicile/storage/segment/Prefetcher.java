@@ -1,6 +1,7 @@
 package io.domicile.storage.segment;
 
 import io.domicile.protocol.Digest;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,33 +28,41 @@ final class Prefetcher {
         this.reader = reader;
     }
 
-    void prefetchCustomers(List<Digest> digests) {
-        Customer[] customers = new Customer[digests.size()];
-        int count = 0;
+    /** Loads the index entries and the pending changes, and returns the entries. */
+    List<Customer> prefetchChanges(List<Digest> digests) {
+        List<Customer> customers = new ArrayList<>(digests.size());
         for (Digest digest : digests) {
             Customer customer = index.guessCustomer(digest);
             if (customer != null) {
-                customers[count++] = customer;
+                customers.add(customer);
+            }
+        }
+        // Without a branch on the loaded values, whose misprediction would cancel the later loads.
+        long sum = 0;
+        for (Customer customer : customers) {
+            sum += customer.digestLow + customer.pendingPage + customer.extents.length;
+        }
+        for (Customer customer : customers) {
+            Page page = buffer.findPage(customer);
+            sum += page == null ? 0 : page.prefetchLines();
+        }
+        sink = sum;
+        return customers;
+    }
+
+    void prefetchCustomers(List<Digest> digests) {
+        List<Customer> customers = prefetchChanges(digests);
+        // Most customers have one large run, and their recent changes in a small one.
+        @Nullable Extent[] metadata = new Extent[2 * customers.size()];
+        for (int position = 0; position < customers.size(); position++) {
+            long[] extents = customers.get(position).extents;
+            if (extents.length > 0) {
+                metadata[2 * position] = reader.findCachedExtent(extents[0]);
+                metadata[2 * position + 1] =
+                        extents.length == 1 ? null : reader.findCachedExtent(extents[extents.length - 1]);
             }
         }
         long sum = 0;
-        for (int position = 0; position < count; position++) {
-            Customer customer = customers[position];
-            Page page = buffer.findPage(customer);
-            sum += customer.digestLow + customer.extents.length;
-            sum += page == null || page.getRecordCount() == 0
-                    ? 0
-                    : page.getRecord(0).getLengthBytes();
-        }
-        // Most customers have one large run, and their recent changes in a small one.
-        @Nullable Extent[] metadata = new Extent[2 * count];
-        for (int position = 0; position < count; position++) {
-            long[] extents = customers[position].extents;
-            if (extents.length > 0) {
-                metadata[2 * position] = reader.findCachedExtent(extents[0]);
-                metadata[2 * position + 1] = reader.findCachedExtent(extents[extents.length - 1]);
-            }
-        }
         for (Extent extent : metadata) {
             if (extent != null) {
                 sum += extent.peekByte(CACHE_LINE_BYTES)

@@ -98,6 +98,11 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public void prefetchChanges(List<Digest> digests) {
+        prefetcher.prefetchChanges(digests);
+    }
+
+    @Override
     public @Nullable CustomerHeader getHeader(Digest digest) {
         Customer customer = index.find(digest);
         if (customer == null || !customer.present) {

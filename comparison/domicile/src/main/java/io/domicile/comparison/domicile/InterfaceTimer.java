@@ -70,20 +70,27 @@ public final class InterfaceTimer {
                         .version(HttpClient.Version.HTTP_1_1)
                         .sslContext(tls.context())
                         .build()) {
-            new InterfaceTimer(directory, arguments[1], client.asBlocking(), http).printTable();
+            new InterfaceTimer(directory, arguments[1], client.asBlocking(), http).printTables();
         }
     }
 
-    private void printTable() throws Exception {
+    private void printTables() throws Exception {
         client.createCustomer(CUSTOMER_ID, "eu-1");
-        System.out.println("| Request | Java, ms | HTTP, ms | Command line, ms |\n|---|---|---|---|");
+        for (int first = 0; first < SCAN_RECORD_COUNT; first += BATCH_RECORD_COUNT) {
+            client.transact(CUSTOMER_ID, createPuts("ledger/" + first + "/", BATCH_RECORD_COUNT, RECORD_BYTES));
+        }
+        // The first table includes the compilation of the nodes' code and the growth of their heaps.
+        for (String title : List.of("Cold request", "Warm request")) {
+            System.out.println("\n| " + title + " | Java, ms | HTTP, ms | Command line, ms |\n|---|---|---|---|");
+            printRows();
+        }
+    }
+
+    private void printRows() throws Exception {
         timePutAndGet(256);
         timePutAndGet(4 << 20);
         timeTransaction(2, RECORD_BYTES);
         timeTransaction(128, 32 << 10);
-        for (int first = 0; first < SCAN_RECORD_COUNT; first += BATCH_RECORD_COUNT) {
-            client.transact(CUSTOMER_ID, createPuts("ledger/" + first + "/", BATCH_RECORD_COUNT, RECORD_BYTES));
-        }
         timeScan(10);
         timeScan(SCAN_RECORD_COUNT);
     }
@@ -168,8 +175,7 @@ public final class InterfaceTimer {
             throws Exception {
         StringBuilder row = new StringBuilder("| " + label + " |");
         for (Callable<Integer> request : List.of(java, http, command)) {
-            // The first phase is the warm-up.
-            measureMedianMillis(request, minResultSize);
+
             row.append(String.format(Locale.ROOT, " %.2f |", measureMedianMillis(request, minResultSize)));
         }
         System.out.println(row);
