@@ -126,7 +126,10 @@ public final class Balancer {
         List<Move> moves = new ArrayList<>();
         for (int targetId : targetIds) {
             double maxReplicaWeight = sourceWeight - loads.getWeight(targetId) - margin;
-            if (maxReplicaWeight < 1 || !hasDiskSpace(targetId)) {
+            // A saturated node completes less work than it is sent, so it looks lighter the more it is overloaded.
+            if (maxReplicaWeight < 1
+                    || !hasDiskSpace(targetId)
+                    || view.saturatedNodeIds().contains(targetId)) {
                 continue;
             }
             for (int partition : partitions) {

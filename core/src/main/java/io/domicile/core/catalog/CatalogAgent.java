@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
 public final class CatalogAgent {
     public static final long TICK_MILLIS = 1_000;
 
+    /** The shard counter of the time during which client requests waited for the shard's thread. */
+    public static final String BACKLOG_COUNTER = "client_backlog_millis";
+
     private static final Logger LOG = LoggerFactory.getLogger(CatalogAgent.class);
 
     private final int nodeId;
@@ -79,6 +82,10 @@ public final class CatalogAgent {
                 .setNodeId(nodeId)
                 .setMonotonicMillis(getNowMillis())
                 .setUsableDiskBytes(host.getUsableDiskBytes())
+                .setBacklogMillis(statuses.stream()
+                                .mapToLong(status -> status.getCountersOrDefault(BACKLOG_COUNTER, 0))
+                                .sum()
+                        / Math.max(1, statuses.size()))
                 .setStoredBytes(
                         statuses.stream().mapToLong(ShardStatus::getStoredBytes).sum());
         statuses.forEach(status -> report.addAllReplicas(status.getReplicasList()));

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
  * What a {@link NodeMonitor} has concluded about the nodes of one jurisdiction. A node that has been silent for less
  * than the dead node delay is neither live nor dead.
  *
+ * @param saturatedNodeIds the nodes that recently could not keep up, so that their work rates understate their load
  * @param reports the latest report of each node, however old
  * @param workRates requests and entries per second, smoothed
  * @param observedMillis how long the monitor has been able to read the reports
@@ -18,6 +19,7 @@ import java.util.stream.Collectors;
 public record ClusterView(
         Set<Integer> liveNodeIds,
         Set<Integer> deadNodeIds,
+        Set<Integer> saturatedNodeIds,
         List<NodeReport> reports,
         Map<Slot, Double> workRates,
         long observedMillis) {

@@ -23,6 +23,12 @@ public final class NodeMonitor {
 
     static final double RATE_TIME_CONSTANT_MILLIS = 120_000;
 
+    /** A node is saturated if its shards had a backlog for more than this part of the time between two reports. */
+    private static final double MAX_BACKLOG_FRACTION = 0.25;
+
+    /** How long a node then counts as saturated. Its smoothed rates are too low for about as long. */
+    private static final long SATURATION_TIMEOUT_MILLIS = 60_000;
+
     private static final long MAX_COUNTED_INTERVAL_MILLIS = 2 * CatalogAgent.TICK_MILLIS;
 
     /** Exponentially decayed sums, whose quotient is unbiased from the first sample on. */
@@ -40,6 +46,7 @@ public final class NodeMonitor {
     private final long deadNodeDelayMillis;
     private final Map<Integer, Long> liveUntilMillis = new HashMap<>();
     private final Map<Integer, Long> silentSinceMillis = new HashMap<>();
+    private final Map<Integer, Long> saturatedUntilMillis = new HashMap<>();
     private final Map<Slot, Rate> rates = new HashMap<>();
     private Map<Integer, NodeReport> previousReports = Map.of();
     private long previousReadMillis;
@@ -70,6 +77,9 @@ public final class NodeMonitor {
                     liveUntilMillis.put(nodeId, observedMillis + LIVENESS_TIMEOUT_MILLIS);
                     silentSinceMillis.put(nodeId, observedMillis);
                     addRateSamples(region, previous, current);
+                    if (isSaturated(previous, current)) {
+                        saturatedUntilMillis.put(nodeId, observedMillis + SATURATION_TIMEOUT_MILLIS);
+                    }
                 }
                 if (liveUntilMillis.getOrDefault(nodeId, 0L) > observedMillis) {
                     liveIds.add(nodeId);
@@ -89,7 +99,15 @@ public final class NodeMonitor {
         Map<Slot, Double> workRates = rates.entrySet().stream()
                 .collect(Collectors.toMap(
                         Map.Entry::getKey, entry -> entry.getValue().getPerSecond()));
-        return new ClusterView(liveIds, deadIds, reports, workRates, observedMillis);
+        saturatedUntilMillis.values().removeIf(untilMillis -> untilMillis <= observedMillis);
+        return new ClusterView(
+                liveIds, deadIds, Set.copyOf(saturatedUntilMillis.keySet()), reports, workRates, observedMillis);
+    }
+
+    private static boolean isSaturated(NodeReport previous, NodeReport current) {
+        long elapsedMillis = current.getMonotonicMillis() - previous.getMonotonicMillis();
+        return elapsedMillis > 0
+                && current.getBacklogMillis() - previous.getBacklogMillis() > MAX_BACKLOG_FRACTION * elapsedMillis;
     }
 
     /** Samples only voting replicas, since the work of a learner is that of catching up. */

@@ -86,6 +86,22 @@ class BalancerTest {
     }
 
     @Example
+    void movesNoReplicaToSaturatedNodeThatCompletesLittleWork() {
+        ModelCluster cluster = new ModelCluster(2, 1, 15, 1);
+        cluster.workRates = partition -> partition % 2 == 0 ? 10_000 : 1_000;
+        Node saturated = cluster.getNode("eu-1-1");
+        List<Integer> initialPartitions = cluster.topology.listPartitions(saturated.id());
+        cluster.saturatedNodeIds.add(saturated.id());
+
+        cluster.runSeconds(300);
+        assertThat(cluster.topology.listPartitions(saturated.id())).isEqualTo(initialPartitions);
+
+        cluster.saturatedNodeIds.clear();
+        cluster.runSeconds(120);
+        assertThat(cluster.topology.listPartitions(saturated.id())).anyMatch(partition -> partition % 2 == 0);
+    }
+
+    @Example
     void growsWithFewestMovesAndEvenShards() {
         ModelCluster cluster = new ModelCluster(1, 4, 24, 1);
         IntStream.range(0, 6).forEach(index -> cluster.addNode(index % 3));

@@ -36,6 +36,9 @@ final class ModelCluster implements Clock {
     final Catalog catalog = new Catalog(store);
     final Set<Integer> stoppedNodeIds = new HashSet<>();
 
+    /** These nodes have a backlog all the time. */
+    final Set<Integer> saturatedNodeIds = new HashSet<>();
+
     /** In bytes, by node id. Other nodes have unlimited space. */
     final Map<Integer, Long> diskSizes = new HashMap<>();
 
@@ -80,6 +83,7 @@ final class ModelCluster implements Clock {
         @Override
         public CompletableFuture<List<ShardStatus>> getShardStatuses() {
             ShardStatus.Builder status = ShardStatus.newBuilder()
+                    .putCounters(CatalogAgent.BACKLOG_COUNTER, saturatedNodeIds.contains(id) ? nowMillis : 0)
                     .setStoredBytes(known.listPartitions(id).size() * REPLICA_BYTES);
             for (int partition : known.listPartitions(id)) {
                 Replica local = known.listReplicas(known.jurisdictions().getFirst(), partition).stream()

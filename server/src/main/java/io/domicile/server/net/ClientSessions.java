@@ -1,5 +1,6 @@
 package io.domicile.server.net;
 
+import io.domicile.core.catalog.CatalogAgent;
 import io.domicile.core.host.Responder;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Requests;
@@ -43,6 +44,12 @@ final class ClientSessions {
     private long requestCount;
     private long exhaustedSliceCount;
 
+    /** The total time during which requests waited for a later slice. */
+    private long backlogNanos;
+
+    private long previousRunEndNanos;
+    private boolean hadBacklog;
+
     ClientSessions(EventLoop loop, ShardInput shard, RequestAuditor auditor, NodeMetrics metrics, int shardIndex) {
         this.auditor = auditor;
         this.metrics = metrics;
@@ -75,6 +82,10 @@ final class ClientSessions {
                 loop.schedule(this::resumeRequests, 0, TimeUnit.NANOSECONDS);
             }
         }
+        long nowNanos = System.nanoTime();
+        backlogNanos += hadBacklog ? nowNanos - previousRunEndNanos : 0;
+        previousRunEndNanos = nowNanos;
+        hadBacklog = awaitsPoll;
     }
 
     void flush() {
@@ -101,6 +112,7 @@ final class ClientSessions {
     void addCounters(Map<String, Long> counters) {
         counters.put("client_requests", requestCount);
         counters.put("client_time_slices_exhausted", exhaustedSliceCount);
+        counters.put(CatalogAgent.BACKLOG_COUNTER, TimeUnit.NANOSECONDS.toMillis(backlogNanos));
     }
 
     void queueToRun(ClientSession session) {
