@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 
 /** Runs a blocking task for every customer, on a bounded number of virtual threads. */
 final class CustomerSweep {
-    private static final int THREAD_COUNT = 1024;
+    private static final Duration IDLE_THREAD_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
     private static final int MAX_BACKOFF_MILLIS = 100;
 
@@ -33,13 +33,24 @@ final class CustomerSweep {
             throws IOException, InterruptedException {
         AtomicInteger nextIndex = new AtomicInteger();
         AtomicInteger finishedCount = new AtomicInteger();
+        ConcurrencyLimit limit = new ConcurrencyLimit();
         List<Future<?>> futures = new ArrayList<>();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (int thread = 0; thread < Math.min(THREAD_COUNT, customers.size()); thread++) {
+            for (int thread = 0; thread < Math.min(ConcurrencyLimit.MAX_LIMIT, customers.size()); thread++) {
+                int threadIndex = thread;
                 futures.add(executor.submit(() -> {
-                    for (int index; (index = nextIndex.getAndIncrement()) < customers.size(); ) {
-                        task.visitCustomer(customers.get(index));
-                        finishedCount.incrementAndGet();
+                    while (nextIndex.get() < customers.size()) {
+                        if (threadIndex >= limit.getLimit()) {
+                            Thread.sleep(IDLE_THREAD_POLL_INTERVAL);
+                            continue;
+                        }
+                        int index = nextIndex.getAndIncrement();
+                        if (index < customers.size()) {
+                            long startNanos = System.nanoTime();
+                            task.visitCustomer(customers.get(index));
+                            limit.recordTask(System.nanoTime() - startNanos);
+                            finishedCount.incrementAndGet();
+                        }
                     }
                     return null;
                 }));
@@ -48,6 +59,7 @@ final class CustomerSweep {
                 boolean isFinished;
                 do {
                     isFinished = Futures.awaitAll(futures);
+                    limit.adjustLimit();
                     progress.reportProgress(verb + " " + finishedCount + " of " + customers.size() + " customers");
                 } while (!isFinished);
             } finally {
