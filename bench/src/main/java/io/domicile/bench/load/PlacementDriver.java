@@ -31,9 +31,6 @@ final class PlacementDriver {
     /** Moves to a jurisdiction without a quorum pile up, and at the normal rate their payments would outweigh the load. */
     private static final long BLOCKED_PAYMENT_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A move request without an answer for this long is being refused and retried inside the client. */
-    private static final long ACCEPTANCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
     private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final long MIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_POLL_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -121,10 +118,10 @@ final class PlacementDriver {
         private boolean isChangeFinished;
         private long longestNanos;
 
-        /** The move was refused as overloaded or waits behind others, so it cannot stall a payment yet. */
+        /** The move is not accepted yet or waits behind others, so it cannot stall a payment. */
         private boolean isMoveQueued;
 
-        private long lastPaymentNanos;
+        private boolean isPaused;
 
         StallProbe(Customer customer, int destination) {
             this.customer = customer;
@@ -141,7 +138,6 @@ final class PlacementDriver {
 
         private void sendPayment() {
             long nowNanos = context.clock().getNanos();
-            lastPaymentNanos = nowNanos;
             boolean isLast = isFinished()
                     || nowNanos > RunClock.toNanos(context.workload().durationSeconds());
             runner.startRequest(
@@ -153,13 +149,17 @@ final class PlacementDriver {
                     latencyNanos -> handlePayment(latencyNanos, isLast));
         }
 
-        private void sendPaymentWhenDue() {
-            if (isMoveQueued
-                    && !isFinished()
-                    && context.clock().getNanos() - lastPaymentNanos < BLOCKED_PAYMENT_GAP_NANOS) {
-                tasks.scheduleTask(MIN_POLL_NANOS, this::sendPaymentWhenDue);
-            } else {
+        private void sendPaymentUnlessQueued() {
+            isPaused = isMoveQueued && !isFinished();
+            if (!isPaused) {
                 sendPayment();
+            }
+        }
+
+        void setMoveQueued(boolean isQueued) {
+            isMoveQueued = isQueued;
+            if (isPaused) {
+                sendPaymentUnlessQueued();
             }
         }
 
@@ -175,7 +175,7 @@ final class PlacementDriver {
             } else {
                 tasks.scheduleTask(
                         context.regions().hasQuorum(destination) ? PAYMENT_GAP_NANOS : BLOCKED_PAYMENT_GAP_NANOS,
-                        this::sendPaymentWhenDue);
+                        this::sendPaymentUnlessQueued);
             }
         }
     }
@@ -263,9 +263,7 @@ final class PlacementDriver {
             status = null;
             residence.beginMove(destination, destinationHome);
             probe = new StallProbe(customer, destination);
-            tasks.scheduleTask(
-                    ACCEPTANCE_TIMEOUT_NANOS,
-                    () -> setQueued(status == null || status.waitingFor().contains(Limits.MOVE_QUEUE_NAME)));
+            setQueued(true);
             sendRequest();
         }
 
@@ -334,13 +332,14 @@ final class PlacementDriver {
 
         private void setQueued(boolean isQueued) {
             if (probe != null) {
-                probe.isMoveQueued = isQueued;
+                probe.setMoveQueued(isQueued);
             }
         }
 
         private void stopProbe() {
             if (probe != null) {
                 probe.isChangeFinished = true;
+                probe.setMoveQueued(false);
             }
         }
 

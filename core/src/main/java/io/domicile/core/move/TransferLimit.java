@@ -5,8 +5,8 @@ package io.domicile.core.move;
  * whatever the cause. The limit then falls, so that moves wait instead of customers' requests.
  */
 final class TransferLimit {
-    /** Enough for about ten moves per second, so moves never stop. */
-    private static final int MIN_LIMIT = 4;
+    /** Enough for about twenty moves per second, so moves never stop. */
+    private static final int MIN_LIMIT = 8;
 
     private static final int TICKS_PER_SAMPLE = 20;
 

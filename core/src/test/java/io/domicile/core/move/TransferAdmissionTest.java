@@ -32,7 +32,7 @@ class TransferAdmissionTest {
     @Test
     void limitFallsWhileTicksAreLateAndRecoversAfterwards() {
         recordTicks(400, 20);
-        assertThat(limit.getLimit()).isEqualTo(4);
+        assertThat(limit.getLimit()).isEqualTo(8);
         recordTicks(600, 10);
         assertThat(limit.getLimit()).isEqualTo(64);
     }
