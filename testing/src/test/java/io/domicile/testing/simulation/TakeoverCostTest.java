@@ -10,6 +10,7 @@ import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,9 @@ class TakeoverCostTest {
     private static final int CREATION_BATCH_SIZE = 100;
     private static final int SETTLE_MILLIS = 5_000;
 
+    /** One takeover takes 10 to 16 syncs at either size, depending on the timers' phases, so the test compares sums. */
+    private static final int TAKEOVER_COUNT = 30;
+
     /** The limit of the write outage. */
     private static final int TAKEOVER_MILLIS = 1_500;
 
@@ -26,17 +30,22 @@ class TakeoverCostTest {
 
     @Test
     void hundredTimesAsManyHomesCostSameFramesAndSyncs() {
-        Cost small = measureTakeover(CREATION_BATCH_SIZE);
-        Cost large = measureTakeover(100 * CREATION_BATCH_SIZE);
+        List<Cost> small = measureTakeovers(CREATION_BATCH_SIZE);
+        List<Cost> large = measureTakeovers(100 * CREATION_BATCH_SIZE);
 
-        assertThat(small.syncCount()).isPositive();
-        assertThat(large.frameCount()).isCloseTo(small.frameCount(), withinPercentage(10));
-        assertThat(large.syncCount()).isCloseTo(small.syncCount(), withinPercentage(10));
+        assertThat(small).allMatch(cost -> cost.syncCount() > 0);
+        assertThat(sumCosts(large, Cost::frameCount))
+                .isCloseTo(sumCosts(small, Cost::frameCount), withinPercentage(10));
+        assertThat(sumCosts(large, Cost::syncCount)).isCloseTo(sumCosts(small, Cost::syncCount), withinPercentage(10));
         // Only the reports of the nodes to the catalog are applied meanwhile.
-        assertThat(large.appliedChangeCount()).isLessThan(20);
+        assertThat(large).allMatch(cost -> cost.appliedChangeCount() < 20);
     }
 
-    private static Cost measureTakeover(int homeCount) {
+    private static long sumCosts(List<Cost> costs, ToLongFunction<Cost> figure) {
+        return costs.stream().mapToLong(figure).sum();
+    }
+
+    private static List<Cost> measureTakeovers(int homeCount) {
         Environment environment = new Environment(1, Environment.TraceLevel.NONE, System.out);
         Digester digester = new Digester(new byte[32]);
         List<Customer> customers = IntStream.range(0, homeCount)
@@ -52,10 +61,13 @@ class TakeoverCostTest {
             cluster.nodes.forEach(SimulatedNode::start);
             environment.events.runForMillis(SETTLE_MILLIS);
             createCustomers(cluster, customers);
-            environment.events.runForMillis(SETTLE_MILLIS);
-            costs.add(loseFirstRegion(cluster));
+            while (costs.size() < TAKEOVER_COUNT) {
+                environment.events.runForMillis(SETTLE_MILLIS);
+                costs.add(loseFirstRegion(cluster));
+                cluster.listNodes(0).getFirst().release();
+            }
         });
-        return costs.getFirst();
+        return costs;
     }
 
     private static void createCustomers(Cluster cluster, List<Customer> customers) {
@@ -86,6 +98,7 @@ class TakeoverCostTest {
         long syncCount = sumCounter(survivors, "log_syncs");
         long appliedChangeCount = sumCounter(survivors, "entries_applied");
         cluster.traffic.start();
+        long frameCount = countFrames(cluster, survivors);
         nodes.getFirst().holdDown(true);
         cluster.environment.events.runForMillis(TAKEOVER_MILLIS);
 
@@ -95,11 +108,15 @@ class TakeoverCostTest {
                         .filter(GroupStatus::getLeading))
                 .hasSize((PARTITION_COUNT + 1) * Topology.REGION_COUNT);
         return new Cost(
-                cluster.traffic
-                        .countSentMessages(TrafficMeter.Kind.SHARD_FRAMES, survivors)
-                        .getSum(),
+                countFrames(cluster, survivors) - frameCount,
                 sumCounter(survivors, "log_syncs") - syncCount,
                 sumCounter(survivors, "entries_applied") - appliedChangeCount);
+    }
+
+    private static long countFrames(Cluster cluster, List<SimulatedNode> nodes) {
+        return cluster.traffic
+                .countSentMessages(TrafficMeter.Kind.SHARD_FRAMES, nodes)
+                .getSum();
     }
 
     private static long sumCounter(List<SimulatedNode> nodes, String name) {
