@@ -34,6 +34,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -76,6 +77,7 @@ public final class Main {
 
     /** Runs one command on the streams of {@code console}, and returns its exit code. */
     public static int runCommand(Console console, String... arguments) {
+        CompletableFuture<Void> preloading = Preloader.preloadLibraries(arguments);
         CommandLine commandLine = new CommandLine(new Main()).addMixin("console", console);
         selectCommands(createCommands(console), arguments).forEach(commandLine::addSubcommand);
         int exitCode = commandLine
@@ -86,11 +88,14 @@ public final class Main {
                 .setErr(new PrintWriter(console.getErrorOutput(), true, StandardCharsets.UTF_8))
                 .setExecutionStrategy(parseResult -> {
                     requireDecoded(parseResult.commandSpec().commandLine(), arguments);
+                    preloading.join();
                     return new CommandLine.RunLast().execute(parseResult);
                 })
                 .setParameterExceptionHandler((error, _) -> reportSyntaxError(console, error))
                 .setExecutionExceptionHandler((error, _, _) -> reportFailure(console, error))
                 .execute(arguments);
+        // An exit during the extraction of a native library would leave its temporary file.
+        preloading.join();
         if (exitCode == ExitCode.OK && console.getOutput().checkError()) {
             console.printError(Problems.create("io_error", "cannot write to standard output"));
             return ExitCode.SOFTWARE;
