@@ -12,6 +12,13 @@ import org.jspecify.annotations.Nullable;
  * same timeout, so one list in order of admission replaces a timer per call.
  */
 final class CallTable {
+    /**
+     * A partition may have at most this many calls per free slot. The calls of a slow node then cannot fill the table,
+     * and the other nodes' customers are still served.
+     */
+    private static final int MAX_PARTITION_CALLS_PER_FREE_SLOT = 4;
+
+    private final int[] partitionCallCounts;
     private final ClientSettings settings;
     private final RequestIds requestIds;
     private final Failure timeoutFailure;
@@ -20,7 +27,8 @@ final class CallTable {
     private int callCount;
     private long byteCount;
 
-    CallTable(ClientSettings settings, RequestIds requestIds) {
+    CallTable(ClientSettings settings, RequestIds requestIds, int partitionCount) {
+        partitionCallCounts = new int[partitionCount];
         this.requestIds = requestIds;
         this.settings = settings;
         timeoutFailure = Requests.createFailure(
@@ -32,16 +40,20 @@ final class CallTable {
         return callCount;
     }
 
-    /** Adds {@code call}, or rejects it as overloaded and returns false. */
+    /** Adds {@code call}, whose partition is set, or rejects it as overloaded and returns false. */
     boolean admitCall(Call call) {
         int size = call.getRequestBytes();
-        if (callCount >= settings.maxOutstandingRequests() || byteCount + size > settings.maxOutstandingBytes()) {
+        long freeSlotCount = settings.maxOutstandingRequests() - (long) callCount;
+        if (partitionCallCounts[call.partition] >= MAX_PARTITION_CALLS_PER_FREE_SLOT * freeSlotCount
+                || byteCount + size > settings.maxOutstandingBytes()) {
             call.reject(Requests.createFailure(
                     FailureCode.FAILURE_CODE_OVERLOADED,
-                    "the client already has " + callCount + " unfinished requests of " + byteCount + " bytes"));
+                    "the client already has " + callCount + " unfinished requests of " + byteCount + " bytes, "
+                            + partitionCallCounts[call.partition] + " of them in the partition of this one"));
             return false;
         }
         callCount++;
+        partitionCallCounts[call.partition]++;
         byteCount += size;
         call.older = newest;
         if (newest == null) {
@@ -58,6 +70,7 @@ final class CallTable {
         call.isDone = true;
         requestIds.releaseSlot(call);
         callCount--;
+        partitionCallCounts[call.partition]--;
         byteCount -= call.getRequestBytes();
         if (call.older == null) {
             oldest = call.newer;

@@ -77,7 +77,7 @@ public final class ClientCore {
         this.regionIndex = location.regionIndex();
         this.clock = clock;
         this.requestIds = new RequestIds(random);
-        this.calls = new CallTable(settings, requestIds);
+        this.calls = new CallTable(settings, requestIds, topology.getCatalogPartition() + 1);
         this.lastTickNanos = clock.getMonotonicNanos();
         this.cache = new CustomerCache(settings.maxCachedCustomers());
         this.router = new Router(sharedTopology, location, cache, random, network, calls, lastTickNanos);
@@ -203,12 +203,12 @@ public final class ClientCore {
     }
 
     private void startCall(Call call, long nowNanos, long wallMillis) {
+        call.partition = topology.getPartition(call.getDigest());
         Failure failure = isClosed ? CLOSED : validateCall(call);
         if (failure != null) {
             call.reject(failure);
         } else if (calls.admitCall(call)) {
             call.startNanos = nowNanos;
-            call.partition = topology.getPartition(call.getDigest());
             boolean accessesRecords =
                     call.command == Request.CommandCase.TRANSACTION || call.command == Request.CommandCase.SCAN;
             if (accessesRecords && call.partition != topology.getCatalogPartition()) {

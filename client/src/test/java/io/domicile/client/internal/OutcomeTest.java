@@ -19,6 +19,7 @@ import io.domicile.client.internal.ScriptedCluster.Attempt;
 import io.domicile.client.internal.ScriptedCluster.NodeState;
 import io.domicile.client.internal.ScriptedCluster.RecordedCall;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Response;
 import java.util.ArrayList;
@@ -127,6 +128,28 @@ class OutcomeTest {
         assertThat(third.getFailureCode()).isEqualTo(FAILURE_CODE_OVERLOADED);
         assertThat(admitted).allMatch(RecordedCall::hasSucceeded);
         assertThat(small.runCall(createRead(3)).hasSucceeded()).isTrue();
+    }
+
+    @Test
+    void stalledPartitionLeavesSlotsForOthers() {
+        Topology.Jurisdiction initialMap = new Topology.Jurisdiction(
+                "eu",
+                ScriptedCluster.createTopology(0, 3, 0, 1, 2)
+                        .jurisdictions()
+                        .get(0)
+                        .regions());
+        ScriptedCluster small = new ScriptedCluster(
+                new ClientSettings(4_500, 100, 1 << 20, 8), new Topology("bank", 2, 1, List.of(initialMap), List.of()));
+        small.answerRequests(attempt -> attempt.request().getDigestHigh() == 0 ? null : serve(attempt, 0));
+
+        List<RecordedCall> stalled = IntStream.range(0, 200)
+                .mapToObj(customer -> small.runCall(createRead(customer)))
+                .toList();
+
+        assertThat(small.core.getOutstandingCount()).isEqualTo(80);
+        assertThat(stalled.get(80).getFailureCode()).isEqualTo(FAILURE_CODE_OVERLOADED);
+        assertThat(small.runCall(createRead(1).setDigestHigh(Long.MIN_VALUE)).hasSucceeded())
+                .isTrue();
     }
 
     /** Checks the invariants against replicas that answer at random, go silent and drop connections. */
