@@ -7,10 +7,15 @@ import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.ScanQuery;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Writes one batch of an import, and creates its customer if that is missing. Thread-safe. */
 final class BatchWriter {
     private final Router router;
+
+    /** Locating a region merges the clients' maps, which costs more than a small batch. */
+    private final Map<String, String> jurisdictionsByRegion = new ConcurrentHashMap<>();
 
     BatchWriter(Router router) {
         this.router = router;
@@ -21,48 +26,41 @@ final class BatchWriter {
         String customerId = batch.target().customerId();
         String home = batch.target().home();
         if (home == null) {
-            router.routeClient(customerId, client -> writeOrCreate(client, batch, client.getRegion()));
+            router.routeClient(customerId, client -> createAndWrite(client, batch, client.getRegion()));
         } else {
             // No hint is followed: the line says in which jurisdiction its contents belong.
-            writeOrCreate(router.getClient(router.getJurisdictionOfRegion(home)), batch, home);
+            createAndWrite(
+                    router.getClient(jurisdictionsByRegion.computeIfAbsent(home, router::getJurisdictionOfRegion)),
+                    batch,
+                    home);
         }
     }
 
-    private static Batch writeOrCreate(DomicileClient client, Batch batch, String home) {
-        try {
-            writeToExisting(client, batch);
-        } catch (DomicileException e) {
-            // Any jurisdiction but the issuer says customer_not_found only of a customer that it erased.
-            if (e.getCode() != ErrorCode.CUSTOMER_NOT_FOUND
-                    || !client.getJurisdiction()
-                            .equals(Router.getIssuer(batch.target().customerId()))) {
-                throw e;
-            }
-            createCustomer(client.asBlocking(), batch.target().customerId(), home);
-            writeToExisting(client, batch);
+    /** Most imported customers are new, so it tries the creation first. */
+    private static Batch createAndWrite(DomicileClient client, Batch batch, String home) {
+        String customerId = batch.target().customerId();
+        boolean created = client.getJurisdiction().equals(Router.getIssuer(customerId))
+                && createCustomer(client.asBlocking(), customerId, home);
+        if (!batch.operations().isEmpty()) {
+            client.asBlocking().transact(customerId, batch.operations());
+        } else if (!created) {
+            // The cheapest request that fails unless the customer resides in the client's jurisdiction.
+            client.asBlocking()
+                    .scan(customerId, ScanQuery.ofPrefix("").withLimit(1).withKeysOnly(true));
         }
         return batch;
     }
 
-    private static void writeToExisting(DomicileClient client, Batch batch) {
-        String customerId = batch.target().customerId();
-        if (batch.operations().isEmpty()) {
-            // The cheapest request that fails unless the customer resides in the client's jurisdiction.
-            client.asBlocking()
-                    .scan(customerId, ScanQuery.ofPrefix("").withLimit(1).withKeysOnly(true));
-        } else {
-            client.asBlocking().transact(customerId, batch.operations());
-        }
-    }
-
-    private static void createCustomer(BlockingClient client, String customerId, String home) {
+    /** Returns false if the id is already in use. */
+    private static boolean createCustomer(BlockingClient client, String customerId, String home) {
         try {
             client.createCustomer(customerId, home);
+            return true;
         } catch (DomicileException e) {
-            // Another batch of the same customer may have been first.
             if (e.getCode() != ErrorCode.CUSTOMER_EXISTS) {
                 throw e;
             }
+            return false;
         }
     }
 }

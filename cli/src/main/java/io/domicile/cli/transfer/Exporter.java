@@ -133,7 +133,9 @@ final class Exporter {
         String customerId = new String(bytes, StandardCharsets.UTF_8);
         return router.route(customerId, client -> {
             ScanPage page = client.scan(customerId, FIRST_QUERY);
-            return encodePage(customerId, client.locate(customerId).home(), page);
+            String home = page.trace().homeRegion();
+            return encodePage(
+                    customerId, home != null ? home : client.locate(customerId).home(), page);
         });
     }
 

@@ -2,25 +2,14 @@ package io.domicile.cli.transfer;
 
 import io.domicile.cli.connection.ConnectionOptions;
 import io.domicile.cli.connection.Router;
-import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
-import io.domicile.cli.console.Problems;
-import io.domicile.cli.transfer.ImportWindow.Batch;
-import io.domicile.client.DomicileException;
 import io.domicile.protocol.Role;
-import io.domicile.server.json.ProblemJson;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -28,10 +17,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/**
- * The {@code import} command. It parses one window of lines while the previous one is written. A window starts only
- * after the previous one has finished, so the last line for a key wins.
- */
+/** The {@code import} command. */
 @Command(
         name = "import",
         description = "Write records from JSON Lines, and create missing customers.",
@@ -59,9 +45,6 @@ public final class ImportCommand implements Callable<Integer> {
     @Mixin
     private ConnectionOptions connection;
 
-    /** The first failure that says nothing against its lines, such as an outage. It ends the import. */
-    private final AtomicReference<@Nullable DomicileException> fatalError = new AtomicReference<>();
-
     public ImportCommand(Console console) {
         this.console = console;
     }
@@ -75,56 +58,10 @@ public final class ImportCommand implements Callable<Integer> {
             LineReader input = new LineReader(stream, ImportWindow.MAX_LINE_BYTES);
             TransferProgress progress = new TransferProgress(
                     console, "imported", checkpointFile, router.getTopology().clusterId(), input);
-            BatchWriter writer = new BatchWriter(router);
-            ImportWindow window = ImportWindow.read(input);
-            while (!window.isEmpty()) {
-                List<CompletableFuture<Optional<ProblemJson>>> outcomes = window.batches().stream()
-                        .map(batch -> CompletableFuture.supplyAsync(() -> writeBatch(writer, batch), executor))
-                        .toList();
-                ImportWindow nextWindow = ImportWindow.read(input);
-                finishWindow(window, outcomes, progress);
-                window = nextWindow;
-            }
+            new Importer(new BatchWriter(router), executor, progress).importLines(input);
             console.printResult(progress.getSummary(), progress::formatSummary);
             progress.requireNoRejection();
         }
         return ExitCode.OK;
-    }
-
-    private Optional<ProblemJson> writeBatch(BatchWriter writer, Batch batch) {
-        try {
-            if (fatalError.get() == null) {
-                writer.writeBatch(batch);
-            }
-            return Optional.empty();
-        } catch (DomicileException e) {
-            if (e.isRetryable()) {
-                fatalError.compareAndSet(null, e);
-            }
-            return Optional.of(Problems.create(e));
-        } catch (CommandException e) {
-            return Optional.of(Problems.create(e));
-        }
-    }
-
-    private void finishWindow(
-            ImportWindow window, List<CompletableFuture<Optional<ProblemJson>>> outcomes, TransferProgress progress) {
-        List<Rejection> rejections = new ArrayList<>(window.rejections());
-        long recordCount = 0;
-        for (int index = 0; index < outcomes.size(); index++) {
-            Batch batch = window.batches().get(index);
-            ProblemJson error = outcomes.get(index).join().orElse(null);
-            if (error == null) {
-                recordCount += batch.operations().size();
-            } else {
-                batch.lineNumbers().forEach(lineNumber -> rejections.add(new Rejection(lineNumber, error)));
-            }
-        }
-        DomicileException error = fatalError.get();
-        if (error != null) {
-            throw progress.createInterruption(error);
-        }
-        rejections.sort(Comparator.comparingLong(Rejection::lineNumber));
-        progress.finishLines(window.lineCount(), window.inputChecksum(), recordCount, rejections, 0);
     }
 }

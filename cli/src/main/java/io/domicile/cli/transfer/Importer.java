@@ -1,0 +1,126 @@
+package io.domicile.cli.transfer;
+
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.Problems;
+import io.domicile.cli.transfer.ImportWindow.Batch;
+import io.domicile.client.DomicileException;
+import io.domicile.server.json.ProblemJson;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes several windows of lines at a time. A customer's batches start only after its batches of the earlier windows
+ * have finished, so the last line for a key wins.
+ */
+final class Importer {
+    private static final int MAX_PENDING_WINDOWS = 3;
+
+    private final BatchWriter writer;
+    private final Executor executor;
+    private final TransferProgress progress;
+    private final Deque<PendingWindow> pendingWindows = new ArrayDeque<>();
+
+    /** The first failure that says nothing against its lines, such as an outage. It ends the import. */
+    private final AtomicReference<@Nullable DomicileException> fatalError = new AtomicReference<>();
+
+    /**
+     * A window whose batches are being written.
+     *
+     * @param errors by batch; empty after a success
+     * @param writesByCustomer each completes with the customer's last batch in the window
+     */
+    private record PendingWindow(
+            ImportWindow window,
+            List<CompletableFuture<Optional<ProblemJson>>> errors,
+            Map<String, CompletableFuture<?>> writesByCustomer) {}
+
+    Importer(BatchWriter writer, Executor executor, TransferProgress progress) {
+        this.writer = writer;
+        this.executor = executor;
+        this.progress = progress;
+    }
+
+    /** Imports the remaining lines of {@code input}. */
+    void importLines(LineReader input) throws IOException {
+        for (ImportWindow window = ImportWindow.read(input); !window.isEmpty(); window = ImportWindow.read(input)) {
+            pendingWindows.add(startWindow(window));
+            if (pendingWindows.size() == MAX_PENDING_WINDOWS) {
+                finishWindow(pendingWindows.remove());
+            }
+        }
+        while (!pendingWindows.isEmpty()) {
+            finishWindow(pendingWindows.remove());
+        }
+    }
+
+    private PendingWindow startWindow(ImportWindow window) {
+        PendingWindow pending = new PendingWindow(window, new ArrayList<>(), new HashMap<>());
+        for (Batch batch : window.batches()) {
+            String customerId = batch.target().customerId();
+            CompletableFuture<Optional<ProblemJson>> error =
+                    getEarlierWrites(customerId).thenApplyAsync(_ -> writeBatch(batch), executor);
+            pending.errors().add(error);
+            pending.writesByCustomer().merge(customerId, error, CompletableFuture::allOf);
+        }
+        return pending;
+    }
+
+    private CompletableFuture<?> getEarlierWrites(String customerId) {
+        for (PendingWindow earlier : pendingWindows.reversed()) {
+            CompletableFuture<?> writes = earlier.writesByCustomer().get(customerId);
+            if (writes != null) {
+                return writes;
+            }
+        }
+        return CompletableFuture.completedFuture(null);
+    }
+
+    private Optional<ProblemJson> writeBatch(Batch batch) {
+        try {
+            if (fatalError.get() == null) {
+                writer.writeBatch(batch);
+            }
+            return Optional.empty();
+        } catch (DomicileException e) {
+            if (e.isRetryable()) {
+                fatalError.compareAndSet(null, e);
+            }
+            return Optional.of(Problems.create(e));
+        } catch (CommandException e) {
+            return Optional.of(Problems.create(e));
+        }
+    }
+
+    private void finishWindow(PendingWindow pending) {
+        ImportWindow window = pending.window();
+        List<Rejection> rejections = new ArrayList<>(window.rejections());
+        long recordCount = 0;
+        for (int index = 0; index < window.batches().size(); index++) {
+            Batch batch = window.batches().get(index);
+            ProblemJson error = pending.errors().get(index).join().orElse(null);
+            if (error == null) {
+                recordCount += batch.operations().size();
+            } else {
+                batch.lineNumbers().forEach(lineNumber -> rejections.add(new Rejection(lineNumber, error)));
+            }
+        }
+        // A batch that was skipped after the failure looks like a success, so no checkpoint may follow.
+        DomicileException error = fatalError.get();
+        if (error != null) {
+            throw progress.createInterruption(error);
+        }
+        rejections.sort(Comparator.comparingLong(Rejection::lineNumber));
+        progress.finishLines(window.lineCount(), window.inputChecksum(), recordCount, rejections, 0);
+    }
+}
