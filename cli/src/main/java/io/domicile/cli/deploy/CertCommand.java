@@ -38,15 +38,7 @@ public final class CertCommand {
 
     private record Revocation(String jurisdiction, long mapVersion, List<Topology.User> revokedUsers) {}
 
-    static class AuthorityOptions {
-        @Option(
-                names = "--dir",
-                required = true,
-                paramLabel = "DIR",
-                defaultValue = "${env:DOMICILE_DIR}",
-                description = "The cluster directory. [DOMICILE_DIR]")
-        Path root;
-
+    static class AuthorityOptions extends DirectoryOption {
         @Option(
                 names = "--days",
                 paramLabel = "N",

@@ -6,6 +6,7 @@ import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Table;
 import io.domicile.cli.deploy.CredentialFiles;
+import io.domicile.cli.deploy.DirectoryOption;
 import io.domicile.protocol.Role;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,16 +24,6 @@ public final class LocalCommand {
     private final Console console;
 
     private record TargetResult(List<LocalStatus.Node> nodes) {}
-
-    static class DirectoryOption {
-        @Option(
-                names = "--dir",
-                required = true,
-                paramLabel = "DIR",
-                defaultValue = "${env:DOMICILE_DIR}",
-                description = "The cluster directory. [DOMICILE_DIR]")
-        Path root;
-    }
 
     static final class TargetOptions extends DirectoryOption {
         @Parameters(paramLabel = "TARGET", description = "A node, region or jurisdiction: eu-1-0, eu-1 or eu.")

@@ -3,6 +3,7 @@ package io.domicile.cli.operator;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Table;
 import io.domicile.cli.deploy.ClusterDirectory;
+import io.domicile.cli.deploy.DirectoryOption;
 import io.domicile.cli.deploy.NodeInstaller;
 import io.domicile.protocol.Topology;
 import java.nio.file.Path;
@@ -10,15 +11,7 @@ import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The options and the output of the commands that create node directories. A picocli mixin. */
-final class InstallOptions {
-    @Option(
-            names = "--dir",
-            required = true,
-            paramLabel = "DIR",
-            defaultValue = "${env:DOMICILE_DIR}",
-            description = "The cluster directory, with the authority's key. [DOMICILE_DIR]")
-    private Path root;
-
+final class InstallOptions extends DirectoryOption {
     @Option(
             names = "--memory-mib",
             paramLabel = "MIB",
