@@ -56,7 +56,6 @@
       <groupId>io.domicile</groupId>
       <artifactId>domicile-example-transfer</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.google.protobuf</groupId>

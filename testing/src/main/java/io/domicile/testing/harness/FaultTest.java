@@ -82,6 +82,10 @@ final class FaultTest {
                 new Workload(new Workload.Services(clients, allowedSets, moveChecker, new TaskGroup(log), log));
         workload.startCustomers(settings.customerCount(), random.split());
 
+        // Its own stream leaves the draws of the faults and of the other requests unchanged.
+        TransferWorkload transfers = new TransferWorkload(clients, log, new SplittableRandom(~settings.seed()));
+        transfers.startTransfers();
+
         Path backupDirectory = settings.directory().resolve("backups");
         List<NodeSupervisor> supervisors = clients.listJurisdictions().stream()
                 .map(jurisdiction -> new NodeSupervisor(
@@ -95,6 +99,7 @@ final class FaultTest {
 
         log.printEvent("all faults are healed; waiting for the moves to finish");
         Map<Integer, String> residences = workload.finishCustomers(RECOVERY_TIMEOUT);
+        transfers.finishTransfers(RECOVERY_TIMEOUT);
         for (NodeSupervisor supervisor : supervisors) {
             supervisor.waitForRecovery(RECOVERY_TIMEOUT);
         }

@@ -28,6 +28,8 @@ final class RunLog {
         /** {@code audit} sees stored customers, and has no finding. */
         AUDIT,
         RECEIPT,
+        /** The transfer example neither loses nor doubles money. */
+        TRANSFER,
         /** A move's attempt number rises, and its decision never changes. */
         MOVE_STATE,
         /** A write gets its answer within 5 s, or a retryable error. */

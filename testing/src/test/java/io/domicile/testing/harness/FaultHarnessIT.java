@@ -38,6 +38,8 @@ class FaultHarnessIT {
                         "http_calls_succeeded",
                         "audited_nodes",
                         "moves_done",
+                        "transfers_accepted",
+                        "transfer_moves_done",
                         "markers_received_domestically",
                         "markers_received_across_borders");
     }
