@@ -3,6 +3,8 @@ package io.domicile.testing.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,7 +31,6 @@ class AuditIT {
 
     @Test
     void findsPlantedCopiesAndNothingElse() throws IOException {
-        // The erasure checkpoints one shard, and with this many customers that shard has other residents.
         for (int index = 0; index < CUSTOMER_COUNT; index++) {
             String customerId = "eu:" + index;
             euAdmin.createCustomer(customerId);
@@ -43,15 +44,10 @@ class AuditIT {
         Path beforeMove = copyDataDirectory("eu-1");
         CLUSTER.startAllNodes();
         String digest = moveCustomer("eu:0");
+        writeUntilCheckpoint("eu:1");
         CLUSTER.runLocal("stop");
 
-        JsonNode clean = parseReport(CommandResult.runDomicile(
-                        "audit",
-                        "--dir",
-                        getNodeDirectory("eu-1").resolve("../..").toString(),
-                        "-o",
-                        "json")
-                .requireSuccess());
+        JsonNode clean = parseReport(CLUSTER.runCommand("audit", "-o", "json").requireSuccess());
         assertThat(clean.required("finding_count").asInt()).isZero();
         assertThat(clean.findValuesAsText("customer_count")).hasSize(9).anyMatch(count -> !count.equals("0"));
 
@@ -70,6 +66,25 @@ class AuditIT {
         Files.writeString(strayBytes.resolve("shard-0/store/backup"), "value");
         assertThat(listFindings("eu-2", strayBytes))
                 .containsExactlyInAnyOrder("unexpected_file -", "unattributed_bytes -", "unattributed_bytes -");
+    }
+
+    /** Records reach the store only with a checkpoint, which ends by deleting the first segment of the log. */
+    private void writeUntilCheckpoint(String customerId) throws IOException {
+        Path valueFile = Files.write(directory.resolve("value"), new byte[Limits.MAX_VALUE_BYTES]);
+        for (long bytes = 0; bytes < ShardSettings.DEFAULT.checkpointBytes(); bytes += Limits.MAX_VALUE_BYTES) {
+            euAdmin.putRecord(customerId, "document", "@" + valueFile);
+        }
+        for (String region : List.of("eu-1", "eu-2", "eu-3")) {
+            List<Path> shardDirectories;
+            try (Stream<Path> files = Files.list(getDataDirectory(region))) {
+                shardDirectories = files.filter(file -> Files.isDirectory(file.resolve("log")))
+                        .toList();
+            }
+            ClusterExtension.waitUntil(
+                    region + " has truncated a log",
+                    () -> shardDirectories.stream()
+                            .anyMatch(shard -> Files.notExists(shard.resolve("log/segment-0000000000000000"))));
+        }
     }
 
     /** Moves the customer to br, and returns its digest. */
@@ -118,7 +133,7 @@ class AuditIT {
 
     private static CommandResult runAudit(String region, Path dataDirectory) {
         String configFile = getNodeDirectory(region).resolve("node.json").toString();
-        return CommandResult.runDomicile(
+        return CommandResult.runInProcess(
                 "audit", "--config", configFile, "--data-dir", dataDirectory.toString(), "-o", "json");
     }
 

@@ -11,6 +11,7 @@ import io.domicile.client.DomicileClient;
 import io.domicile.testing.harness.Marker;
 import io.domicile.testing.harness.MarkerScanner;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,23 +20,50 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
-/** A cluster from {@code local start} that the tests of one class share. It is whole again before each test. */
-final class ClusterExtension implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback, AfterAllCallback {
+/**
+ * A cluster from {@code local start}, which is whole again before each test. The classes that
+ * {@link SharedClusterOrderer} lists share one, so their customer ids must differ. Any other class gets its own.
+ */
+final class ClusterExtension implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback {
     static final ObjectMapper MAPPER = new ObjectMapper();
 
     private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
-    private Path directory;
-    private int basePort;
+    private Installation installation;
     private JsonNode status;
-    private boolean hasFailedTest;
+
+    /** The files and processes of one cluster. JUnit closes it with the context that stores it. */
+    private static final class Installation implements AutoCloseable {
+        private final Path directory;
+        private final int basePort;
+        private boolean hasFailedTest;
+
+        Installation() {
+            try {
+                directory = Files.createTempDirectory("domicile-acceptance-");
+                basePort = LocalOptions.createOnFreePorts(1, true).basePort();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        @Override
+        public void close() {
+            CommandResult.runInProcess("local", "stop", "--dir", directory.toString())
+                    .requireSuccess();
+            if (hasFailedTest) {
+                System.err.println("The cluster's logs and data are in " + directory);
+            } else {
+                CommandFiles.deleteRecursively(directory);
+            }
+        }
+    }
 
     static void waitUntil(String description, BooleanSupplier condition) {
         assertThat(Polling.waitUntil(WAIT_TIMEOUT, POLL_INTERVAL, condition))
@@ -44,9 +72,11 @@ final class ClusterExtension implements BeforeAllCallback, BeforeEachCallback, A
     }
 
     @Override
-    public void beforeAll(ExtensionContext context) throws IOException {
-        directory = Files.createTempDirectory("domicile-acceptance-");
-        basePort = LocalOptions.createOnFreePorts(1, true).basePort();
+    public void beforeAll(ExtensionContext context) {
+        ExtensionContext owner =
+                SharedClusterOrderer.isSharingClass(context.getRequiredTestClass()) ? context.getRoot() : context;
+        installation = owner.getStore(ExtensionContext.Namespace.GLOBAL)
+                .getOrComputeIfAbsent(owner.getUniqueId(), _ -> new Installation(), Installation.class);
     }
 
     @Override
@@ -57,33 +87,30 @@ final class ClusterExtension implements BeforeAllCallback, BeforeEachCallback, A
 
     @Override
     public void afterEach(ExtensionContext context) {
-        hasFailedTest |= context.getExecutionException().isPresent();
-    }
-
-    @Override
-    public void afterAll(ExtensionContext context) {
-        runLocal("stop");
-        if (hasFailedTest) {
-            System.err.println("The cluster's logs and data are in " + directory);
-        } else {
-            CommandFiles.deleteRecursively(directory);
-        }
+        installation.hasFailedTest |= context.getExecutionException().isPresent();
     }
 
     /** Starts or resumes every node, and returns once all replicas are caught up. */
     void startAllNodes() {
-        runLocal("start", "--base-port", Integer.toString(basePort));
+        runLocal("start", "--base-port", Integer.toString(installation.basePort));
     }
 
     CommandResult runLocal(String... arguments) {
         List<String> command = new ArrayList<>(List.of("local"));
         command.addAll(List.of(arguments));
-        command.addAll(List.of("--dir", directory.toString(), "--output", "json"));
-        return CommandResult.runDomicile(command.toArray(String[]::new)).requireSuccess();
+        command.addAll(List.of("--output", "json"));
+        return runCommand(command.toArray(String[]::new)).requireSuccess();
+    }
+
+    /** Runs a command of the command line with the cluster's directory. */
+    CommandResult runCommand(String... arguments) {
+        List<String> command = new ArrayList<>(List.of(arguments));
+        command.addAll(List.of("--dir", getDirectory().toString()));
+        return CommandResult.runInProcess(command.toArray(String[]::new));
     }
 
     Path getDirectory() {
-        return directory;
+        return installation.directory;
     }
 
     JsonNode readStatus() throws IOException {

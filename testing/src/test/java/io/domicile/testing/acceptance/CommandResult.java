@@ -1,9 +1,16 @@
 package io.domicile.testing.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import io.domicile.cli.Main;
+import io.domicile.cli.console.Console;
+import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,9 +18,21 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What a finished process printed. */
+/** What a finished command printed. */
 record CommandResult(int exitCode, String stdout, String stderr) {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+    /** Runs the command line without the cost of a new JVM. Nodes that it starts are still separate processes. */
+    static CommandResult runInProcess(String... arguments) {
+        ByteArrayOutputStream stdout = new ByteArrayOutputStream();
+        ByteArrayOutputStream stderr = new ByteArrayOutputStream();
+        Console console = new Console(
+                InputStream.nullInputStream(),
+                new PrintStream(stdout, true, UTF_8),
+                new PrintStream(stderr, true, UTF_8));
+        int exitCode = assertTimeoutPreemptively(TIMEOUT, () -> Main.runCommand(console, arguments));
+        return new CommandResult(exitCode, stdout.toString(UTF_8), stderr.toString(UTF_8));
+    }
 
     static CommandResult runDomicile(String... arguments) {
         List<String> command = new ArrayList<>(List.of(System.getProperty("domicile.home") + "/bin/domicile"));

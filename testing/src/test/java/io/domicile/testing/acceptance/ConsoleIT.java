@@ -9,7 +9,6 @@ import io.domicile.cli.viewer.ConsoleViewer;
 import io.domicile.protocol.Role;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -32,8 +31,8 @@ class ConsoleIT {
 
     @BeforeEach
     void startViewer() throws IOException {
-        Path root = Path.of(CLUSTER.readStatus().required("directory").asText());
-        router = Router.connectDirectory(ClusterDirectory.open(root), null, Role.ADMIN, UnaryOperator.identity());
+        router = Router.connectDirectory(
+                ClusterDirectory.open(CLUSTER.getDirectory()), null, Role.ADMIN, UnaryOperator.identity());
         viewer = new ConsoleViewer(router, 0);
         nodeUrl = CLUSTER.getNodeField("eu-1", "http_url") + "/console/";
     }

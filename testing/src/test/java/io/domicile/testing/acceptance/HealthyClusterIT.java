@@ -195,7 +195,7 @@ class HealthyClusterIT {
     private static CommandResult verifyReceipt(Path receiptFile, String authorityRegion) {
         String caFile =
                 CLUSTER.getCredentialFile(authorityRegion, "admin", "ca").toString();
-        return CommandResult.runDomicile("receipt", "verify", receiptFile.toString(), "--ca", caFile);
+        return CommandResult.runInProcess("receipt", "verify", receiptFile.toString(), "--ca", caFile);
     }
 
     /** Opens an application's connection to eu-1, lets {@code writer} write, and expects the node to close it. */

@@ -64,6 +64,9 @@ class MembershipIT {
         runOperatorCommand("node", "drain", "eu-1-0", "--wait").requireSuccess();
         assertThat(readReplicaCount("eu-1-1")).isEqualTo(partitionCount);
         runOperatorCommand("node", "remove", "eu-1-0").requireSuccess();
+        // Until it learns of its removal, the node still answers with its disk.
+        ClusterExtension.waitUntil(
+                "eu-1-0 stops", () -> !readStatus().findValuesAsText("name").contains("eu-1-0"));
         assertThat(runOperatorCommand("disk", "list").requireSuccess().stdout())
                 .as("the disks that may hold data")
                 .contains("eu-1-1")
@@ -94,9 +97,8 @@ class MembershipIT {
 
     private static CommandResult runOperatorCommand(String... arguments) {
         List<String> command = new ArrayList<>(List.of(arguments));
-        command.addAll(List.of(
-                "--region", "eu-3", "--dir", readStatus().required("directory").asText()));
-        return CommandResult.runDomicile(command.toArray(String[]::new));
+        command.addAll(List.of("--region", "eu-3"));
+        return CLUSTER.runCommand(command.toArray(String[]::new));
     }
 
     private static JsonNode readStatus() {

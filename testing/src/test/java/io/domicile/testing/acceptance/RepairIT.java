@@ -59,11 +59,9 @@ class RepairIT {
         assertThat(CLUSTER.readStatus().findValuesAsText("pid")).doesNotContain(CLUSTER.getNodeField("us-2", "pid"));
     }
 
-    private static CommandResult runRecover(String... arguments) throws IOException {
+    private static CommandResult runRecover(String... arguments) {
         List<String> command = new ArrayList<>(List.of("region", "recover"));
         command.addAll(List.of(arguments));
-        command.addAll(
-                List.of("--dir", CLUSTER.readStatus().required("directory").asText()));
-        return CommandResult.runDomicile(command.toArray(String[]::new));
+        return CLUSTER.runCommand(command.toArray(String[]::new));
     }
 }

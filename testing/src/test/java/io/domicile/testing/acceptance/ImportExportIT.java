@@ -1,0 +1,95 @@
+package io.domicile.testing.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.testing.harness.Marker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs {@code import} and {@code export} against a cluster. */
+class ImportExportIT {
+    /** More than two of the import's windows. */
+    private static final int LINE_COUNT = 70_000;
+
+    private static final int KEY_COUNT = 100;
+
+    @RegisterExtension
+    private static final ClusterExtension CLUSTER = new ClusterExtension();
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void keepsLastValueOfEachKeyAndResumesAfterCheckpoint() throws IOException {
+        List<String> lines = new ArrayList<>();
+        for (int index = 0; index < LINE_COUNT; index++) {
+            lines.add(formatLine("us:import", "us-2", "%02d".formatted(index % KEY_COUNT), "value " + index));
+        }
+        Path file = Files.write(directory.resolve("input.jsonl"), lines);
+        String[] command = {"import", file.toString(), "--checkpoint", directory + "/checkpoint"};
+
+        CLUSTER.runCommand(command).requireSuccess();
+
+        String exported =
+                CLUSTER.runCommand("export", "us:import").requireSuccess().stdout();
+        assertThat(exported.replaceAll(",\"version\":\\d+", "").lines())
+                .containsExactlyElementsOf(lines.subList(LINE_COUNT - KEY_COUNT, LINE_COUNT));
+
+        Curl curl = new Curl(CLUSTER, "us-2", "app");
+        curl.putRecord("us:import", "00", "changed");
+        Files.writeString(file, formatLine("us:import", "us-2", "01", "appended"), StandardOpenOption.APPEND);
+        assertThat(CLUSTER.runCommand(command).requireSuccess().stderr()).contains("resuming after line " + LINE_COUNT);
+        assertThat(curl.getRecord("us:import", "00")).isEqualTo("changed");
+        assertThat(curl.getRecord("us:import", "01")).isEqualTo("appended");
+    }
+
+    @Test
+    void reportsBadLinesByNumberAndStoresNothingInTheWrongJurisdiction() throws IOException {
+        Curl admin = new Curl(CLUSTER, "us-1", "admin");
+        admin.createCustomer("us:moved");
+        admin.moveCustomer("us:moved", "br-1");
+        Marker refused = new Marker(2, Marker.Field.VALUE);
+        Path file = Files.write(
+                directory.resolve("input.jsonl"),
+                List.of(
+                        formatLine("us:moved", "us-1", "first", refused.getText()),
+                        "not JSON",
+                        formatLine("us:never-moved", "br-1", "first", refused.getText()),
+                        formatLine("us:moved", "br-1", "second", "accepted"),
+                        "{\"customer\": \"us:moved\", \"key\": \"third\", \"value\": \"followed\"}",
+                        "{\"customer\": \"us:empty\", \"home\": \"us-3\"}"));
+
+        CommandResult result = CLUSTER.runCommand("import", file.toString());
+
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.stderr())
+                .containsSubsequence(
+                        "wrong_jurisdiction: line 1",
+                        "invalid_argument: line 2",
+                        "wrong_jurisdiction: line 3",
+                        "3 of 6 lines were rejected")
+                .doesNotContain(refused.getText());
+        assertThat(CLUSTER.findMarkers("us")).doesNotContain(refused);
+        assertThat(CLUSTER.findMarkers("br")).doesNotContain(refused);
+        assertThat(CLUSTER.runCommand("export", "us:moved", "us:empty")
+                        .requireSuccess()
+                        .stdout()
+                        .lines())
+                .satisfiesExactly(
+                        line -> assertThat(line).contains("br-1", "accepted"),
+                        line -> assertThat(line).contains("br-1", "followed"),
+                        line -> assertThat(line).isEqualTo("{\"customer\":\"us:empty\",\"home\":\"us-3\"}"));
+    }
+
+    private static String formatLine(String customerId, String home, String key, String value) {
+        return "{\"customer\":\"%s\",\"home\":\"%s\",\"key\":\"%s\",\"value\":\"%s\"}"
+                .formatted(customerId, home, key, value);
+    }
+}
