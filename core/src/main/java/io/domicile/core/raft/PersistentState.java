@@ -1,7 +1,9 @@
 package io.domicile.core.raft;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
 import io.domicile.core.runtime.Durability;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.HardState;
@@ -11,6 +13,8 @@ import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.Trust;
 import io.domicile.storage.WriteAheadLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 
 /** The state of one group that survives a restart. Every change is appended to the write-ahead log. */
 public final class PersistentState {
@@ -18,6 +22,9 @@ public final class PersistentState {
 
     /** After a truncation, entries are replayed before the record that gives their base's term. */
     private static final long UNKNOWN_TERM = -1;
+
+    /** Two tags and two lengths. */
+    private static final int MAX_PREFIX_BYTES = 12;
 
     private final Durability durability;
     private final int partition;
@@ -177,12 +184,25 @@ public final class PersistentState {
         if (owner == null) {
             durability.append(record);
         } else {
-            LogRecord override = LogRecord.newBuilder()
-                    .setEntry(IndexedEntry.newBuilder().setEntry(entry.getEncoded()))
-                    .build();
             durability.append(
-                    record, new WriteAheadLog.Contents(owner, entry.getGeneration(), override.toByteString()));
+                    record,
+                    new WriteAheadLog.Contents(owner, entry.getGeneration(), encodeOverride(entry.getEncoded())));
         }
+    }
+
+    /** Encodes a {@link LogRecord} that has only {@code entry.entry}, without copying {@code encodedEntry}. */
+    private static ByteString encodeOverride(ByteString encodedEntry) {
+        byte[] prefix = new byte[MAX_PREFIX_BYTES];
+        CodedOutputStream output = CodedOutputStream.newInstance(prefix);
+        try {
+            output.writeTag(LogRecord.ENTRY_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+            output.writeUInt32NoTag(CodedOutputStream.computeBytesSize(IndexedEntry.ENTRY_FIELD_NUMBER, encodedEntry));
+            output.writeTag(IndexedEntry.ENTRY_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+            output.writeUInt32NoTag(encodedEntry.size());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return ByteString.copyFrom(prefix, 0, output.getTotalBytesWritten()).concat(encodedEntry);
     }
 
     private LogRecord.Builder createRecord() {

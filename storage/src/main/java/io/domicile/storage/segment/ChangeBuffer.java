@@ -55,19 +55,20 @@ final class ChangeBuffer {
                     mutations.isEmpty() ? 0 : mutations.getFirst().getValue().size());
         }
         for (StoredRecord mutation : mutations) {
-            EncodedRecord record = EncodedRecord.encode(mutation);
+            Page source = Page.encodeRecord(mutation);
+            EncodedRecord record = source.getRecord(0);
             while (customer.pending == null && !tryPutInPage(customer, record)) {
                 growPage(customer, Page.computeSizeBytes(record));
             }
             if (customer.pending != null) {
-                putRecord(customer.pending.memtable, record);
+                putRecord(customer.pending.memtable, source);
             }
         }
     }
 
     /** Adds mutations to an import. */
     void addMutations(Changes changes, List<StoredRecord> mutations) {
-        mutations.forEach(mutation -> putRecord(changes.memtable, EncodedRecord.encode(mutation)));
+        mutations.forEach(mutation -> putRecord(changes.memtable, Page.encodeRecord(mutation)));
     }
 
     /** Returns the customer's pending changes if they are in a pooled page. */
@@ -133,9 +134,9 @@ final class ChangeBuffer {
         return customer;
     }
 
-    private void putRecord(Memtable memtable, EncodedRecord record) {
+    private void putRecord(Memtable memtable, Page source) {
         dirtyBytes -= memtable.getMemoryBytes();
-        memtable.putRecord(record);
+        memtable.putRecord(source);
         dirtyBytes += memtable.getMemoryBytes();
     }
 

@@ -1,6 +1,7 @@
 package io.domicile.storage.segment;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.domicile.protocol.wire.StoredRecord;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -13,6 +14,9 @@ final class EncodedRecord {
     private static final int MAX_KEY_BYTES = 0xFFFF;
     /** Leaves room in an extent for its metadata. */
     private static final int MAX_VALUE_BYTES = 15 << 20;
+
+    /** A record of this size is in an array that never changes: neither a page of several records nor a cached extent. */
+    private static final int MIN_SHARED_BYTES = 16 << 10;
 
     private static final int FLAGS_OFFSET = 2;
     private static final int KEY_OFFSET = 3;
@@ -38,24 +42,29 @@ final class EncodedRecord {
         }
     }
 
-    static EncodedRecord encode(StoredRecord mutation) {
-        ByteString key = mutation.getKey();
-        if (mutation.getDeleted()) {
-            return encodeDeletion(key.toByteArray());
-        }
+    static int computeLengthBytes(StoredRecord mutation) {
+        int keyEnd = KEY_OFFSET + mutation.getKey().size();
+        return mutation.getDeleted()
+                ? keyEnd
+                : keyEnd
+                        + (mutation.getExpiresAtMillis() != 0 ? 2 : 1) * Long.BYTES
+                        + mutation.getValue().size();
+    }
+
+    /** Writes {@link #computeLengthBytes} bytes. */
+    static void encode(StoredRecord mutation, byte[] target, int targetOffset) {
+        ByteBuffer buffer = ByteBuffer.wrap(target).position(targetOffset);
         boolean expiring = mutation.getExpiresAtMillis() != 0;
-        ByteBuffer buffer = ByteBuffer.allocate(KEY_OFFSET
-                + key.size()
-                + (expiring ? 2 : 1) * Long.BYTES
-                + mutation.getValue().size());
-        buffer.putShort((short) key.size()).put((byte) (expiring ? EXPIRING : 0));
-        key.copyTo(buffer);
-        buffer.putLong(mutation.getVersion());
-        if (expiring) {
-            buffer.putLong(mutation.getExpiresAtMillis());
+        buffer.putShort((short) mutation.getKey().size())
+                .put((byte) (mutation.getDeleted() ? DELETED : expiring ? EXPIRING : 0));
+        mutation.getKey().copyTo(buffer);
+        if (!mutation.getDeleted()) {
+            buffer.putLong(mutation.getVersion());
+            if (expiring) {
+                buffer.putLong(mutation.getExpiresAtMillis());
+            }
+            mutation.getValue().copyTo(buffer);
         }
-        mutation.getValue().copyTo(buffer);
-        return new EncodedRecord(buffer.array(), 0, buffer.capacity());
     }
 
     static EncodedRecord encodeDeletion(byte[] key) {
@@ -64,15 +73,19 @@ final class EncodedRecord {
         return new EncodedRecord(buffer.array(), 0, buffer.capacity());
     }
 
-    /** Copies a record that is not a deletion, so that the result does not retain the block. */
+    /** Decodes a record that is not a deletion. Only a large value shares the array, which holds one customer. */
     StoredRecord decode() {
         int keyEnd = getKeyEnd();
         int valueOffset = keyEnd + (isExpiring() ? 2 : 1) * Long.BYTES;
+        int valueBytes = offset + lengthBytes - valueOffset;
         return StoredRecord.newBuilder()
                 .setKey(ByteString.copyFrom(bytes, offset + KEY_OFFSET, getKeyLength()))
                 .setVersion(Bytes.getLong(bytes, keyEnd))
                 .setExpiresAtMillis(isExpiring() ? Bytes.getLong(bytes, keyEnd + Long.BYTES) : 0)
-                .setValue(ByteString.copyFrom(bytes, valueOffset, offset + lengthBytes - valueOffset))
+                .setValue(
+                        lengthBytes >= MIN_SHARED_BYTES
+                                ? UnsafeByteOperations.unsafeWrap(bytes, valueOffset, valueBytes)
+                                : ByteString.copyFrom(bytes, valueOffset, valueBytes))
                 .build();
     }
 

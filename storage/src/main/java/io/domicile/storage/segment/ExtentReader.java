@@ -102,7 +102,7 @@ final class ExtentReader {
 
     private byte[] loadExtent(long address) {
         int lengthBytes = Address.getLength(address);
-        boolean loadsBlocks = lengthBytes <= settings.blockBytes();
+        boolean loadsBlocks = lengthBytes <= Math.min(settings.blockBytes(), settings.getPageBytes());
         byte[] bytes = source.readBytes(
                 address, 0, loadsBlocks ? lengthBytes : Math.min(lengthBytes, METADATA_PREFETCH_BYTES));
         if (!loadsBlocks) {

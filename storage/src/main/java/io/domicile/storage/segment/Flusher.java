@@ -39,8 +39,11 @@ final class Flusher {
             customer.flushing = changes;
             changes.header = customer.present ? Objects.requireNonNull(HeaderCache.findHeader(customer)) : null;
             batch.add(changes);
-            estimatedBytes += changes.memtable.getEncodedBytes()
-                    + Math.min(settings.extentBytes(), Runs.sumBytes(customer.extents));
+            estimatedBytes += Math.max(
+                    changes.memtable.getEncodedBytes(),
+                    Math.min(
+                            computeMaxInputBytes(changes),
+                            changes.memtable.getEncodedBytes() + Runs.sumBytes(customer.extents)));
         }
         return batch;
     }
@@ -63,6 +66,12 @@ final class Flusher {
             }
             buffer.releaseBytes(releasedBytes);
         };
+    }
+
+    /** A large change may absorb as much as its own size, which saves writing an overwritten value twice. */
+    private long computeMaxInputBytes(Changes changes) {
+        SegmentStoreSettings settings = storage.settings();
+        return settings.extentBytes() + 2 * Math.min(changes.memtable.getEncodedBytes(), settings.stepBytes());
     }
 
     private Runnable writeCustomer(Changes changes, ExtentReader reader) {
@@ -88,7 +97,7 @@ final class Flusher {
                     shadowedBytes,
                     merger.getLockedExtentCount(customer),
                     changes.memtable.getEncodedBytes(),
-                    settings.extentBytes());
+                    computeMaxInputBytes(changes));
             MergingCursor cursor = new MergingCursor(reader, MergingCursor.MIN_KEY, false);
             cursor.addMemtable(changes.memtable);
             cursor.addRuns(extents, firstIndex, extents.length);

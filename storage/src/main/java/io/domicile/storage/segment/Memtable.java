@@ -31,10 +31,12 @@ final class Memtable {
         }
     }
 
-    void putRecord(EncodedRecord record) {
+    /** Adds or replaces a record, given as a result of {@link Page#encodeRecord}. A large one is never copied. */
+    void putRecord(Page source) {
+        EncodedRecord record = source.getRecord(0);
         encodedBytes += record.getLengthBytes();
         if (pages.isEmpty()) {
-            insertRecords(0, List.of(record));
+            insertPage(0, source);
             return;
         }
         byte[] key = record.copyKey();
@@ -42,17 +44,17 @@ final class Memtable {
         int searchResult = pages.get(pageIndex).searchKey(key);
         if (searchResult >= 0) {
             encodedBytes -= pages.get(pageIndex).getRecord(searchResult).getLengthBytes();
-        } else if (isLarge(pageIndex)) {
-            // A large record is never copied for the sake of a neighbor.
+        } else if (isLarge(pages.get(pageIndex))) {
+            // The record goes before or after the large one, into the next page if that is small.
             pageIndex += searchResult == -1 ? 0 : 1;
             searchResult = -1;
-            if (pageIndex == pages.size() || isLarge(pageIndex)) {
-                insertRecords(pageIndex, List.of(record));
+            if (pageIndex == pages.size() || isLarge(pages.get(pageIndex))) {
+                insertPage(pageIndex, source);
                 return;
             }
         }
-        if (isLarge(pageIndex) || !pages.get(pageIndex).tryPutRecord(searchResult, record)) {
-            rebuildPage(pageIndex, searchResult, record);
+        if (isLarge(pages.get(pageIndex)) || !pages.get(pageIndex).tryPutRecord(searchResult, record)) {
+            rebuildPage(pageIndex, searchResult, source);
         }
     }
 
@@ -88,27 +90,36 @@ final class Memtable {
         return memoryBytes;
     }
 
-    private boolean isLarge(int pageIndex) {
-        return pages.get(pageIndex).getCapacityBytes() > maxPageBytes;
+    private boolean isLarge(Page page) {
+        return page.getCapacityBytes() > maxPageBytes;
     }
 
-    private void rebuildPage(int pageIndex, int searchResult, EncodedRecord record) {
+    private void rebuildPage(int pageIndex, int searchResult, Page source) {
         Page page = pages.remove(pageIndex);
         memoryBytes -= PAGE_OVERHEAD_BYTES + page.getCapacityBytes();
         List<EncodedRecord> records = new ArrayList<>(page.getRecordCount() + 1);
         for (int index = 0; index < page.getRecordCount(); index++) {
             records.add(page.getRecord(index));
         }
-        if (searchResult < 0) {
-            records.add(-searchResult - 1, record);
-        } else {
-            records.set(searchResult, record);
+        int recordIndex = searchResult < 0 ? -searchResult - 1 : searchResult;
+        if (searchResult >= 0) {
+            records.remove(recordIndex);
         }
-        insertRecords(pageIndex, records);
+        if (isLarge(source)) {
+            insertRecords(pageIndex, records.subList(recordIndex, records.size()));
+            insertPage(pageIndex, source);
+            insertRecords(pageIndex, records.subList(0, recordIndex));
+        } else {
+            records.add(recordIndex, source.getRecord(0));
+            insertRecords(pageIndex, records);
+        }
     }
 
     /** Inserts sorted records as pages that have room for more, halving the list until each part fits. */
     private void insertRecords(int pageIndex, List<EncodedRecord> records) {
+        if (records.isEmpty()) {
+            return;
+        }
         int liveBytes = Page.HEADER_BYTES;
         for (EncodedRecord record : records) {
             liveBytes += Page.computeSizeBytes(record);

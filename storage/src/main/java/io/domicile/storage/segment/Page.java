@@ -1,5 +1,7 @@
 package io.domicile.storage.segment;
 
+import io.domicile.protocol.wire.StoredRecord;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,18 @@ final class Page {
 
     Page(int capacityBytes) {
         this(new byte[capacityBytes], 0, capacityBytes);
+    }
+
+    /** Returns a full page with one record. */
+    static Page encodeRecord(StoredRecord mutation) {
+        int lengthBytes = EncodedRecord.computeLengthBytes(mutation);
+        Page page = new Page(HEADER_BYTES + lengthBytes + SLOT_BYTES);
+        EncodedRecord.encode(mutation, page.bytes, HEADER_BYTES);
+        ByteBuffer.wrap(page.bytes)
+                .putInt(1)
+                .putInt(lengthBytes)
+                .putInt(page.getSlotOffset(0) + Integer.BYTES, lengthBytes);
+        return page;
     }
 
     /** Returns the space that {@code record} takes in a page. */

@@ -27,7 +27,7 @@ class MemtableTest {
             expected.put(
                     key,
                     TestRecords.createRecord(key, Integer.toString(step % 10).repeat(valueBytes)));
-            memtable.putRecord(EncodedRecord.encode(expected.get(key)));
+            memtable.putRecord(Page.encodeRecord(expected.get(key)));
 
             String probeKey = Integer.toString(random.nextInt(300));
             byte[] probeBytes = ByteString.copyFromUtf8(probeKey).toByteArray();
@@ -40,7 +40,7 @@ class MemtableTest {
                             expected.headMap(probeKey, false).descendingMap().values()));
         }
         long encodedBytes = expected.values().stream()
-                .mapToLong(record -> EncodedRecord.encode(record).getLengthBytes())
+                .mapToLong(EncodedRecord::computeLengthBytes)
                 .sum();
         assertThat(memtable.getEncodedBytes()).isEqualTo(encodedBytes);
         assertThat(memtable.getMemoryBytes()).isBetween(encodedBytes, 4 * encodedBytes);
