@@ -26,21 +26,27 @@ final class LogMaintenance {
     }
 
     /**
-     * Erases everything before {@code startOffset}. The manifest changes first, so recovery finishes the erasure after a
+     * Makes the log start at {@code startOffset}, and erases the part of the removed range from {@code fromOffset} to {@code toOffset}. The manifest changes first, so recovery finishes the erasure after a
      * crash and never mistakes it for corruption.
      *
      * @param recycleLimitOffset emptied segments are appended to the log while it ends before this offset
      */
-    Manifest truncateLog(Manifest manifest, long startOffset, long startPosition, long recycleLimitOffset) {
+    Manifest truncateLog(
+            Manifest manifest,
+            long startOffset,
+            long startPosition,
+            long fromOffset,
+            long toOffset,
+            long recycleLimitOffset) {
         Manifest truncatedManifest = new Manifest(startOffset, startPosition, manifest.endOffset(), false);
         if (!truncatedManifest.equals(manifest)) {
             manifestFiles.writeManifest(truncatedManifest);
         }
-        files.eraseRange(manifest.startOffset(), startOffset);
+        files.eraseRange(fromOffset, toOffset);
 
         long endOffset = manifest.endOffset();
-        for (long offset = settings.getSegmentStart(manifest.startOffset());
-                offset < settings.getSegmentStart(startOffset);
+        for (long offset = settings.getSegmentStart(fromOffset);
+                offset < settings.getSegmentStart(toOffset);
                 offset += settings.segmentBytes()) {
             if (endOffset < recycleLimitOffset) {
                 files.recycleSegment(offset, endOffset);

@@ -12,7 +12,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +46,14 @@ public final class SegmentedLog implements WriteAheadLog {
     private final NavigableMap<Long, Long> rollOffsetsByPosition = new TreeMap<>();
     private final Deque<ContentsIndex> contentsIndexes = new ArrayDeque<>();
 
+    /** Frame boundaries, about one per segment, at which the steps of a truncation end. */
+    private final NavigableSet<Long> stepOffsets = new TreeSet<>();
+
     private Manifest manifest;
+
+    /** Everything before it is zero. It is below the manifest's start while a truncation has steps left. */
+    private long erasedOffset;
+
     private long durableOffset;
     private long durablePosition;
     private long pendingBytes;
@@ -72,6 +82,7 @@ public final class SegmentedLog implements WriteAheadLog {
         this.pendingFrames = new PendingFrames(settings, recovered.nextOffset(), recovered.nextPosition());
         this.manifest = recovered.manifest();
         this.durableOffset = recovered.nextOffset();
+        this.erasedOffset = manifest.startOffset();
         this.durablePosition = recovered.nextPosition() - 1;
     }
 
@@ -165,6 +176,9 @@ public final class SegmentedLog implements WriteAheadLog {
             commitInProgress = false;
             durableOffset = frames.getLast().endOffset();
             durablePosition = frames.getLast().getLastPosition();
+            if (settings.getSegmentStart(durableOffset) > startOffset) {
+                stepOffsets.add(durableOffset);
+            }
             frames.forEach(frame -> pendingBytes -= frame.getRecordBytes());
         });
     }
@@ -172,10 +186,14 @@ public final class SegmentedLog implements WriteAheadLog {
     private void startMaintenance() {
         // A full disk does not count as a blocked commit here: only a truncation can free space then.
         boolean commitBlocked = getSpareBytes() < 0 && !allocationFailed;
-        if (truncation != null && durablePosition >= truncation.awaitedPosition && !commitBlocked) {
-            startTruncation(truncation);
-        } else if (erasure != null && durablePosition >= erasure.awaitedPosition && !commitBlocked) {
+        // Each step of a truncation recycles a segment, so once it has begun it also serves a blocked commit.
+        boolean truncationBegun = erasedOffset < manifest.startOffset();
+        if (erasure != null && durablePosition >= erasure.awaitedPosition) {
             startErasure(erasure);
+        } else if (truncation != null
+                && durablePosition >= truncation.awaitedPosition
+                && (truncationBegun || !commitBlocked)) {
+            startTruncationStep(truncation);
         } else if (getSpareBytes() < settings.reserveBytes() + settings.headroomBytes()) {
             if (flushesUntilAllocation == 0) {
                 startAllocation();
@@ -197,28 +215,40 @@ public final class SegmentedLog implements WriteAheadLog {
         });
     }
 
-    private void startTruncation(Truncation request) {
+    private void startTruncationStep(Truncation request) {
+        long fromOffset = erasedOffset;
+        long toOffset = Math.min(
+                request.startOffset, Objects.requireNonNullElse(stepOffsets.higher(fromOffset), Long.MAX_VALUE));
         Manifest oldManifest = manifest;
         long recycleLimitOffset = pendingFrames.getEndOffset() + settings.maxSpareBytes();
         maintenanceInProgress = true;
         maintenanceQueue.submit(
                 () -> maintenance.truncateLog(
-                        oldManifest, request.startOffset, request.startPosition, recycleLimitOffset),
+                        oldManifest,
+                        request.startOffset,
+                        request.startPosition,
+                        fromOffset,
+                        toOffset,
+                        recycleLimitOffset),
                 newManifest -> {
                     maintenanceInProgress = false;
                     manifest = newManifest;
-                    truncation = null;
+                    erasedOffset = toOffset;
+                    stepOffsets.headSet(toOffset).clear();
                     while (!contentsIndexes.isEmpty()
-                            && contentsIndexes.getFirst().getEndOffset() <= request.startOffset) {
+                            && contentsIndexes.getFirst().getEndOffset() <= toOffset) {
                         contentsIndexes.removeFirst();
                     }
-                    request.onErased.run();
+                    if (toOffset == request.startOffset) {
+                        truncation = null;
+                        request.onErased.run();
+                    }
                 });
     }
 
     private void startErasure(Erasure request) {
         List<ContentsIndex> indexes = request.generations.isEmpty() ? List.of() : List.copyOf(contentsIndexes);
-        long startOffset = manifest.startOffset();
+        long startOffset = erasedOffset;
         maintenanceInProgress = true;
         maintenanceQueue.execute(() -> eraser.eraseContents(indexes, request.generations, startOffset), () -> {
             maintenanceInProgress = false;

@@ -43,6 +43,7 @@ final class SegmentStoreBenchmark {
     private RecordStore store;
     private long sequence = 1L << 32;
     private boolean checkpointInProgress;
+    private boolean purgeInProgress;
 
     private SegmentStoreBenchmark(Path directory, int customerCount, int recordCount) {
         this.host = new BenchmarkHost(directory);
@@ -93,10 +94,7 @@ final class SegmentStoreBenchmark {
             }
             customerImport.add(records);
             host.runUntil(() -> {
-                if (!checkpointInProgress && store.getDirtyBytes() > CHECKPOINT_BYTES) {
-                    checkpointInProgress = true;
-                    store.checkpoint(() -> checkpointInProgress = false);
-                }
+                startCheckpointIfDue();
                 return store.getDirtyBytes() < 2 * CHECKPOINT_BYTES;
             });
         }
@@ -113,7 +111,8 @@ final class SegmentStoreBenchmark {
             long dueNanos = loadStartNanos + operation * 1_000_000_000L / OPERATIONS_PER_SECOND;
             host.runUntil(() -> System.nanoTime() >= dueNanos);
             runOperation();
-            if (operation % OPERATIONS_PER_SECOND == 0 && !checkpointInProgress) {
+            startCheckpointIfDue();
+            if (operation % OPERATIONS_PER_SECOND == 0 && !purgeInProgress) {
                 startPurge();
             }
         }
@@ -175,10 +174,10 @@ final class SegmentStoreBenchmark {
             importCustomer(customer);
         }
         long purgeStartNanos = System.nanoTime();
-        checkpointInProgress = true;
+        purgeInProgress = true;
         store.purge(() -> {
             host.recordDuration("purge", purgeStartNanos);
-            checkpointInProgress = false;
+            purgeInProgress = false;
         });
     }
 
@@ -232,8 +231,15 @@ final class SegmentStoreBenchmark {
         }
     }
 
+    private void startCheckpointIfDue() {
+        if (!checkpointInProgress && store.getDirtyBytes() > CHECKPOINT_BYTES) {
+            checkpointInProgress = true;
+            store.checkpoint(() -> checkpointInProgress = false);
+        }
+    }
+
     private void awaitCheckpoint() {
-        host.runUntil(() -> !checkpointInProgress);
+        host.runUntil(() -> !checkpointInProgress && !purgeInProgress);
         host.awaitCallback(store::checkpoint);
     }
 

@@ -27,6 +27,8 @@ class ContentsEraserTest {
 
     private static final Map<Digest, Integer> GENERATIONS = Map.of(OWNERS.get(0), 2, OWNERS.get(1), 1);
 
+    private static final byte[] SUPERSEDED_MARKER = "~~~~~~".getBytes(UTF_8);
+
     private record Written(ByteString record, Contents contents) {
         boolean isSuperseded() {
             return contents.generation() < GENERATIONS.getOrDefault(contents.owner(), 0);
@@ -55,7 +57,7 @@ class ContentsEraserTest {
         assertThat(scenario.replayAfterCrash())
                 .isEqualTo(
                         scenario.written.stream().map(Written::getErasedRecord).toList());
-        assertThat(scenario.device.containsBytes("~~~~~~".getBytes(UTF_8))).isFalse();
+        assertThat(scenario.device.containsBytes(SUPERSEDED_MARKER)).isFalse();
         assertThat(scenario.countUnattributedBytes()).isZero();
     }
 
@@ -90,6 +92,28 @@ class ContentsEraserTest {
             tornCount += scenario.countUnattributedBytes() > 0 ? 1 : 0;
         }
         return tornCount;
+    }
+
+    @Test
+    void erasureOvertakesTruncationAndCoversWhatThatHasNotOverwrittenYet() {
+        Scenario scenario = new Scenario(1);
+        scenario.appendRecords();
+        scenario.flushUntilIdle();
+        AtomicBoolean truncated = new AtomicBoolean();
+        scenario.log.truncate(scenario.log.roll(), () -> truncated.set(true));
+        scenario.log.flush();
+        scenario.scheduler.runUntilIdle();
+        assertThat(scenario.countUnattributedBytes()).as("after the first step").isZero();
+        assertThat(scenario.device.containsBytes(SUPERSEDED_MARKER)).isTrue();
+
+        AtomicBoolean erased = new AtomicBoolean();
+        scenario.log.eraseContents(GENERATIONS, () -> erased.set(true));
+        scenario.log.flush();
+        scenario.scheduler.runUntilIdle();
+
+        assertThat(erased).isTrue();
+        assertThat(truncated).isFalse();
+        assertThat(scenario.device.containsBytes(SUPERSEDED_MARKER)).isFalse();
     }
 
     @Test
@@ -172,7 +196,7 @@ class ContentsEraserTest {
 
         @Override
         public void visitRecord(ByteString record, boolean isLive) {
-            assertThat(isLive).isTrue();
+            assertThat(record.toStringUtf8()).startsWith("record-");
         }
 
         @Override
