@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Gatherers;
 
 /** Tries reads on the shard's thread, and brings the ranges that they miss into the page cache on other threads. */
 final class Loader implements AutoCloseable {
@@ -16,6 +17,9 @@ final class Loader implements AutoCloseable {
     private static final int QUEUE_COUNT = 8;
 
     private static final int MAX_PENDING_RANGES = 2048;
+
+    /** Waking a thread costs about as much CPU time as a read, so one thread reads a few ranges in turn. */
+    private static final int RANGES_PER_BATCH = 4;
 
     /** A device reads this much in about the time of one page. */
     private static final int SMALL_BYTES = 32 << 10;
@@ -80,17 +84,23 @@ final class Loader implements AutoCloseable {
     }
 
     private void submitRanges(Runnable onLoaded) {
-        int[] remainingCount = {missedRanges.size()};
-        for (Range range : missedRanges) {
+        List<List<Range>> batches = missedRanges.stream()
+                .gather(Gatherers.windowFixed(RANGES_PER_BATCH))
+                .toList();
+        int[] remainingCount = {batches.size()};
+        for (List<Range> batch : batches) {
             int queueIndex = findShortestQueue();
-            pendingCounts[queueIndex]++;
+            pendingCounts[queueIndex] += batch.size();
             queues.get(queueIndex)
-                    .execute(() -> files.loadRange(range.address, range.offset, range.lengthBytes), () -> {
-                        pendingCounts[queueIndex]--;
-                        if (--remainingCount[0] == 0) {
-                            onLoaded.run();
-                        }
-                    });
+                    .execute(
+                            () -> batch.forEach(
+                                    range -> files.loadRange(range.address, range.offset, range.lengthBytes)),
+                            () -> {
+                                pendingCounts[queueIndex] -= batch.size();
+                                if (--remainingCount[0] == 0) {
+                                    onLoaded.run();
+                                }
+                            });
         }
     }
 
