@@ -50,6 +50,15 @@ spreads the removal of nodes, durably and without the authority, so it now also 
 region and common name, not by serial number, because a renewed certificate has a new serial number and the same key. The
 price is that a name cannot be reused, and that a misspelled one is accepted.
 
+## Tests that changed
+
+- `AuditIT` relied on the checkpoint that an erasure used to force. It now writes until one happens.
+- `MembershipIT` listed the disks before the removed node had learned of its removal, once commands no longer took a JVM's
+  start. It now waits for the node to stop.
+- `PhysicalErasureIT` once missed the value of the customer who stays, although it found the key of the same log entry. The
+  likely cause is a sector header inside the marker, since that record no longer reaches the store; the files were not
+  inspected. The scanner now removes those headers, which also makes the searches for leaks stricter.
+
 ## Other checks by hand
 
 | Check | Result |

@@ -1,5 +1,6 @@
 package io.domicile.testing.harness;
 
+import io.domicile.storage.wal.SectorHeaders;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -18,6 +20,7 @@ import java.util.function.Consumer;
 /** Finds the markers in one byte stream, including those that span two chunks. */
 public final class MarkerScanner {
     static final int BUFFER_BYTES = 64 << 10;
+    private static final byte[] ZEROS = new byte[BUFFER_BYTES];
 
     private String tail = "";
 
@@ -28,12 +31,9 @@ public final class MarkerScanner {
         Files.walkFileTree(directory, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
-                MarkerScanner scanner = new MarkerScanner();
                 Set<Marker> markers = new HashSet<>();
-                try (InputStream input = Files.newInputStream(file)) {
-                    for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
-                        scanner.scanChunk(buffer, length, markers::add);
-                    }
+                try {
+                    new MarkerScanner().scanFile(file, buffer, markers::add);
                 } catch (NoSuchFileException deleted) {
                     return FileVisitResult.CONTINUE;
                 }
@@ -51,6 +51,27 @@ public final class MarkerScanner {
             }
         });
         return markersByFile;
+    }
+
+    /** Scans a log segment without its sector headers, which would hide the markers that they cut. */
+    private void scanFile(Path file, byte[] buffer, Consumer<Marker> consumer) throws IOException {
+        long logOffset = SectorHeaders.parseSegmentOffset(String.valueOf(file.getFileName()));
+        boolean isLogSegment = logOffset != SectorHeaders.NOT_A_SEGMENT;
+        try (InputStream input = Files.newInputStream(file)) {
+            int length;
+            while ((length = input.readNBytes(buffer, 0, buffer.length)) > 0) {
+                // Most of a preallocated file or an image is zeros.
+                if (Arrays.equals(buffer, 0, length, ZEROS, 0, length)) {
+                    tail = "";
+                } else {
+                    scanChunk(
+                            buffer,
+                            isLogSegment ? SectorHeaders.removeHeaders(buffer, 0, length, logOffset) : length,
+                            consumer);
+                }
+                logOffset += length;
+            }
+        }
     }
 
     /** Reports each marker that ends in the first {@code length} bytes of {@code chunk}. */

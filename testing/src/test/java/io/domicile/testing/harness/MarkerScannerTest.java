@@ -3,7 +3,9 @@ package io.domicile.testing.harness;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.storage.wal.LogSettings;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,6 +42,21 @@ class MarkerScannerTest {
         List<Marker> markers = new ArrayList<>();
         new MarkerScanner().scanChunk(stream, stream.length, markers::add);
         assertThat(markers).containsExactly(FIRST);
+    }
+
+    @Test
+    void findsMarkerThatLogSectorHeaderCuts(@TempDir Path directory) throws IOException {
+        int sectorBytes = LogSettings.DEFAULT.sectorBytes();
+        byte[] marker = FIRST.getText().getBytes(US_ASCII);
+        ByteBuffer log = ByteBuffer.allocate(2 * sectorBytes);
+        log.put(sectorBytes - 1, marker, 0, 1).position(sectorBytes + Integer.BYTES);
+        log.putInt(1).put(marker, 1, marker.length - 1);
+        CRC32C checksum = new CRC32C();
+        checksum.update(log.array(), sectorBytes + Integer.BYTES, sectorBytes - Integer.BYTES);
+        log.putInt(sectorBytes, (int) checksum.getValue() ^ sectorBytes);
+        Path file = Files.write(directory.resolve("segment-0000000000000000"), log.array());
+
+        assertThat(MarkerScanner.scanDirectory(directory)).isEqualTo(Map.of(file, Set.of(FIRST)));
     }
 
     @Test
