@@ -21,10 +21,10 @@ import java.util.stream.IntStream;
 
 /** One run of a workload, from loading the customers to the report. Closing it closes its clients. */
 public final class BenchRun implements AutoCloseable {
-    /** A worker needs up to 12 µs per request. One that is more than half busy falls behind after each stall. */
-    private static final int RATE_PER_WORKER = 35_000;
+    /** A worker needs about 12 µs per request, and at times thrice that. It must not fall behind even then. */
+    private static final int RATE_PER_WORKER = 20_000;
 
-    private static final int WORKERS_PER_IO_THREAD = 8;
+    private static final int WORKERS_PER_IO_THREAD = 12;
 
     /** It spares the workers a wake-up of an I/O thread per request. The wait counts toward the latency. */
     private static final Duration OPEN_LOOP_POLL_INTERVAL = Duration.ofNanos(300_000);
