@@ -13,7 +13,7 @@ final class TransferLimit {
     /** The shard is overloaded if more than a quarter of a sample's ticks are late. One long pause does not count. */
     private static final int MAX_LATE_TICKS = TICKS_PER_SAMPLE / 4;
 
-    private static final long LATE_TICK_GAP_MILLIS = 15;
+    private static final long LATE_TICK_GAP_MILLIS = 30;
 
     private final int maxLimit;
     private int limit;

@@ -31,7 +31,7 @@ class TransferAdmissionTest {
 
     @Test
     void limitFallsWhileTicksAreLateAndRecoversAfterwards() {
-        recordTicks(400, 20);
+        recordTicks(400, 40);
         assertThat(limit.getLimit()).isEqualTo(8);
         recordTicks(600, 10);
         assertThat(limit.getLimit()).isEqualTo(64);
