@@ -26,6 +26,9 @@ public final class BenchRun implements AutoCloseable {
 
     private static final int WORKERS_PER_IO_THREAD = 12;
 
+    /** With more generators, each serves fewer regions, whose clients then need up to this many times the threads. */
+    private static final int MAX_IO_THREAD_FACTOR = 4;
+
     /** It spares the workers a wake-up of an I/O thread per request. The wait counts toward the latency. */
     private static final Duration OPEN_LOOP_POLL_INTERVAL = Duration.ofNanos(300_000);
 
@@ -93,7 +96,7 @@ public final class BenchRun implements AutoCloseable {
         clients.openClients(
                 cluster,
                 workload.clientsPerRegion(),
-                Math.ceilDiv(workerCount, WORKERS_PER_IO_THREAD),
+                Math.ceilDiv(workerCount * Math.min(share.count(), MAX_IO_THREAD_FACTOR), WORKERS_PER_IO_THREAD),
                 workload.concurrency() > 0 ? Duration.ZERO : OPEN_LOOP_POLL_INTERVAL);
         GeneratorGroup group = new GeneratorGroup(clients.getAppClient(0), share, progress);
         group.joinRun(workload);
