@@ -92,7 +92,7 @@ final class CopySender {
             }
             return;
         }
-        if (!recordLoad.isReady(customers.getStore(), () -> tryReads(request), () -> {})) {
+        if (!recordLoad.isReady(context, () -> tryReads(request), () -> {})) {
             deferredRequest = request;
             return;
         }

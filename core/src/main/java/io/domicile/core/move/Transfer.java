@@ -127,7 +127,7 @@ final class Transfer {
         }
         long delayMillis = POLL_MILLIS;
         while (hasNextChunk(frozen, nowMillis) && hasRoom(maxWindowBytes)) {
-            if (!export.isChunkLoaded(context.getSettings().chunkBytes())) {
+            if (!export.isChunkLoaded(context, context.getSettings().chunkBytes())) {
                 delayMillis = LOAD_POLL_MILLIS;
                 break;
             }

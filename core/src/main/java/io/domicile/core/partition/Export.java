@@ -1,6 +1,7 @@
 package io.domicile.core.partition;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
@@ -51,8 +52,8 @@ public final class Export {
     }
 
     /** Returns whether the next chunk of the scan is in memory. If not, it starts to load it, and the caller polls. */
-    public boolean isChunkLoaded(long chunkBytes) {
-        return scanned || recordLoad.isReady(customers.getStore(), () -> tryChunk(chunkBytes), () -> {});
+    public boolean isChunkLoaded(ShardContext context, long chunkBytes) {
+        return scanned || recordLoad.isReady(context, () -> tryChunk(chunkBytes), () -> {});
     }
 
     /** Reads the next chunk of the scan as a trial, without advancing. */

@@ -1,5 +1,6 @@
 package io.domicile.core.partition;
 
+import io.domicile.core.runtime.ShardContext;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.RecordStore.LoadStatus;
 
@@ -8,7 +9,14 @@ public final class RecordLoad {
     /** A task whose data keeps leaving memory finally reads it on the shard's thread, so that it ends. */
     private static final int MAX_ROUND_COUNT = 32;
 
+    /** On a slow disk it does so sooner, before its request or its copy times out and starts again from round one. */
+    private static final long MAX_WAIT_MILLIS = 250;
+
+    /** Ordinary reads need fewer rounds, so a queue at the disk does not move them to the shard's thread. */
+    private static final int MIN_ROUND_COUNT = 4;
+
     private int roundCount;
+    private long startMillis;
     private boolean loading;
 
     /**
@@ -17,18 +25,26 @@ public final class RecordLoad {
      *
      * @param reads see {@link RecordStore#loadRecords}
      */
-    public boolean isReady(RecordStore store, Runnable reads, Runnable onLoaded) {
+    public boolean isReady(ShardContext context, Runnable reads, Runnable onLoaded) {
         if (loading) {
             return false;
         }
-        LoadStatus status = roundCount == MAX_ROUND_COUNT
+        LoadStatus status = isExhausted(context)
                 ? LoadStatus.READY
-                : store.loadRecords(reads, () -> {
+                : context.getHost().store().loadRecords(reads, () -> {
                     loading = false;
                     onLoaded.run();
                 });
         loading = status == LoadStatus.LOADING;
+        if (loading && roundCount == 0) {
+            startMillis = context.getNowMillis();
+        }
         roundCount = status == LoadStatus.READY ? 0 : roundCount + (loading ? 1 : 0);
         return status == LoadStatus.READY;
+    }
+
+    private boolean isExhausted(ShardContext context) {
+        return roundCount == MAX_ROUND_COUNT
+                || (roundCount >= MIN_ROUND_COUNT && context.getNowMillis() - startMillis >= MAX_WAIT_MILLIS);
     }
 }

@@ -90,7 +90,7 @@ public final class Router {
 
     private boolean isLoaded(RoutedTask task) {
         RecordStore store = customers.getStore();
-        return task.recordLoad.isReady(store, () -> task.tryReads(store), () -> waitList.wake(task));
+        return task.recordLoad.isReady(context, () -> task.tryReads(store), () -> waitList.wake(task));
     }
 
     private static boolean isBlocked(Partition partition, RaftGroup group, Digest digest) {
