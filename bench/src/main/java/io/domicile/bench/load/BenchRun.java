@@ -27,7 +27,7 @@ public final class BenchRun implements AutoCloseable {
     private static final int WORKERS_PER_IO_THREAD = 12;
 
     /** With more generators, each serves fewer regions, whose clients then need up to this many times the threads. */
-    private static final int MAX_IO_THREAD_FACTOR = 4;
+    private static final int MAX_IO_THREAD_FACTOR = 3;
 
     /** It spares the workers a wake-up of an I/O thread per request. The wait counts toward the latency. */
     private static final Duration OPEN_LOOP_POLL_INTERVAL = Duration.ofNanos(300_000);
