@@ -87,3 +87,17 @@ fits the same pattern, but named a customer who had been erased 1.5 s earlier; i
   short pauses. The nodes stopped before they gave a wrong answer, but nothing guarantees that. They use G1 now.
 - Found by `bench` under overload: a delayed repeat of a move request moved a customer who had since returned
   (`erasure.md`). The simulator accepts any move that commits, so it could not find this.
+
+## Moves, forced rebuilds and background loads
+
+| Bug | Consequence | Found by | Fix |
+|---|---|---|---|
+| A move had one chunk in flight, and a new leader started the copy again. | A move of 300 chunks took 64 s. | Simulator, liveness: 1 of 100,000 seeds (42161) | A window of chunks (`move-flow-control.md`). |
+| A sole survivor had a write in the log of a customer's new home, but not the release in the old one. | After `region recover` it held the write for ever, and never served the customer. | Reasoning; reproduced by `SurvivorRebuildTest` | With the order, it appends one release that stands for the lost changes. A repair after the rebuild was rejected: the old home could serve first, and reuse the sequence numbers. |
+| A destination that was rebuilt from one survivor lacked chunks that it had acknowledged. | It ignored the next chunk, and the move never finished. | Reading the code; reproduced by `SurvivorRebuildTest` | The copy restarts after 60 s without an acknowledgement. |
+| The fence for late move requests compared two clocks, and ignored aborts and re-homes. | An abandoned attempt could restart an aborted move or undo a later re-home. | Review | Requests name the placement version. |
+| Moves had no admission control. | At 550 moves/s on six cores, almost no other request was served. | `bench` | A queue, and a limit that follows the shard's delay. |
+| A read waited for up to 32 rounds of background loads, whatever they took. | On a slow disk its request or copy timed out first and began again. A scan was never answered, and a rebuild never ended. | Simulator, liveness: seeds 2209 and 38117 at 7f2e741 with a later tick threshold, and three more scans in about 15,000 seeds | After 250 ms and four rounds it reads on the shard's thread. Both seeds pass when the fix is enabled only after their faults. |
+
+Known and not fixed: if a sole survivor lacks the cutover of a move into its jurisdiction, and no later write of that
+customer, the customer stays unavailable.

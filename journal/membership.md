@@ -76,7 +76,8 @@ So the earlier misses were contention for cores, and the balancer was left uncha
 ## Rebuild rate
 
 An empty node copied 26 to 39 MB/s, against 1,500 MB/s of its disk. The rate was lowest in the region with the longest
-round trips, as expected from one 512 KiB request in flight per shard. Several requests in flight were not tried.
+round trips, as expected from one 512 KiB request in flight per shard. Four requests in flight came later
+(`move-flow-control.md`).
 
 The first 10-minute outage did not exercise the merge: at 1,000 operations/s the leaders still had the missed entries in
 memory. A second run forced it with 1,500 writes/s on an eighth of the customers.

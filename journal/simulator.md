@@ -61,7 +61,7 @@ The stronger faults then found two more real bugs within 5,000 seeds.
 At e181db5, seed 42161 failed `LIVENESS`; the other 99,999 passed. Its move copies 300 chunks of 420 bytes, one per round
 trip of 155 ms. Fifteen seconds after the faults healed, the balancer moved the source's leader, and the copy began again
 at its first chunk. In a diagnostic run with a longer limit, the move was `done` 64 s after the faults healed. The limit is
-unchanged and the seed still fails. The fix is a window of several chunks, or a copy that resumes under a new leader; the
-first would also speed up large moves.
+unchanged. With a window of chunks (`move-flow-control.md`), seeds 1 to 100,000 all passed at 15b8ac2.
 
 At that commit all 24 planted bugs are caught, `OLD_DISK_UNDETECTED` included, so the narrower restore fault still finds it.
+At ac70572 all 25 are caught, in 7 minutes on 8 cores.
