@@ -61,10 +61,13 @@ final class HeaderCache {
         if (Objects.equals(template, customer.headerTemplate)) {
             return;
         }
-        if (isShareable(template) && sharedTemplates.size() < Math.min(capacity, MAX_SHARED_TEMPLATES)) {
-            sharedTemplates.putIfAbsent(template, template);
-        }
         CustomerHeader sharedTemplate = findSharedTemplate(template);
+        if (sharedTemplate == null
+                && isShareable(template)
+                && sharedTemplates.size() < Math.min(capacity, MAX_SHARED_TEMPLATES)) {
+            sharedTemplates.put(template, template);
+            sharedTemplate = template;
+        }
         customer.headerTemplate = sharedTemplate != null ? sharedTemplate : copyTemplate(template);
         if (sharedTemplate == null) {
             evictionQueue.add(customer);

@@ -2,9 +2,12 @@ package io.domicile.storage.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -18,11 +21,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MappedFileTest {
     private static final int FILE_BYTES = 64 << 10;
 
+    private Disk disk;
+    private String fileSystemType;
     private DiskFile file;
 
     @BeforeEach
-    void openFile(@TempDir Path directory) {
-        Disk disk = new FileDisk(directory, Runnable::run, Throwable::printStackTrace);
+    void openFile(@TempDir Path directory) throws IOException {
+        fileSystemType = Files.getFileStore(directory).type();
+        disk = new FileDisk(directory, Runnable::run, Throwable::printStackTrace);
         disk.allocateFile("data", FILE_BYTES);
         file = disk.openFileForRandomReads("data");
     }
@@ -45,6 +51,20 @@ class MappedFileTest {
 
         file.writeZeros(offset, byteCount);
         assertThat(readBytes(offset, byteCount)).containsOnly(0);
+    }
+
+    @Test
+    void rangeIsCachedOnlyAfterItHasBeenRead() {
+        assumeThat(fileSystemType).as("a file system with a device").isNotEqualTo("tmpfs");
+        // A direct write evicts its range from the page cache.
+        try (DiskFile directFile = disk.openDirectFile("data")) {
+            directFile.writeZeros(0, FILE_BYTES);
+        }
+        assertThat(file.isCached(5000, 100)).isFalse();
+
+        file.read(5000, ByteBuffer.allocate(100));
+
+        assertThat(file.isCached(5000, 100)).isTrue();
     }
 
     @Test
