@@ -95,6 +95,7 @@ class TakeoverCostTest {
     private static Cost loseFirstRegion(Cluster cluster) {
         List<SimulatedNode> nodes = cluster.listNodes(0);
         List<SimulatedNode> survivors = nodes.subList(1, nodes.size());
+        assertThat(countLeaderships(List.of(nodes.getFirst()))).isEqualTo(PARTITION_COUNT + 1);
         long syncCount = sumCounter(survivors, "log_syncs");
         long appliedChangeCount = sumCounter(survivors, "entries_applied");
         cluster.traffic.start();
@@ -102,15 +103,19 @@ class TakeoverCostTest {
         nodes.getFirst().holdDown(true);
         cluster.environment.events.runForMillis(TAKEOVER_MILLIS);
 
-        assertThat(survivors.stream()
-                        .flatMap(node -> node.getShards().stream())
-                        .flatMap(shard -> shard.getStatus().getGroupsList().stream())
-                        .filter(GroupStatus::getLeading))
-                .hasSize((PARTITION_COUNT + 1) * Topology.REGION_COUNT);
+        assertThat(countLeaderships(survivors)).isEqualTo((PARTITION_COUNT + 1) * Topology.REGION_COUNT);
         return new Cost(
                 countFrames(cluster, survivors) - frameCount,
                 sumCounter(survivors, "log_syncs") - syncCount,
                 sumCounter(survivors, "entries_applied") - appliedChangeCount);
+    }
+
+    private static long countLeaderships(List<SimulatedNode> nodes) {
+        return nodes.stream()
+                .flatMap(node -> node.getShards().stream())
+                .flatMap(shard -> shard.getStatus().getGroupsList().stream())
+                .filter(GroupStatus::getLeading)
+                .count();
     }
 
     private static long countFrames(Cluster cluster, List<SimulatedNode> nodes) {
