@@ -9,7 +9,7 @@ import java.util.function.LongPredicate;
  * After a commit of few records the next starts at once, so a lone writer is not delayed.
  */
 final class CommitPacer implements LongPredicate {
-    static final long INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1_500);
+    static final long INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(800);
     static final int MIN_RECORD_COUNT = 3;
 
     private final EventExecutor loop;
