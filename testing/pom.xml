@@ -77,6 +77,7 @@
           <!-- On two cores, the optimizing compilers of ten short-lived JVMs would take most of the CPU time. -->
           <argLine>${test.jvmOptions} -XX:TieredStopAtLevel=1</argLine>
           <environmentVariables>
+            <DOMICILE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</DOMICILE_JAVA_OPTIONS>
             <DOMICILE_NODE_JAVA_OPTIONS>-Xmx768m -XX:TieredStopAtLevel=1</DOMICILE_NODE_JAVA_OPTIONS>
             <!-- bin/domicile runs the jars of this build instead of starting a nested one. -->
             <DOMICILE_LIB_DIRECTORY>${maven.multiModuleProjectDirectory}/cli/target/lib</DOMICILE_LIB_DIRECTORY>
