@@ -13,6 +13,8 @@ are thousands of records per second, and include the command's JIT compilation.
 | The code changes below, with ZGC | 119, 109, 106 | 17.5, 17.2, 20.3 | 60, 55, 51 |
 | The same with the parallel collector (shipped) | 184, 167, 159 | 18.8, 22.6, 22.2 | 213, 254, 256 |
 
+With 120,000 customers of 33 records, the shipped version gave 86 on nodes that had just started, and then 197, 213 and 217.
+
 | Change | Own gain |
 |---|---|
 | Create a customer first, instead of after a refused write; keep three windows of lines in flight instead of one | Together, one run each on G1 nodes: 138 to 148, and 19.0 to 19.7. Within the noise. |

@@ -52,6 +52,10 @@ price is that a name cannot be reused, and that a misspelled one is accepted.
 
 ## Tests that changed
 
+On two cores of the virtual machine, the 22 integration tests took 1,248 s. With one shared cluster and commands that run in
+the test's process, 31 took 1,057 s, of which the new ones took 198 s (one run each; other work ran on the other cores). The
+fault harness, the erasure tests and the audit test keep their own clusters, and take 570 s. CI also gained `demo`, 88 s.
+
 - `AuditIT` relied on the checkpoint that an erasure used to force. It now writes until one happens.
 - `MembershipIT` listed the disks before the removed node had learned of its removal, once commands no longer took a JVM's
   start. It now waits for the node to stop.
@@ -66,6 +70,7 @@ price is that a name cannot be reused, and that a misspelled one is accepted.
 | `demo` and the README's payment from the archive: unprivileged, a path with a space, no `JAVA_HOME`, 6 cores | Passed in 59 s and 35 s |
 | `demo` from a clone of a `file://` URL, at a428fde, 6 cores | Passed in 87 s, the build included |
 | A separate Maven project on JDK 17.0.15, with an empty local repository and the archive's `maven/` | Built, and made the payment of `docs/java-client.md` |
+| The transfer example in the fault harness, 7 minutes | 771 transfers and 35 moves; the balances added up, and no other check failed |
 | Prometheus 2.42 with the documented configuration | Three targets up and 16 rules evaluated; `promtool check metrics` had no remark |
 | The console in Chromium, under load, with a region paused | Showed the takeover, the waiting moves and receipts, and requested only its own origin. 403 without the token or with role `app`; no TLS handshake without a certificate. |
 | `docs/openapi.yaml` in swagger-parser | Valid OpenAPI 3.1 |
