@@ -55,4 +55,4 @@ One machine of 8 cores and 32 GiB held all nine nodes (4 GiB heaps) and the gene
 
 The counts are medians of takeovers without load. Neither run had a violation, but the larger one misses the target of
 1.5 s. Two repeats with generational Shenandoah were overloaded (outages of 7.8 and 10.6 s), and in one of them the
-collector corrupted two heaps (`bugs.md`).
+collector corrupted two heaps (`bugs.md`). [Takeover](takeover.md) has the later runs on separate machines.
