@@ -80,7 +80,18 @@ public final class Follower {
             group.advanceCommitIndex(Math.min(claim.getCommitIndex(), group.log.getLastIndex()));
             reply.setSupported(!group.isRecovering()).setReady(isCaughtUp());
         }
-        return reply.setTerm(group.state.getTerm()).setHolder(group.log.getLastIndex() > 0);
+        return reply.setTerm(group.state.getTerm()).setHolder(isHolder());
+    }
+
+    /** An initial replica is a holder from the start, even if it has never received an entry. */
+    private boolean isHolder() {
+        return group.log.getLastIndex() > 0
+                || group.state
+                                .getHolders()
+                                .find(
+                                        group.getReplicaId(),
+                                        group.context.getIdentity().diskId())
+                        != null;
     }
 
     /** Ends support early if the leader's later heartbeat omitted the claim, which means that it stepped down. */
