@@ -98,6 +98,7 @@ fits the same pattern, but named a customer who had been erased 1.5 s earlier; i
 | The fence for late move requests compared two clocks, and ignored aborts and re-homes. | An abandoned attempt could restart an aborted move or undo a later re-home. | Review | Requests name the placement version. |
 | Moves had no admission control. | At 550 moves/s on six cores, almost no other request was served. | `bench` | A queue, and a limit that follows the shard's delay. |
 | A read waited for up to 32 rounds of background loads, whatever they took. | On a slow disk its request or copy timed out first and began again. A scan was never answered, and a rebuild never ended. | Simulator, liveness: seeds 2209 and 38117 at 7f2e741 with a later tick threshold, and three more scans in about 15,000 seeds | After 250 ms and four rounds it reads on the shard's thread. Both seeds pass when the fix is enabled only after their faults. |
+| A replica that had joined later restarted before its first checkpoint, so it knew no committed holder. Its one live follower had been down since the cluster's start, and only a replica with entries confirmed that it was a holder. | With the third region destroyed, the leader sent nothing and never committed. | Simulator, liveness: seed 92728 just before 742976a, the only failure in about 80,000 seeds | An initial replica confirms it too. The seed passes when the fix is enabled only after its faults. |
 
 Known and not fixed: if a sole survivor lacks the cutover of a move into its jurisdiction, and no later write of that
 customer, the customer stays unavailable.

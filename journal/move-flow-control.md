@@ -27,8 +27,10 @@ differ by other changes of the same hour.
   against 105 MB/s for the window. Pipelining those commits would put megabytes ahead of other customers' writes in the
   same log, and was not tried.
 - **A miss.** Under `bench` load on the noisiest machine, with its six cores saturated, 1 GiB from `eu` to `br` (150 ms)
-  took about 190 s at 2,000 operations/s. At 10,000 operations/s, requests in `eu` timed out for 20 s. We did not repeat
-  either run with one chunk in flight, so the window's share in that is unknown.
+  took about 190 s at 2,000 operations/s. At 10,000 operations/s, requests in `eu` timed out for 20 s. On a quieter machine
+  and with ZGC, 512 MiB under 6,000 operations/s was `done` in 31 s, and other customers' p99 over the floor was 11 ms for
+  reads and 35 ms for writes. With the window held at one chunk, one run gave 19 and 53 ms, and its move to `br` was still
+  copying when the generator gave up. So the window does not seem to be the cause.
 - **The copy does not resume under a new leader.** A deletion leaves no trace, so the successor would need every key
   changed since the move began: each follower would have to track them. It would also need the scan position, which is a
   record key, so no reply may carry it and it would have to go through the source's log. A restart now costs less than a
