@@ -1,7 +1,7 @@
 # Comparing with RheaKV and etcd
 
-The target is 5 times RheaKV's `kv` operations per server CPU second. The measured ratio is 1.05 (1.06, 1.05 and 0.92 by
-round). The method and the hardware are in [docs/comparison.md](../docs/comparison.md).
+The target is 5 times RheaKV's `kv` operations per server CPU second. The ratio was 1.05 at `7e67a02` (1.06, 1.05 and 0.92 by
+round), to which the sections below refer, and is 1.5 to 1.6 at `1ff30ee`. The method and the hardware are in [docs/comparison.md](../docs/comparison.md).
 
 ## Design
 
@@ -72,3 +72,13 @@ An operation costs 18 µs of server CPU; the target needs under 4 µs. `perf` on
 The native TLS library takes 1%. Without any garbage collection the ratio would be about 1.5 (extrapolated), so the
 event loops must get cheaper too. RheaKV merges many operations into one multi-key request and one log entry, while
 Domicile handles each as a transaction on its own customer.
+
+## Second comparison
+
+[The request path](request-path.md) lists the changes in between. Single runs at `c726087`, per CPU second: Domicile 70,400
+with 2 shards, 69,700 with 1, 67,400 with 1 and 4,096 requests outstanding, and 102,900 with 1 and Parallel GC; RheaKV 46,900.
+
+- Two of eight alternating in-memory RheaKV runs failed. Their drivers logged `Connection is null when do check`; the cause
+  was not investigated.
+- Domicile's runs vary more than RheaKV's: 69,300 to 99,000 on one machine within ten minutes.
+- The YCSB binding loaded 1,000 rows and ran 2,000 operations, and every read passed its integrity check.

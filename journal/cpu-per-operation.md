@@ -2,6 +2,7 @@
 
 The target for `bank` is 20 µs of server CPU time per operation, summed over all replicas, and about 5 µs in the client.
 **Both are still missed.** With pacing, the changes below save about 30% in the server and 25% in the client's I/O threads.
+Later work, and the roofline, are in [The request path](request-path.md).
 
 ## Method
 
