@@ -104,10 +104,18 @@ public final class NodeMonitor {
                 liveIds, deadIds, Set.copyOf(saturatedUntilMillis.keySet()), reports, workRates, observedMillis);
     }
 
+    /** A voter that catches up serves no requests yet, so it understates its load just as a backlog does. */
     private static boolean isSaturated(NodeReport previous, NodeReport current) {
         long elapsedMillis = current.getMonotonicMillis() - previous.getMonotonicMillis();
-        return elapsedMillis > 0
-                && current.getBacklogMillis() - previous.getBacklogMillis() > MAX_BACKLOG_FRACTION * elapsedMillis;
+        long backlogMillis = current.getBacklogMillis() - previous.getBacklogMillis();
+        return (elapsedMillis > 0 && backlogMillis > MAX_BACKLOG_FRACTION * elapsedMillis)
+                || countLaggingVoters(current) > current.getReplicasCount() / 2;
+    }
+
+    private static long countLaggingVoters(NodeReport report) {
+        return report.getReplicasList().stream()
+                .filter(replica -> replica.getVoting() && replica.getLagging())
+                .count();
     }
 
     /** Samples only voting replicas, since the work of a learner is that of catching up. */

@@ -7,6 +7,7 @@ import io.domicile.protocol.Topology.NodeState;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -85,18 +86,19 @@ class BalancerTest {
         }
     }
 
-    @Example
-    void movesNoReplicaToSaturatedNodeThatCompletesLittleWork() {
+    @Property
+    void movesNoReplicaToSaturatedOrLaggingNodeThatCompletesLittleWork(@ForAll boolean isLagging) {
         ModelCluster cluster = new ModelCluster(2, 1, 15, 1);
         cluster.workRates = partition -> partition % 2 == 0 ? 10_000 : 1_000;
         Node saturated = cluster.getNode("eu-1-1");
         List<Integer> initialPartitions = cluster.topology.listPartitions(saturated.id());
-        cluster.saturatedNodeIds.add(saturated.id());
+        Set<Integer> affectedNodeIds = isLagging ? cluster.laggingNodeIds : cluster.saturatedNodeIds;
+        affectedNodeIds.add(saturated.id());
 
         cluster.runSeconds(300);
         assertThat(cluster.topology.listPartitions(saturated.id())).isEqualTo(initialPartitions);
 
-        cluster.saturatedNodeIds.clear();
+        affectedNodeIds.clear();
         cluster.runSeconds(120);
         assertThat(cluster.topology.listPartitions(saturated.id())).anyMatch(partition -> partition % 2 == 0);
     }

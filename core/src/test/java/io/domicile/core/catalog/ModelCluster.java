@@ -39,6 +39,9 @@ final class ModelCluster implements Clock {
     /** These nodes have a backlog all the time. */
     final Set<Integer> saturatedNodeIds = new HashSet<>();
 
+    /** The replicas of these nodes are catching up. */
+    final Set<Integer> laggingNodeIds = new HashSet<>();
+
     /** In bytes, by node id. Other nodes have unlimited space. */
     final Map<Integer, Long> diskSizes = new HashMap<>();
 
@@ -94,6 +97,7 @@ final class ModelCluster implements Clock {
                         .setPartition(partition)
                         .setReplicaId(local.id())
                         .setWorkCount(workCounts[partition])
+                        .setLagging(laggingNodeIds.contains(id))
                         .setVoting(getVoterId(partition, local.region()) == local.id());
                 IntStream.range(0, 3).forEach(region -> report.addVoterIds(getVoterId(partition, region)));
             }
