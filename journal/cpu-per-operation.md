@@ -80,7 +80,7 @@ At 20.5 µs, the shard has 11.2, the store's thread 4.1, the collector 3.8 and t
 
 - Writes are a sixth of the operations and, estimated from the profile, half of the time. Purges force a checkpoint
   every 0.9 s, so most writes get a run and a descriptor of their own on three replicas. The nodes write about 14 KB per
-  write, with zeroing, padding and sockets. Keeping recent changes in a purgeable log would avoid much of that.
+  write, with zeroing, padding and sockets. [Purges without checkpoints](purge-without-checkpoint.md) describes the later change.
 - Pending changes are about twelve objects per write, and live long enough to be copied by the collector.
 - Below saturation the cost is higher, since batches are smaller: at 70,000 operations/s it went from 43.7 to 39.0 µs,
   before prefetching and pacing.

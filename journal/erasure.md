@@ -15,7 +15,9 @@ The figures and the machine are in `docs/erasure.md`, and the choice of store is
 - **Copies after `done` that were none.** All RocksDB runs and all merchant runs reported `foreign_copy` in a write-ahead
   log, 2 to 350 times. Of the 42 examples that we located, 41 began 501 to 503 bytes into a sector: the next sector's
   checksum had replaced the marker's last digits, so it named a neighbor. For the other, our search matched only the digits and
-  was inconclusive. Markers now have check digits, and a repeat of the merchant run had no violation.
+  was inconclusive. Markers now have check digits, and a repeat of the merchant run had no violation. Check digits only made
+  the error rarer, and a real copy that a header cut was missed. The search now removes the header of each valid sector,
+  and joins adjacent segments.
 - **Freezing after 16 delta chunks was too early** (found by reading, so the old rule has no measurement). A 1 GiB copy
   takes 200 s, which can leave a delta that 16 chunks do not drain, and each freeze then stalls the writer for 2 s. The
   writer is now throttled only if 16 chunks barely shrink the delta. The 1 GiB move needed one freeze.

@@ -1,0 +1,39 @@
+# Reads that miss the page cache
+
+## Problem
+
+With data larger than memory, a read blocked its shard, and a fault in the mapping also delayed every safepoint.
+
+## Design
+
+| Choice | Alternative (reasoned about, not built) | Why |
+|---|---|---|
+| Try a task's reads first, load the misses, then run it unchanged. | Abort and restart the task at a miss. | A task has effects, and a trial has none. One trial collects the misses of all keys, which load in parallel. |
+| `mincore` through `MemorySegment.isLoaded`. | `preadv2` with `RWF_NOWAIT`; io_uring. | It is in the JDK. |
+| Check one read in 64 while all hit. | Check every read. | A check is a system call, and the mapping exists to avoid those. |
+| Load the runs of a small customer together. | Only the missed range. | Metadata, then a block, of each run would take several rounds. |
+
+## Measurements
+
+The `bank` mix at 5,000 operations/s on 100,000 customers, one run each. All processes shared an 8-core virtual machine,
+and a cgroup left 140 to 180 MB of page cache for 3.8 GB. The third column samples the state of the shard threads.
+
+| Build | CPU time that the host took | Shards in disk wait | Read p99 | Write p99 |
+|---|---|---|---|---|
+| Mapped reads | 6% | 14% | 104 ms | 136 ms |
+| Background loads, under a profiler | 19% | 0.04% | 78 ms | 111 ms |
+| Background loads, 120,000 customers, six server cores | 7% | 0.01% | 39 ms | 65 ms |
+| No memory limit | 7% | 0.02% | 19 ms | 36 ms |
+
+With 14.4 GB of data in 3.4 GB of memory, the p99 was 15 and 29 ms at 2,500 operations/s. An earlier build gave 53 and 78 ms
+at 5,000 on six cores. **No load passed.** The shards no longer wait for the disk, but they waited for a core 14 to 39% of the time,
+and this machine fails the limits in memory too. A quiet machine was not tried.
+
+A load costs 110 to 170 µs of CPU time here, much of it in wake-ups and virtual device exits. One thread now reads up to
+four ranges of a task; that change was not measured alone.
+
+## What went wrong
+
+- The simulator's disk reports a miss at a fixed interval. Two of its seeds then failed liveness: on a slow disk, 32 rounds
+  of loads outlasted the timeout of a request or a copy, which started again. The rounds now also end after 250 ms.
+- Checkpoints still read what they merge one customer at a time. That did not limit these rates, and higher ones were not run.
