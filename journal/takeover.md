@@ -101,3 +101,24 @@ GiB on these machines.
 
 Two options were not built. A warm-up with three shards in memory would duplicate the simulator in the product. A class
 archive written at exit does not help after a crash or an upgrade.
+
+## Restart with 2 million customers
+
+After SIGKILL, a node with four shards led its groups again in 8.5, 9.0 and 11.6 s. With a pre-touched heap of 4 GiB it took
+17 to 20 s, of which 9 to 13 s passed before it opened its files. A class histogram under ZGC gave 200 B of index per
+customer: 128 B for the entry, 44 B in `long[]` and 28 B in arrays of entries. The whole live heap grew by 270 B per
+customer.
+
+## Growing and shrinking
+
+Three machines, two cores per node, 5,000 operations/s. Write p99 per 5 s was 32 to 39 ms before any change. No request
+failed, and there was no election.
+
+| Run | Worst window while growing | While shrinking |
+|---|---|---|
+| The three regions drain at once | 46 ms | 118 ms at the first drains, 204 ms at the last removals |
+| One drain at a time | 84 ms | 301, 371 and 287 ms at each region's last removal; otherwise at most 74 ms |
+
+This misses the limit of twice the normal p99, which an earlier run with G1 and 2,000 operations/s had met (`membership.md`).
+The spike came at or just after `node remove`, seconds after the last replica had moved, and not at a region's first
+removal. The logs show nothing but the removed node's exit. We did not find the cause.
