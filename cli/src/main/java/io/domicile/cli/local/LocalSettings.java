@@ -38,6 +38,7 @@ record LocalSettings(
     private static final int HEAP_PERCENT = 35;
     private static final int STORE_PERCENT = 15;
     private static final long MIN_HEAP_MIB = 384;
+    private static final int INITIAL_HEAP_DIVISOR = 4;
     private static final long MAX_HEAP_MIB = 16_384;
     private static final long MIN_STORE_MIB = 64;
 
@@ -82,26 +83,35 @@ record LocalSettings(
     /** Returns the command line of a node that runs the same code as this process. */
     List<String> createCommand(Path configFile, Path temporaryDirectory) {
         int nodeCount = options.getNodeCount();
-        long heapMib = Math.clamp(memoryMib * HEAP_PERCENT / 100 / nodeCount, MIN_HEAP_MIB, MAX_HEAP_MIB);
+        List<String> userOptions = Arrays.stream(System.getenv()
+                        .getOrDefault(JAVA_OPTIONS_VARIABLE, javaOptions)
+                        .split("\\s+", -1))
+                .filter(option -> !option.isEmpty())
+                .toList();
         // Each wrapper replaces itself with the next, so the pid stays. In its own session, the node outlives the
         // launcher and ignores its terminal.
         List<String> command = new ArrayList<>(List.of("setsid", "prlimit", "--core=0", "taskset", "-c", cpuList));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(readJavaOptions("jvm.options"));
         command.addAll(readJavaOptions("collector.options"));
-        // The default initial heap is 1/64 of the machine's memory for each node.
-        command.add("-Xms128m");
-        command.add("-Xmx" + heapMib + "m");
+        // The page faults of a growing heap can stall a node long enough for an election.
+        command.add("-XX:+AlwaysPreTouch");
+        if (userOptions.stream().noneMatch(option -> option.startsWith("-Xm"))) {
+            command.addAll(listHeapOptions());
+        }
         // Without it, each JVM sizes its compiler and collector threads for the whole CPU set.
         command.add("-XX:ActiveProcessorCount=" + Math.max(2, Math.ceilDiv(cpuCount, nodeCount)));
         command.add("-Djava.io.tmpdir=" + temporaryDirectory);
-        Arrays.stream(System.getenv()
-                        .getOrDefault(JAVA_OPTIONS_VARIABLE, javaOptions)
-                        .split("\\s+", -1))
-                .filter(option -> !option.isEmpty())
-                .forEach(command::add);
+        command.addAll(userOptions);
         command.addAll(List.of("-cp", getAbsoluteClassPath(), MAIN_CLASS, "server", "--config", configFile.toString()));
         return command;
+    }
+
+    /** The collector keeps the heap at its initial size for as long as the load allows. */
+    private List<String> listHeapOptions() {
+        long maxMib = Math.clamp(memoryMib * HEAP_PERCENT / 100 / options.getNodeCount(), MIN_HEAP_MIB, MAX_HEAP_MIB);
+        long initialMib = Math.max(MIN_HEAP_MIB, maxMib / INITIAL_HEAP_DIVISOR);
+        return List.of("-Xms" + initialMib + "m", "-XX:SoftMaxHeapSize=" + initialMib + "m", "-Xmx" + maxMib + "m");
     }
 
     private static List<String> readJavaOptions(String resourceName) {

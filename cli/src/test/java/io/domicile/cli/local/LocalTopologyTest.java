@@ -48,6 +48,6 @@ class LocalTopologyTest {
         assertThat(settings.getStoreMemoryMib()).isEqualTo(409);
         assertThat(settings.createCommand(Path.of("node.json"), Path.of("tmp")))
                 .containsSequence("taskset", "-c", "4-5")
-                .contains("-Xmx955m", "-XX:ActiveProcessorCount=2");
+                .contains("-Xms384m", "-Xmx955m", "-XX:+AlwaysPreTouch", "-XX:ActiveProcessorCount=2");
     }
 }
