@@ -2,10 +2,9 @@ package io.domicile.server;
 
 import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.StrictJson;
+import io.domicile.storage.DataDirectory;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -97,10 +96,7 @@ public record NodeConfig(
 
     /** Writes the configuration with its paths as they are, so relative paths stay relative. */
     public void write(Path file) throws IOException {
-        // Commands on the same cluster directory may read the file at any time.
-        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-        Files.writeString(temporaryFile, StrictJson.encodeIndented(this));
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        DataDirectory.replaceFile(file, StrictJson.encodeIndented(this));
     }
 
     private NodeConfig resolvePaths(Path file) {
