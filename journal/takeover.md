@@ -90,6 +90,7 @@ request of one run, and the columns are four machines. No request failed.
 | G1, classes initialized at the start | 171, 109, 151, 478 |
 | ZGC, heap growing from 128 MiB | 269, 480, 279, 517; the second and fourth had elections |
 | ZGC, pre-touched heap of 768 MiB | 83, 183, 140, 200 |
+| ZGC, 384 MiB pre-touched (the default of `local start`) | 92, 81, 109, all on one further machine |
 
 The shutdown was not the cause. The stalls came when the new process first served: a shard's thread read and verified some
 hundred classes. `ClassPreloader` does that before the ports open, for 0.7 s of start-up. In the run with 478 ms the
@@ -122,3 +123,26 @@ failed, and there was no election.
 This misses the limit of twice the normal p99, which an earlier run with G1 and 2,000 operations/s had met (`membership.md`).
 The spike came at or just after `node remove`, seconds after the last replica had moved, and not at a region's first
 removal. The logs show nothing but the removed node's exit. We did not find the cause.
+
+### One node per machine
+
+To separate the product from the setup, each node got a 4-core machine, with the same rate and build `290733f`. The
+generator had two cores beside one remaining node, and the drain commands ran on the first machine to be removed. Each
+machine recorded its steal time. All runs, in order; none had a violation, a miss or an election.
+
+| Run | Removed last in each region | Highest steal time over 15 s | Write p99 in the worst 5 s: before, growing, shrinking |
+|---|---|---|---|
+| 1 | An added node | 9% | 34, 57, 45 ms |
+| 2 | An added node | 17% | 35, 57, 41 ms |
+| 3 | The initial node | 54% on one machine, from before the first change | 121, 175, 145 ms |
+| 4, control: a region's nodes share 4 cores | An added node | 57%, and as little as 3% idle | 65, 301, 942 ms |
+| 5 | The initial node | 59% on the same machine as in run 3 | 150, 1,036, 131 ms |
+| 6, with an 8-core machine instead of that one | The initial node | 24% | 40, 66, 44 ms |
+
+The spike at the last removal did not occur in runs 1, 2 and 6, so the product was left unchanged. In runs 3 and 5 the p99
+fell to 33 to 40 ms once the slow machine was drained. Run 5 shows that growth can multiply the latency when a source node
+is already short of CPU.
+
+We attribute the earlier spike to the shared machines, but did not find its mechanism: the control was saturated
+throughout, and the earlier build was not rerun. One guess was that a JVM's exit stalls its neighbours while the kernel
+frees the pre-touched heap. Three exits with 2 GiB on an idle machine delayed no sync, page fault or timer by 20 ms.
