@@ -1,25 +1,91 @@
 # The independent promise check
 
 A model that wrote neither the product nor its first tests listed the promises ([docs/promises.md](../docs/promises.md)),
-extended the fault harness, and ran it. The bugs are in [bugs.md](bugs.md). The final runs had 8 cores each of a shared
-32-core virtual machine. The others ran on 8-core virtual machines with 32 GiB.
+extended the fault harness, and ran it. Another such model repeated the check after the later changes. The bugs are in
+[bugs.md](bugs.md). Each run had an 8-core virtual machine with 32 GiB, except those of e181db5, which had 8 cores of a
+shared 32-core one.
 
 ## The final check
 
-Commit `e181db5`, two runs of `bin/fault-test --duration 1800 --membership`. **Both passed with no violation.**
+Commit `bfc5953`. **No run had a violation.** `bank` kept its latency limits at 4,000 operations/s, and not at 20,000.
 
-| | `--seed 201 --nodes-per-region 2` | `--seed 202`, full JIT |
+### Fault harness
+
+Two runs of `bin/fault-test --duration 1800`, started with the script's last command on prebuilt jars. The second had
+`DOMICILE_JAVA_OPTIONS="-Xmx10g -XX:SoftMaxHeapSize=4g"` for its history. Its load saturated the CPUs in a shorter run.
+
+| | `--seed 311 --nodes-per-region 2 --membership` | `--seed 312 --customers 192` |
 |---|---|---|
-| Calls, failed ones included | 557,360 | 343,618 |
-| Faults | 371 | 275 |
-| Membership changes; region losses during them | 115; 62 | 75; 32 |
-| Moves done; aborted | 6,592; 2,010 | 5,266; 1,483 |
-| Erasures done | 819 | 716 |
-| Data directories audited, with no finding | 57 | 31 |
-| Longest wait for a recovery | 31 s | 46 s |
+| Result | **Passed** | **Passed** |
+| Calls, failed ones included | 728,860 | 3,067,008 |
+| Faults | 386 | 538 |
+| Membership changes; region losses during them | 111; 49 | |
+| Moves done; aborted | 6,118; 1,888 | 25,443; 7,779 |
+| Erasures done | 694 | 3,155 |
+| Transfers accepted | 3,495 | 3,358 |
+| Data directories audited, with no finding | 54 | 9 |
+| Longest wait for a recovery | 17 s | 25 s |
+| Longest write call | 4.8 s | 5.45 s |
 
-The load is light (200 to 300 calls/s), so the runs say nothing about faults at peak load. The harness does not run
+`write_stall` did not report the call of 5.45 s. A passing run deletes its history, so that call was not examined. The
+load was 400 and 1,700 calls/s, so the runs say nothing about faults at peak load. The harness does not run
 `region replace` or `region recover`.
+
+### Power cuts
+
+The harness cannot drop unsynced writes, so a separate driver, which is not in the repository, used the Java client on a
+nine-node local cluster. 2,000 customers, 20 of them with 3 MB, made about 4,500 transactions/s. Each transaction added 1
+to a balance, inserted a ledger entry and overwrote a record, under an idempotency key. 120 threads re-homed, moved and
+erased customers. The driver appended every acknowledgement to a file that survived the cuts.
+
+A cut killed all nine nodes and the driver at once, and dropped the unsynced writes on the nodes' volume; a file that the
+driver rewrote without a sync was old after each. After a cut the driver searched the raw files for customers' markers with
+its own scanner, started the nodes, and compared every record with its history. It then finished the interrupted moves,
+searched again, and repeated each unanswered write with its key.
+
+| Figure | Result |
+|---|---|
+| Cuts | 8: seven under load, with 118 to 120 moves in progress, and one during the recovery from another |
+| Acknowledged transactions; lost or repeated | 1,055,905; **0** |
+| Found applied after a cut without having been answered | 563 |
+| Moves done, 110 erasures included; unfinished | 6,486; 0 |
+| Markers outside the allowed set, or in a log | **0**, while the last search found all 1,890 residents |
+| `audit` at the end | No finding on nine nodes |
+
+**The first cut, on f73ceef, failed.** It came two minutes after `local start`. Every `node.json` was empty, so no node
+could start: the file was renamed without a sync. bfc5953 fixes that, and its first cut came under a minute after
+`local start`. With those files recreated, the f73ceef cluster had all its acknowledged writes, after a second cut too.
+
+One attempt on bfc5953 was invalid: a cleanup command had not run, so the driver compared the f73ceef cluster with an empty
+history. It reported 13,489 misplaced markers, which shows that the search can fail.
+
+### Benchmark with faults
+
+`bin/domicile bench --customers 20000 --rate RATE` at full length, with fixed heaps of 1,500 MiB. The nine nodes and the
+generator shared the 8 cores. There were about 125 re-homes and 14 moves per second. Latencies are over the network floor.
+
+| Workload, ops/s | Violations | Longest write outage; move stall | Read p99; write p99 of the worst region | Verdict |
+|---|---|---|---|---|
+| `bank`, 4,000 | 0 | 480 ms; 709 ms | 4.3 ms; 9.3 ms | Passed |
+| `bank`, 20,000 | 0 | 535 ms; 795 ms | 13.9 ms; 27.5 ms | **Failed 22 latency limits**, with no miss |
+| `two-regions-down`, 4,000; figures of `us` and `br` | 0 | 53 ms; within the limit | 4.0 ms; 8.7 ms | Passed |
+| `bank`, 8,000, 100 s, on f73ceef | 0 | 472 ms; 424 ms | 9.3 ms; 18.7 ms | **Failed 17 latency limits**, with no miss |
+
+No run had an election without a fault, and each catch-up took 6 to 11 s.
+
+### Promise by promise
+
+| Promise | Evidence on bfc5953 |
+|---|---|
+| P1 Durability | Harness `history` and `durability`; the power cuts; the benchmark's final scans |
+| P2 Residency | Harness `traffic_residency`, `file_residency` and `log_contents`; the searches after cuts and benchmarks |
+| P3 One home, atomic transactions and scans | Harness `history` |
+| P4 Atomic move | Harness `move_state`, `receipt`, `write_stall` and `audit`; the moves that the cuts interrupted |
+| P5 No failover abroad | Harness `write_without_quorum`; `two-regions-down` |
+| P6 Batched takeover | Fencing, by `history`, and the outages above. The run with 7 M homes was **not repeated**. |
+| At most once | Harness `history` and `transfer`; the repeated writes after cuts |
+| Empty, old and damaged disks; recovery; changes of nodes | Harness faults, `liveness`, `process_exit` and `drained_node` |
+| Revocation, `region recover`, full disks, failed syncs, clock faults, bad input, home following, the audit log, no failed request in a planned change | **Not in these runs.** Only the tests that the promises page names check them. |
 
 ## Earlier fault harness runs
 
@@ -28,13 +94,17 @@ The load is light (200 to 300 calls/s), so the runs say nothing about faults at 
 | 8aa9ce3 | `--duration 1800 --seed 101` | Stopped after 300 s with three false `file_residency` reports; see bugs.md. |
 | 5d86d22 or a close ancestor, with the harness of a3b483a | `--duration 1800 --seed 101 --nodes-per-region 2 --membership` | Passed: 826,135 calls, 424 faults, 117 membership changes, 6,572 moves done, 55 directories audited. |
 | d8a8176 | `--duration 780 --seed 102 --membership`, full JIT | Passed: 213,626 calls, 126 faults, 41 membership changes, 2,386 moves done, 26 directories audited. |
+| e181db5 | `--duration 1800 --seed 201 --nodes-per-region 2 --membership` | Passed: 557,360 calls, 371 faults, 115 membership changes, 6,592 moves done, 57 directories audited. |
+| e181db5 | `--duration 1800 --seed 202 --membership`, full JIT | Passed: 343,618 calls, 275 faults, 75 membership changes, 5,266 moves done, 31 directories audited. |
+| f73ceef | `--duration 600 --seed 301 --membership` | Passed: 2,627 moves done, 31 directories audited. |
+| f73ceef | `--duration 600 --seed 302 --customers 192`, heaps of 1,500 MiB | Passed: 6,055 moves done, 9 directories audited. |
 
 ## Two regions down
 
 `bench/workloads/two-regions-down.json` is `bank` with `eu-1` paused and `eu-2` killed from 60 s to 120 s of 180 s. Moves to
 and from `eu` are requested throughout. No request enters abroad, since one that enters in `eu` must fail.
 
-Four runs had no violation, and no miss in `us` or `br`. Every blocked move finished after the outage. **None kept the
+The final check's run passed. Four earlier runs had no violation, and no miss in `us` or `br`. Every blocked move finished after the outage. **None kept the
 latency limits (p99 of 5 ms for reads and 10 ms for writes), and on this machine most windows before the fault missed them
 too.** The table gives the range of the read p99 over the floor, in ms, over the 10 s windows of `us` and `br`.
 
@@ -48,8 +118,7 @@ too.** The table gives the range of the read p99 over the floor, in ms, over the
 In run 4 the heap after a collection was 29-41 MB on the sampled `us` and `br` nodes before the fault, and 30-43 MB during
 it. Their resident memory rose by at most 5 MB, and their file descriptors by about ten. A customer who moves into `eu`
 just before or after the outage is refused as retryable for longer than `move_stall_millis`, so that limit can fail too.
-Runs 1 and 2 used ZGC, and runs 3 and 4 generational Shenandoah; the product now uses G1. Runs 1 to 3 also counted 6 or 7 elections outside the fault; in run 2 `us` had stalled for a second. Whether the limits
-hold on a machine that keeps them without a fault is not measured.
+Runs 1 and 2 used ZGC, and runs 3 and 4 generational Shenandoah. Runs 1 to 3 also counted 6 or 7 elections outside the fault; in run 2 `us` had stalled for a second.
 
 ## Review of changes to tests
 
@@ -78,3 +147,24 @@ The exemptions cover clients only, and a test shows that a paused node's own fra
 slower only while a destination has no quorum, which makes that load lighter. Only `two-regions-down.json` exempts regions,
 and only from limits, not from violations. `RecordedWorkload`'s parity bit keeps one flipped bit from spelling another
 marker, and is as strict.
+
+### From e202e2c to bfc5953
+
+No change hides a violation of a promise. The review read the changes to existing tests and checkers; it did not run the
+planted bugs.
+
+| Change | Verdict |
+|---|---|
+| `TakeoverCostTest` sums 30 takeovers | As strict on a dependence on the number of homes: the limit is still 10%. Each takeover must still finish in 1.5 s and apply under 20 changes, and must now have groups to take over. |
+| `AuditIT` writes until a checkpoint | As strict: the expected findings are the same. An erasure no longer causes the checkpoint that the test needs. |
+| `MembershipIT` waits for the removed node to stop | The same assertions. It no longer checks `disk list` before the node has learned of its removal. |
+| `MarkerScanner` and `MarkerSearch` remove valid sector headers | Stricter: they find a marker that a header cuts, and search an invalid sector whole. They now depend on the product's `SectorHeaders`; the power cuts' scanner does not. |
+| `RequestFramesFuzzTest` expects a frame with unknown fields to be refused | As strict: every input still has one expected result. |
+| `ObservedStore` allows sequence gaps after `acceptDataLoss` | Only two cases of `SurvivorRebuildTest` call it, after destroying two disks. No campaign does, and a sequence must still rise. |
+| `Scenario` draws `maxTransfers`; the simulated disk misses its cache | More coverage. No simulator limit changed. The new draw changes what each seed does. |
+| `STORE_NOT_PURGED` and `LOG_NOT_PURGED` replace `CHECKPOINT_INSTEAD_OF_PURGE` | Stricter: one planted bug for each half of a purge. |
+| `KnownPlacementFaultsTest` delays a request with a placement version | Stricter: the client's clock is a minute ahead, and aborts and re-homes are covered. |
+| `ModelComparison` expects a purge to make only fenced customers durable; `SegmentStoreCorruptionTest` adds a checkpoint | **Milder**, as is the new contract of `RecordStore.purge`. The log holds the other changes. The check of erased bytes is the same. |
+| `RecordedWorkload` starts a checkpoint with each purge | **A gap.** `SegmentStoreCrashTest` crashes at every mutation of the two together, but never of a purge alone. Only random crashes cover that. |
+| The fault case of `TransferIT` moved into the harness | Longer, and with all faults. It no longer requires that the final recovery finds an abandoned transfer. |
+| Acceptance tests share a cluster and run commands in process | The same assertions, with less use of `bin/domicile` itself. |
