@@ -102,5 +102,4 @@ fits the same pattern, but named a customer who had been erased 1.5 s earlier; i
 
 Known and not fixed: if a sole survivor lacks the cutover of a move into its jurisdiction, and no later write of that
 customer, the customer stays unavailable.
-- Found by a power cut two minutes after a cluster was created: every `node.json` was empty, so no node could start. The
-  file was renamed without a sync. Earlier power cuts had come after the kernel's own writeback. No record was affected.
+| `node.json` was renamed into place without a sync. | After a power cut two minutes after a cluster's creation, the files were empty and no node could start. No record was affected. | The independent promise check, on a real machine | The file and its directory are synced. |

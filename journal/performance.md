@@ -1,7 +1,8 @@
 # The `bank` rate and its tail
 
-**Result: no run passed.** The closest was the full timeline at 25,000 operations/s, which failed one limit (write p99 of
-`eu-1`, between 10.0 and 10.5 ms) with a collector that we then had to abandon. The target is 1,200,000.
+The target is 1,200,000 operations/s. This file has two rounds of work; the [second](#second-round) has the result. In the
+first, no run passed. The closest was the full timeline at 25,000 operations/s, which failed one limit (write p99 of
+`eu-1`, between 10.0 and 10.5 ms) with a collector that we then had to abandon.
 
 All runs were on an otherwise idle 32-core virtual machine, nodes on 24 cores and the generator on 8. Each figure is one
 run. The host took from 1 to 320 CPU seconds away from a run, so small differences prove nothing. Unless it says "full",
@@ -27,10 +28,9 @@ a run has 40,000 to 100,000 customers and lasts 20 to 24 s. [CPU time per operat
 | One generator worker per 75,000 operations/s, sending every 250 µs | Not measured alone. One worker at 100,000/s had fallen 0.6 s behind. |
 | The benchmark scales by the cores of the nodes and the generator together | A correction: a pinned generator had run a quarter of the re-homes and moves. |
 
-## Changes on branch `write-pacing`
+## Changes merged later
 
-They missed the release: a lint warning in `ChannelFile` stopped the merge. The first commit passed the unit tests and
-300 simulator seeds; the second has only run in the benchmark.
+They are in `130e288`, without the Shenandoah option.
 
 | Change | Gain |
 |---|---|
@@ -53,12 +53,57 @@ They missed the release: a lint warning in `ChannelFile` stopped the merge. The 
 Two early runs at 300,000/s reported 4 and 2 `foreign_copy` violations. They predate the check digits in markers, which
 fixed a false report of that kind. We did not keep the examples. No later run reported one, but none was at that rate.
 
-## Remaining distance
+## Second round
 
-1. **The generator stalls.** In the full run at 50,000/s its lag p99 was 129 ms, while a probe on the same cores was
-   never more than 4 ms late in a sample of 12 s, and safepoints were at most 3 ms. The cause is unknown; it lags
-   with all three collectors. Windows without a stall had a read p99 of 3-5 ms and a write p99 of 8-9 ms.
-2. **A collector with short pauses.** Pre-touched ZGC is the candidate; it needs a run on a quiet host.
-3. **Failback to a cold JVM** raises the read p99 of `eu-1` to 33-70 ms for 10 to 20 s. Staggered handovers should help.
-4. **The fixed cost** of about 7 cores, in small frames, wake-ups and cold caches. The profile is flat.
-5. **Two shards per node** use at most 18 of 24 cores. Three were not tried.
+Alternating runs are 30 s of `bank-steady` on an otherwise idle 32-core virtual machine, three of each version, with
+pre-touched heaps. Unless stated, the nodes have 20 cores and the generator 12. Latencies are milliseconds over the floor.
+*Host wait* is the CPU time that the host withheld from a run. It ranged from 1 to 818 s, and above about 100 s it decides
+the tail. The store's and the request path's changes are in [purges](purge-without-checkpoint.md) and
+[the request path](request-path.md).
+
+### The generator's stalls had two causes
+
+| Cause | Evidence | Change | Its own gain |
+|---|---|---|---|
+| A worker had 75,000 requests/s and needs 8-14 µs for each, so it was nearly saturated. | The lag was within 3 ms of the read p99, and rose and fell over seconds. | 35,000 per worker, later 20,000 | At 150,000/s with ZGC, lag p99 215-281 ms to 0.5-0.7 ms, and read p99 216-283 ms to 3.9-4.5 ms. The generator also got 12 cores instead of 8, and the warm-up a ramp. |
+| One core takes all interrupts of the disk, and runs the kernel's block worker at high priority. It was in the generator's set. | Lag spikes of 30-90 ms appeared in all three runs of a version that only committed more often, and in none of the other's. `/proc/interrupts` named the core. | Leave that core out of both sets. | One run before and after, on the development machine: lag p99.9 43 to 2 ms. The first had five times the customers. |
+
+Wrong guesses on the way: a blocking call in the worker (a stack sampler showed ordinary work, only slower), the
+statistics of a finished window, and the collector. A tenuring threshold of 1 shortened the generator's minor cycles from
+1.4 to 0.5 s and left the spikes.
+
+### Collector
+
+150,000 operations/s, 100,000 customers, `4b1d3fa`.
+
+| | Read p99 | Read p99.9 | Write p99 | Write p99.9 | Server cores |
+|---|---|---|---|---|---|
+| G1, young generation of 2.5 GiB | 5.0, 4.4, 4.1 | 39, 40, 35 | 13.3, 12.2, 11.1 | 46, 47, 44 | 11.6, 10.9, 10.9 |
+| ZGC | 4.0, 3.9, 4.5 | 9, 8, 9 | 10.2, 10.0, 11.2 | 16, 14, 19 | 11.8, 12.0, 12.6 |
+
+G1 paused the nodes for 16-29 ms and the generator for 31-51 ms, about every 13 s. ZGC is the default. It costs 9% more
+CPU time here and about a third of the `kv` rate against the parallel collector, has no compressed pointers, and gets no huge
+pages unless the host allows them for shared memory. With a growing heap its page faults caused elections, so local nodes
+now pre-touch their initial heap. G1 was the default until `5193fec`.
+
+### Pacing
+
+120,000 operations/s, 500,000 customers, `9fab47d`, with the disk's core still in the generator's set.
+
+| Poll; commit interval | Write p50 | Write p99 of a typical second | Write p99 of the run | Server cores |
+|---|---|---|---|---|
+| 500 µs; 1.5 ms | 5.9, 5.2, 5.2 | 9-10 | 13.2, 10.5, 10.1 | 12.0, 10.8, 10.9 |
+| 300 µs; 0.8 ms | 4.3, 4.4, 4.4 | 7-8 | 13.3, 12.6, 12.2 | 13.3, 13.3, 13.4 |
+
+The second row's worse p99 is the generator's lag, explained above. We chose it for the margin to the 10 ms limit, and did
+not repeat the pair without that core. It costs 22% more CPU time below saturation, and raises the disk's operations from
+about 25,000 to 38,000 per second. A sweep of six settings, one run each, was lost to host waits of up to 818 s. Its only
+hint: three shards per node on 20 cores were worse than two (read p99 64 against 20 ms at 300,000/s, mostly lag).
+
+### Other changes
+
+| Change | Evidence | Its own gain |
+|---|---|---|
+| Statements and receipts are signed on another thread. | Signing was 6% of the samples in loop iterations over 2 ms, in bursts after each purge. | Not measured alone. |
+| The warm-up lasts 60 s and ramps up. | At 160,000/s on 14 cores, cold JVMs fell behind at once and stayed behind for the whole run. | Not measured alone. |
+| The generator's response queue is an array. | Its linked nodes were 5% of the profile of that overloaded run. | Not measured alone. |

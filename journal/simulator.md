@@ -65,3 +65,5 @@ unchanged. With a window of chunks (`move-flow-control.md`), seeds 1 to 100,000 
 
 At that commit all 24 planted bugs are caught, `OLD_DISK_UNDETECTED` included, so the narrower restore fault still finds it.
 At ac70572 all 25 are caught, in 7 minutes on 8 cores.
+
+After the changes to the log, the store, request ids and the support time, seeds 1 to 100,000 all passed again at f73ceef.
