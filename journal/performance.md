@@ -107,3 +107,42 @@ hint: three shards per node on 20 cores were worse than two (read p99 64 against
 | Statements and receipts are signed on another thread. | Signing was 6% of the samples in loop iterations over 2 ms, in bursts after each purge. | Not measured alone. |
 | The warm-up lasts 60 s and ramps up. | At 160,000/s on 14 cores, cold JVMs fell behind at once and stayed behind for the whole run. | Not measured alone. |
 | The generator's response queue is an array. | Its linked nodes were 5% of the profile of that overloaded run. | Not measured alone. |
+
+### Against the baseline
+
+The full timeline, alternating, on 20 server cores. The baseline had a quarter of the customers (125,000), so that its runs
+fit the time. It ran 18 to 19 moves/s, since it scales them by the generator's cores alone. Both favor it. We started the
+candidate at 60,000/s, and had decided beforehand to go to 30,000 after a failure.
+
+| | `baseline`, 30,000/s, three runs | `f73ceef`, 30,000/s, two runs | `f73ceef`, 60,000/s |
+|---|---|---|---|
+| Failed limits | 28, 25, 27 | 0, 0 | 1 |
+| Read p50 | 0.7, 0.6, 0.6 | 1.3, 1.3 | 1.3 |
+| Read p99 | 6.8, 5.5, 5.6 | 2.7, 2.7 | 3.1 |
+| Write p99 | 52, 65, 66 | 6.7, 6.8 | 8.1 |
+| Outage, ms | 858, 874, 920 | 496, 524 | 504 |
+| Time to `done` p99, s | 8.6, 9.6, 9.9 | 2.9, 2.9 | 2.9 |
+| Server cores | 16.4, 15.2, 14.9 | 8.7, 8.4 | 10.4 |
+| Loading, customers/s | 8,000 | 9,000 | 9,100 |
+| Host wait, s | 114, 4, 32 | 10, 6 | 7 |
+
+The read median is worse than the baseline's; pacing is the likely cause. Later commits changed only the default heap of
+local nodes and the sync of `node.json`.
+
+Two full runs on the development machine failed widely, at 100,000/s (before the disk's core was left out) and at 80,000/s
+(read p99 25 ms). In the second, the generator lagged for two windows, and `eu` had a p99 of 150 ms while `eu-1` caught up.
+
+### Remaining distance
+
+The budget is 20 µs per operation. The nodes use 280-290 µs at 30,000/s, 173 at 60,000/s and 41 at 400,000/s.
+
+1. **Catch-up** decides the passing rate. Its four copy requests of 512 KiB in flight are not paced by the sender's load,
+   and a minute of waiting erasures completes at the same time. Smaller, paced replies were not tried.
+2. **The fixed cost** is about 7 cores. A node profile at 100,000/s is flat, with 30% in system calls. Fewer shards would
+   lower it, but one shard per node cannot carry the peak.
+3. **The shared disk** takes a write and a flush per commit from 18 shards. One log per node would halve that.
+4. **Residence probes** add a local round trip to an estimated 35% of the requests at 200,000/s. A feed of departures per
+   shard could keep confirmations valid for longer. It was not built.
+5. **Overload** lowers goodput to half of its best 5 s. In that run the generator made 30 M retries after `overloaded`. We
+   did not profile it.
+6. **The generator** needs 24 µs per operation at 300,000/s, so 11 cores cannot offer the target.
