@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A real file. */
@@ -25,11 +27,17 @@ final class ChannelFile implements DiskFile {
 
     private final Path path;
     private final FileChannel channel;
+    private final int blockBytes;
     private final AtomicLong unsyncedBytes = new AtomicLong();
 
-    ChannelFile(Path path, FileChannel channel) {
+    ChannelFile(Path path, FileChannel channel, int blockBytes) {
         this.path = path;
         this.channel = channel;
+        this.blockBytes = blockBytes;
+    }
+
+    int getBlockBytes() {
+        return blockBytes;
     }
 
     @Override
@@ -43,18 +51,37 @@ final class ChannelFile implements DiskFile {
 
     @Override
     public void read(long offset, ByteBuffer target) {
+        readAtLeast(offset, target, target.remaining());
+    }
+
+    /** Opens the file a second time, by its path, since direct I/O is a property of the descriptor. */
+    @Override
+    public void readFromDevice(long offset, ByteBuffer target) {
+        try (FileChannel directChannel = FileChannel.open(path, StandardOpenOption.READ, FileDisk.DIRECT)) {
+            DirectFile.readUnaligned(new ChannelFile(path, directChannel, blockBytes), offset, target);
+        } catch (IOException e) {
+            throw describeFailure("open", e);
+        }
+    }
+
+    void readAtLeast(long offset, ByteBuffer target, int requiredBytes) {
         long nextOffset = offset;
         try {
-            while (target.hasRemaining()) {
+            while (nextOffset - offset < requiredBytes) {
                 int byteCount = channel.read(sliceTransfer(target), nextOffset);
-                if (byteCount < 0) {
-                    throw new EOFException("offset " + nextOffset + " is past the end of the file");
+                if (byteCount < 0
+                        || (nextOffset + byteCount < offset + requiredBytes
+                                && offset + requiredBytes > channel.size())) {
+                    throw new EOFException("offset " + (offset + requiredBytes - 1) + " is past the end of the file");
                 }
                 target.position(target.position() + byteCount);
                 nextOffset += byteCount;
             }
-        } catch (IOException e) {
+        } catch (EOFException | ClosedChannelException e) {
             throw describeFailure("read", e);
+        } catch (IOException e) {
+            // Besides EIO, file systems report a lost block as EBADMSG, ENODATA, EILSEQ or EUCLEAN.
+            throw new UnreadableRangeException(path.toString(), offset, requiredBytes, e);
         }
     }
 

@@ -26,9 +26,37 @@ final class DirectFile implements DiskFile {
     public void read(long offset, ByteBuffer target) {
         for (long nextOffset = offset; target.hasRemaining(); nextOffset += STAGING_BYTES) {
             MemorySegment staging = sliceStaging(target);
-            file.read(nextOffset, staging.asByteBuffer());
-            target.put(staging.asByteBuffer());
-            staging.fill((byte) 0);
+            try {
+                file.read(nextOffset, staging.asByteBuffer());
+                target.put(staging.asByteBuffer());
+            } finally {
+                staging.fill((byte) 0);
+            }
+        }
+    }
+
+    @Override
+    public void readFromDevice(long offset, ByteBuffer target) {
+        read(offset, target);
+    }
+
+    /** Reads any range of {@code file}, which is open for direct I/O, by reading the blocks that cover it. */
+    static void readUnaligned(ChannelFile file, long offset, ByteBuffer target) {
+        int blockBytes = file.getBlockBytes();
+        for (long nextOffset = offset; target.hasRemaining(); ) {
+            int skippedBytes = (int) (nextOffset % blockBytes);
+            int byteCount = Math.min(target.remaining(), STAGING_BYTES - skippedBytes);
+            int requiredBytes = skippedBytes + byteCount;
+            MemorySegment staging =
+                    STAGING.get().asSlice(0, Math.ceilDiv(requiredBytes, blockBytes) * (long) blockBytes);
+            try {
+                // The file may end inside the last block.
+                file.readAtLeast(nextOffset - skippedBytes, staging.asByteBuffer(), requiredBytes);
+                target.put(staging.asSlice(skippedBytes, byteCount).asByteBuffer());
+            } finally {
+                staging.fill((byte) 0);
+            }
+            nextOffset += byteCount;
         }
     }
 

@@ -30,8 +30,8 @@ public interface Disk {
     }
 
     /**
-     * Opens an existing file for access that bypasses the page cache. Offsets and lengths must be multiples of the file
-     * system's block size.
+     * Opens an existing file for access that bypasses the page cache. Offsets and lengths must be multiples of
+     * {@link #getBlockBytes}.
      */
     DiskFile openDirectFile(String name);
 
@@ -44,6 +44,9 @@ public interface Disk {
     void syncDirectory();
 
     long getUsableBytes();
+
+    /** Returns the file system's block size: the unit in which a range becomes unreadable, and is repaired. */
+    int getBlockBytes();
 
     /** Creates a serial queue that runs concurrently with all other queues. */
     WorkQueue openQueue(String name);

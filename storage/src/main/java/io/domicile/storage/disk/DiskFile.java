@@ -9,8 +9,18 @@ import java.nio.ByteBuffer;
 public interface DiskFile extends AutoCloseable {
     long getSizeBytes();
 
-    /** Fills the remainder of {@code target}. Throws if the range passes the end of the file. */
+    /**
+     * Fills the remainder of {@code target}. Throws if the range passes the end of the file.
+     *
+     * @throws UnreadableRangeException if the device fails; the position and contents of {@code target} are undefined
+     */
     void read(long offset, ByteBuffer target);
+
+    /**
+     * Does the same as {@link #read}, but bypasses the page cache, which after a failed {@link #sync} can hold bytes
+     * that the device lacks, even in a later process. The range needs no alignment, unless the file is a direct one.
+     */
+    void readFromDevice(long offset, ByteBuffer target);
 
     /** Does the same as {@link #read}, faster if the range is in the page cache, but stalling all threads if it is not. */
     default void readCached(long offset, ByteBuffer target) {

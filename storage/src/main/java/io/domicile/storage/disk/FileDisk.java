@@ -19,10 +19,11 @@ import java.util.stream.Stream;
 
 /** A real directory, with one thread per queue. */
 public final class FileDisk implements Disk {
-    private static final OpenOption DIRECT = loadDirectOption();
+    static final OpenOption DIRECT = loadDirectOption();
 
     private final Path directory;
     private final FileStore fileStore;
+    private final int blockBytes;
     private final boolean readOnly;
     private final Executor completionExecutor;
     private final Consumer<Throwable> fatalErrorHandler;
@@ -45,6 +46,7 @@ public final class FileDisk implements Disk {
         this.fatalErrorHandler = fatalErrorHandler;
         try {
             this.fileStore = Files.getFileStore(directory);
+            this.blockBytes = Math.toIntExact(fileStore.getBlockSize());
         } catch (IOException e) {
             throw describeFailure("open", directory, e);
         }
@@ -92,12 +94,12 @@ public final class FileDisk implements Disk {
             }
             try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
                 try {
-                    new ChannelFile(path, channel).writeZeros(oldSizeBytes, sizeBytes - oldSizeBytes);
+                    new ChannelFile(path, channel, blockBytes).writeZeros(oldSizeBytes, sizeBytes - oldSizeBytes);
                 } catch (UncheckedIOException e) {
                     channel.truncate(oldSizeBytes);
                     throw e.getCause();
                 }
-                new ChannelFile(path, channel).sync();
+                new ChannelFile(path, channel, blockBytes).sync();
             }
             return true;
         } catch (IOException e) {
@@ -123,7 +125,7 @@ public final class FileDisk implements Disk {
         Path path = directory.resolve(name);
         try {
             FileChannel channel = FileChannel.open(path, READ, WRITE);
-            return MappedFile.mapFile(new ChannelFile(path, channel), channel);
+            return MappedFile.mapFile(new ChannelFile(path, channel, blockBytes), channel);
         } catch (IOException e) {
             throw describeFailure("map", path, e);
         }
@@ -137,7 +139,7 @@ public final class FileDisk implements Disk {
     private DiskFile openChannel(String name, OpenOption... options) {
         Path path = directory.resolve(name);
         try {
-            return new ChannelFile(path, FileChannel.open(path, options));
+            return new ChannelFile(path, FileChannel.open(path, options), blockBytes);
         } catch (IOException e) {
             throw describeFailure("open", path, e);
         }
@@ -168,6 +170,11 @@ public final class FileDisk implements Disk {
         } catch (IOException e) {
             throw describeFailure("read the usable space of", directory, e);
         }
+    }
+
+    @Override
+    public int getBlockBytes() {
+        return blockBytes;
     }
 
     @Override

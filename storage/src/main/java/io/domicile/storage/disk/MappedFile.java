@@ -1,6 +1,7 @@
 package io.domicile.storage.disk;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -16,7 +17,7 @@ import java.util.concurrent.Semaphore;
 
 /**
  * A file whose small cached reads copy from a read-only mapping, which saves a system call each. Other reads are
- * system calls, because a page fault delays safepoints. Linux keeps both views coherent. A device error in a mapped read throws {@link InternalError}.
+ * system calls, because a page fault delays safepoints. Linux keeps both views coherent.
  */
 final class MappedFile implements DiskFile {
     /** Outside the page cache, a longer read would fault once per page instead of issuing one request. */
@@ -24,6 +25,9 @@ final class MappedFile implements DiskFile {
 
     /** Linux allows a process 65,530 mappings by default, and the JVM needs some of them. */
     private static final Semaphore MAPPING_PERMITS = new Semaphore(32_768);
+
+    /** A range that happens to start or end with this byte is read by a system call. UTF-8 never contains it. */
+    private static final byte SENTINEL = (byte) 0xF7;
 
     private static final int MADV_RANDOM = 1;
 
@@ -61,6 +65,11 @@ final class MappedFile implements DiskFile {
     }
 
     @Override
+    public void readFromDevice(long offset, ByteBuffer target) {
+        file.readFromDevice(offset, target);
+    }
+
+    @Override
     public boolean isCached(long offset, int lengthBytes) {
         return offset + lengthBytes > mapping.byteSize()
                 || mapping.asSlice(offset, lengthBytes).isLoaded();
@@ -69,8 +78,11 @@ final class MappedFile implements DiskFile {
     @Override
     public void readCached(long offset, ByteBuffer target) {
         int byteCount = target.remaining();
-        if (byteCount <= MAX_MAPPED_READ_BYTES && offset + byteCount <= mapping.byteSize()) {
-            MemorySegment.copy(mapping, offset, MemorySegment.ofBuffer(target), 0, byteCount);
+        if (byteCount > 0
+                && byteCount <= MAX_MAPPED_READ_BYTES
+                && offset + byteCount <= mapping.byteSize()
+                && target.hasArray()
+                && copyFromMapping(offset, target.array(), target.arrayOffset() + target.position(), byteCount)) {
             target.position(target.limit());
         } else {
             file.read(offset, target);
@@ -104,6 +116,29 @@ final class MappedFile implements DiskFile {
             MAPPING_PERMITS.release();
         }
         file.close();
+    }
+
+    /**
+     * Returns false if the copy may be incomplete. At a device error the JVM abandons the copy, and throws an {@link
+     * InternalError} at the thread's next safepoint poll, which in compiled code can lie outside this method. The range
+     * spans at most two pages, so an abandoned copy leaves its first or its last byte unwritten.
+     */
+    @SuppressWarnings("ThreadPriorityCheck") // The yield serves as a native call, not as a scheduling hint.
+    private boolean copyFromMapping(long offset, byte[] target, int targetOffset, int byteCount) {
+        int lastIndex = targetOffset + byteCount - 1;
+        target[targetOffset] = SENTINEL;
+        target[lastIndex] = SENTINEL;
+        try {
+            MemorySegment.copy(mapping, JAVA_BYTE, offset, target, targetOffset, byteCount);
+            if (target[targetOffset] != SENTINEL && target[lastIndex] != SENTINEL) {
+                return true;
+            }
+            // The return from a native method delivers a pending error.
+            Thread.yield();
+            return false;
+        } catch (InternalError e) {
+            return false;
+        }
     }
 
     /** Without this advice, each page fault also reads the neighboring pages, which belong to other customers. */

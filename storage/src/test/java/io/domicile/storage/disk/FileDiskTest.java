@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FileDiskTest {
     private final ShardThread shardThread = new ShardThread();
@@ -31,6 +35,26 @@ class FileDiskTest {
                 file.read(4096, actual);
                 assertThat(actual.flip().mismatch(ByteBuffer.wrap(expected))).isEqualTo(-1);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "4095, 2", "5000, 2097152", "2200000, 13"})
+    void readFromDeviceNeedsNoAlignment(int offset, int lengthBytes) {
+        Disk disk = shardThread.openDisk(directory);
+        byte[] bytes = new byte[2_200_013];
+        new SplittableRandom(0).nextBytes(bytes);
+        disk.allocateFile("file", bytes.length);
+        try (DiskFile file = disk.openFileForRandomReads("file")) {
+            file.write(0, ByteBuffer.wrap(bytes));
+            byte[] actual = new byte[lengthBytes];
+
+            file.readFromDevice(offset, ByteBuffer.wrap(actual));
+
+            assertThat(actual).isEqualTo(Arrays.copyOfRange(bytes, offset, offset + lengthBytes));
+            assertThatThrownBy(() -> file.readFromDevice(offset, ByteBuffer.allocate(bytes.length - offset + 1)))
+                    .isExactlyInstanceOf(UncheckedIOException.class)
+                    .hasMessageContaining("past the end");
         }
     }
 

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
@@ -22,6 +24,7 @@ class MappedFileTest {
     private static final int FILE_BYTES = 64 << 10;
 
     private Disk disk;
+    private Path path;
     private String fileSystemType;
     private DiskFile file;
 
@@ -29,6 +32,7 @@ class MappedFileTest {
     void openFile(@TempDir Path directory) throws IOException {
         fileSystemType = Files.getFileStore(directory).type();
         disk = new FileDisk(directory, Runnable::run, Throwable::printStackTrace);
+        path = directory.resolve("data");
         disk.allocateFile("data", FILE_BYTES);
         file = disk.openFileForRandomReads("data");
     }
@@ -72,6 +76,24 @@ class MappedFileTest {
         assertThatThrownBy(() -> readBytes(FILE_BYTES - 1, 2))
                 .isInstanceOf(UncheckedIOException.class)
                 .hasMessageContaining("past the end");
+    }
+
+    /** A page past the end of a truncated file raises the same signal as an unreadable one. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 20, 500, 4096})
+    void faultInMappingFallsBackToSystemCall(int byteCount) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+            channel.truncate(FILE_BYTES / 2);
+        }
+        for (int round = 0; round < 20; round++) {
+            for (int offset : new int[] {FILE_BYTES / 2, FILE_BYTES / 2 - byteCount / 2}) {
+                assertThatThrownBy(() -> readBytes(offset, byteCount)).isInstanceOf(UncheckedIOException.class);
+            }
+            // Compiled code delivers the JVM's error later than the interpreter does.
+            for (int count = 0; count < 100_000; count++) {
+                file.readCached(0, ByteBuffer.allocate(16));
+            }
+        }
     }
 
     private byte[] readBytes(int offset, int byteCount) {

@@ -1,6 +1,7 @@
 package io.domicile.storage.disk;
 
 import java.io.EOFException;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -58,12 +59,12 @@ final class SimulatedDirectory implements Disk {
 
     @Override
     public DiskFile openFile(String name) {
-        return new FileHandle(getFileSystem().getFile(directory + name), 1);
+        return new FileHandle(directory + name, 1);
     }
 
     @Override
     public DiskFile openDirectFile(String name) {
-        return new FileHandle(getFileSystem().getFile(directory + name), device.getSectorBytes());
+        return new FileHandle(directory + name, device.getSectorBytes());
     }
 
     @Override
@@ -90,6 +91,11 @@ final class SimulatedDirectory implements Disk {
     }
 
     @Override
+    public int getBlockBytes() {
+        return device.getSectorBytes();
+    }
+
+    @Override
     public WorkQueue openQueue(String name) {
         return new SimulatedWorkQueue(device, completionExecutor, fatalErrorHandler);
     }
@@ -106,13 +112,15 @@ final class SimulatedDirectory implements Disk {
     }
 
     private final class FileHandle implements DiskFile {
+        private final String path;
         private final SimulatedFile file;
         private final int alignmentBytes;
         private boolean closed;
         private int checkCount;
 
-        FileHandle(SimulatedFile file, int alignmentBytes) {
-            this.file = file;
+        FileHandle(String path, int alignmentBytes) {
+            this.path = path;
+            this.file = getFileSystem().getFile(path);
             this.alignmentBytes = alignmentBytes;
         }
 
@@ -127,7 +135,16 @@ final class SimulatedDirectory implements Disk {
             if (offset + target.remaining() > file.getSizeBytes()) {
                 throw new UncheckedIOException(new EOFException("Read at offset " + offset + " passes the file's end"));
             }
+            if (!file.isReadable((int) offset, (int) offset + target.remaining())) {
+                throw new UnreadableRangeException(
+                        path, offset, target.remaining(), new IOException("Simulated read error"));
+            }
             file.read((int) offset, target);
+        }
+
+        @Override
+        public void readFromDevice(long offset, ByteBuffer target) {
+            read(offset, target);
         }
 
         /** Misses at a fixed interval, so that the seed's random numbers do not depend on it. */
@@ -140,6 +157,7 @@ final class SimulatedDirectory implements Disk {
         public void write(long offset, ByteBuffer source) {
             checkAccess(offset, source.remaining());
             Objects.checkFromIndexSize(offset, source.remaining(), file.getSizeBytes());
+            checkPartialSectorsReadable((int) offset, (int) offset + source.remaining());
             device.beginMutation();
             file.write((int) offset, source);
         }
@@ -159,6 +177,17 @@ final class SimulatedDirectory implements Disk {
         @Override
         public void close() {
             closed = true;
+        }
+
+        /** The page cache has to read a sector of which a write covers only a part. */
+        private void checkPartialSectorsReadable(int fromOffset, int toOffset) {
+            int sectorBytes = device.getSectorBytes();
+            if (fromOffset < toOffset
+                    && (!file.isReadable(fromOffset / sectorBytes * sectorBytes, fromOffset)
+                            || !file.isReadable(toOffset, Math.ceilDiv(toOffset, sectorBytes) * sectorBytes))) {
+                throw new UncheckedIOException(
+                        new IOException("Simulated failure of a write to a part of an unreadable sector of " + path));
+            }
         }
 
         private void checkAccess(long offset, int lengthBytes) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -142,6 +143,24 @@ public final class SimulatedDisk {
 
     /** Flips a random bit of a random nonempty file whose path starts with {@code pathPrefix}, if there is one. */
     public boolean corruptRandomBit(String pathPrefix) {
+        return damageRandomOffset(pathPrefix, this::corruptBit);
+    }
+
+    /** Does the same as {@link #corruptRandomBit}, but with {@link #makeSectorUnreadable}. */
+    public boolean makeRandomSectorUnreadable(String pathPrefix) {
+        return damageRandomOffset(pathPrefix, this::makeSectorUnreadable);
+    }
+
+    /**
+     * Makes reads of the sector around {@code offset} throw {@link UnreadableRangeException}, and writes to a part of it
+     * fail, until a write covers all of it. {@link #containsBytes} still finds its bytes.
+     */
+    public void makeSectorUnreadable(String path, int offset) {
+        int sectorOffset = offset / settings.sectorBytes * settings.sectorBytes;
+        fileSystem.getFile(path).makeUnreadable(sectorOffset, sectorOffset + settings.sectorBytes);
+    }
+
+    private boolean damageRandomOffset(String pathPrefix, ObjIntConsumer<String> damage) {
         List<String> paths = listPaths().stream()
                 .filter(path -> path.startsWith(pathPrefix) && getFileSizeBytes(path) > 0)
                 .toList();
@@ -149,7 +168,7 @@ public final class SimulatedDisk {
             return false;
         }
         String path = paths.get(random.nextInt(paths.size()));
-        corruptBit(path, random.nextInt(getFileSizeBytes(path)));
+        damage.accept(path, random.nextInt(getFileSizeBytes(path)));
         return true;
     }
 

@@ -2,7 +2,9 @@ package io.domicile.storage.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +66,18 @@ class SimulatedDiskTest {
         device.setStalled(false);
         scheduler.runUntilIdle();
         assertThat(results).containsExactly(1, 2);
+    }
+
+    @Test
+    void sectorStaysUnreadableUntilOneWriteCoversIt() {
+        DiskFile file = createFile(device, "aaaa");
+        device.makeSectorUnreadable("directory/file", 3);
+
+        file.read(0, ByteBuffer.allocate(2));
+        assertThatThrownBy(() -> file.write(2, encodeText("b"))).isExactlyInstanceOf(UncheckedIOException.class);
+        assertThatThrownBy(() -> readText(device, "file")).isInstanceOf(UnreadableRangeException.class);
+        file.write(2, encodeText("cc"));
+        assertThat(readText(device, "file")).isEqualTo("aacc");
     }
 
     private String tearWrites(long seed) {

@@ -13,6 +13,9 @@ final class SimulatedFile {
     private record UnsyncedWrite(int offset, byte[] oldBytes) {}
 
     private final List<UnsyncedWrite> unsyncedWrites = new ArrayList<>();
+    /** Has a bit for each byte of each unreadable sector. */
+    private final BitSet unreadableOffsets = new BitSet();
+
     private byte[] bytes = new byte[0];
     private int durableSizeBytes;
 
@@ -34,6 +37,16 @@ final class SimulatedFile {
         int lengthBytes = source.remaining();
         unsyncedWrites.add(new UnsyncedWrite(offset, Arrays.copyOfRange(bytes, offset, offset + lengthBytes)));
         source.get(bytes, offset, lengthBytes);
+        unreadableOffsets.clear(offset, offset + lengthBytes);
+    }
+
+    void makeUnreadable(int fromOffset, int toOffset) {
+        unreadableOffsets.set(fromOffset, Math.min(toOffset, bytes.length));
+    }
+
+    boolean isReadable(int fromOffset, int toOffset) {
+        int offset = unreadableOffsets.nextSetBit(fromOffset);
+        return offset < 0 || offset >= toOffset;
     }
 
     void sync() {
@@ -88,6 +101,7 @@ final class SimulatedFile {
         SimulatedFile copy = new SimulatedFile();
         copy.bytes = bytes.clone();
         copy.durableSizeBytes = durableSizeBytes;
+        copy.unreadableOffsets.or(unreadableOffsets);
         copy.unsyncedWrites.addAll(unsyncedWrites);
         return copy;
     }

@@ -30,6 +30,11 @@ record ObservedDisk(Disk delegate, Consumer<String> observer) implements Disk {
         }
 
         @Override
+        public void readFromDevice(long offset, ByteBuffer target) {
+            delegate.readFromDevice(offset, target);
+        }
+
+        @Override
         public boolean isCached(long offset, int lengthBytes) {
             return delegate.isCached(offset, lengthBytes);
         }
@@ -88,6 +93,11 @@ record ObservedDisk(Disk delegate, Consumer<String> observer) implements Disk {
     @Override
     public long getUsableBytes() {
         return delegate.getUsableBytes();
+    }
+
+    @Override
+    public int getBlockBytes() {
+        return delegate.getBlockBytes();
     }
 
     @Override

@@ -1,0 +1,19 @@
+package io.domicile.storage.disk;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/**
+ * The device failed a read, so at least one block of the requested range is lost. Unlike other I/O failures, this is
+ * damage that the caller can repair: a write of the whole block ({@link Disk#getBlockBytes}) makes it readable again,
+ * whereas a write to a part of it fails.
+ */
+public final class UnreadableRangeException extends UncheckedIOException {
+    private static final long serialVersionUID = 1;
+
+    UnreadableRangeException(String path, long offset, int lengthBytes, IOException cause) {
+        super(
+                "Cannot read " + lengthBytes + " bytes at offset " + offset + " of " + path + ": " + cause.getMessage(),
+                cause);
+    }
+}
