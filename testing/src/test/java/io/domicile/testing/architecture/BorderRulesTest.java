@@ -24,9 +24,15 @@ class BorderRulesTest {
             .importPackages("io.domicile.core");
 
     @Test
-    void onlyMoveChunkHasVariableLengthFields() {
+    void onlyMoveChunkHasFieldsThatCanHoldContents() {
+        // The two lists of an inventory hold only messages of integers, or their fields would be listed too.
         assertThat(listVariableLengthFields(BorderMessage.getDescriptor(), ""))
-                .containsExactly("chunk.mutations", "chunk.mutations.key", "chunk.mutations.value");
+                .containsExactly(
+                        "chunk.mutations",
+                        "chunk.mutations.key",
+                        "chunk.mutations.value",
+                        "inventory_reply.customers",
+                        "inventory_reply.customers.moves");
     }
 
     @Test
