@@ -10,6 +10,7 @@ package io.domicile.core.host;
  * @param maxPendingRequests waiting and uncommitted requests above which new ones are shed
  * @param maxTransfers moves that are copied at once to one jurisdiction; twice as many may wait
  * @param homeFollowMillis how long all requests must come from one other region before the home moves there
+ * @param scrubIntervalMillis the longest pause between two slices of a scrubbing pass
  */
 public record ShardSettings(
         long supportMillis,
@@ -19,7 +20,8 @@ public record ShardSettings(
         int maxPendingRequests,
         int maxTransfers,
         long idempotencyRetentionMillis,
-        long homeFollowMillis) {
+        long homeFollowMillis,
+        long scrubIntervalMillis) {
     public static final ShardSettings DEFAULT =
-            new ShardSettings(400, 64 << 20, 64 << 20, 512 << 10, 20_000, 64, 24 * 3_600_000L, 30_000);
+            new ShardSettings(400, 64 << 20, 64 << 20, 512 << 10, 20_000, 64, 24 * 3_600_000L, 30_000, 1_000);
 }

@@ -101,7 +101,8 @@ final class FaultScript {
                 defaults.maxPendingRequests(),
                 defaults.maxTransfers(),
                 defaults.idempotencyRetentionMillis(),
-                defaults.homeFollowMillis());
+                defaults.homeFollowMillis(),
+                defaults.scrubIntervalMillis());
     }
 
     /** Returns the first node of a region. */

@@ -77,7 +77,8 @@ class TakeoverTimeTest {
                     settings.maxPendingRequests(),
                     settings.maxTransfers(),
                     settings.idempotencyRetentionMillis(),
-                    settings.homeFollowMillis());
+                    settings.homeFollowMillis(),
+                    ShardSettings.DEFAULT.scrubIntervalMillis());
             home.holdDown(false);
             home.release();
             script.runForMillis(10_000);
