@@ -239,9 +239,14 @@ public final class DomicileClient implements AutoCloseable {
 
     /** Returns the status of a move whose source is this jurisdiction. Needs role admin. */
     public CompletableFuture<Move> getMove(String moveId) {
+        return getMove(moveId, RequestOptions.DEFAULT);
+    }
+
+    public CompletableFuture<Move> getMove(String moveId, RequestOptions options) {
         return sendMoveRequest(() -> {
             MoveId id = parseMoveId(moveId);
             return sender.createRequest(id.digest())
+                    .setQuorumRead(options.quorumRead())
                     .setGetMove(MoveReference.newBuilder().setAttempt(id.attempt()));
         });
     }

@@ -7,6 +7,7 @@ import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.IdempotencyKeys;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -60,7 +61,7 @@ final class Deduplicator {
             result = null;
         }
         if (result == null && !request.getIdempotencyKey().isEmpty()) {
-            result = findResult(customer, SystemKeys.forIdempotencyKey(request.getIdempotencyKey()));
+            result = findKeyedResult(customer, request.getIdempotencyKey());
         }
         return result == null ? null : replay(result, request);
     }
@@ -98,6 +99,12 @@ final class Deduplicator {
                     .setExpiresAtMillis(latestClockMillis + retentionMillis);
         }
         change.addMutations(record.setValue(result.build().toByteString()));
+    }
+
+    private static @Nullable StoredResult findKeyedResult(OwnedCustomer customer, ByteString idempotencyKey) {
+        StoredResult result = findResult(customer, SystemKeys.forIdempotencyKey(idempotencyKey));
+        ByteString otherSpelling = result == null ? IdempotencyKeys.findOtherSpelling(idempotencyKey) : null;
+        return otherSpelling == null ? result : findResult(customer, SystemKeys.forIdempotencyKey(otherSpelling));
     }
 
     private static @Nullable StoredResult findResult(OwnedCustomer customer, ByteString key) {

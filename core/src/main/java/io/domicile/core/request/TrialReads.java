@@ -1,6 +1,8 @@
 package io.domicile.core.request;
 
+import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.IdempotencyKeys;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Operation;
@@ -26,6 +28,10 @@ final class TrialReads {
         }
         if (!request.getIdempotencyKey().isEmpty()) {
             store.getRecord(digest, SystemKeys.forIdempotencyKey(request.getIdempotencyKey()));
+            ByteString otherSpelling = IdempotencyKeys.findOtherSpelling(request.getIdempotencyKey());
+            if (otherSpelling != null) {
+                store.getRecord(digest, SystemKeys.forIdempotencyKey(otherSpelling));
+            }
         }
     }
 }

@@ -91,7 +91,8 @@ final class Gateway implements RequestExecutor {
             case REHOME -> rehomeCustomer(head, body);
             case START_MOVE -> startMove(caller, head, parseHome(body));
             case GET_MOVE ->
-                client.getMove(getMoveId(head).toString()).thenApply(move -> createJsonResponse(OK, MoveJson.of(move)));
+                client.getMove(getMoveId(head).toString(), head.getOptions())
+                        .thenApply(move -> createJsonResponse(OK, MoveJson.of(move)));
             case ABORT_MOVE ->
                 runOrder(caller, Order.describeAbort(getMoveId(head)), () -> client.abortMove(head.getResourceName()));
             case GET_CONSOLE ->

@@ -9,6 +9,7 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.RequestOptions;
 import io.domicile.client.ScanQuery;
+import io.domicile.protocol.IdempotencyKeys;
 import io.domicile.protocol.Limits;
 import io.domicile.server.json.ScanCursors;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -154,10 +155,14 @@ final class RequestHead {
         if (key == null || endpoint.getMethodName().equals("GET")) {
             return Contents.EMPTY;
         }
-        if (key.isEmpty()) {
+        if (key.isEmpty() || key.equals("\"\"")) {
             throw reportInvalid("Idempotency-Key is empty");
         }
-        return Contents.copyOf(key.getBytes(ISO_8859_1));
+        // The spelling is kept, since each may have a stored result. Quotes and escapes do not count toward the limit.
+        ByteString spelling = ByteString.copyFrom(key, ISO_8859_1);
+        ByteString bare =
+                spelling.size() > Limits.MAX_IDEMPOTENCY_KEY_BYTES ? IdempotencyKeys.findOtherSpelling(spelling) : null;
+        return Contents.wrap(bare != null && bare.size() < spelling.size() ? bare : spelling);
     }
 
     private static Condition parseCondition(Endpoint endpoint, HttpHeaders headers) {
