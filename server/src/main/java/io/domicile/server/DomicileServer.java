@@ -84,7 +84,7 @@ public final class DomicileServer implements AutoCloseable {
         this.httpLoops = EventLoops.createGroup("http", Math.ceilDiv(setup.topology.shardCount(), 2));
         this.gossip = new MapGossip(handshakeLoops.next(), holder, setup::applyDialOverrides, tls);
         this.revocations = new RevocationFilter(holder);
-        this.timers = new NodeTimers(setup, metrics);
+        this.timers = new NodeTimers(setup, directory, metrics);
         metrics.registerAuditFailures(auditLog::getFailureCount);
     }
 

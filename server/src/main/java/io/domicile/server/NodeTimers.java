@@ -6,6 +6,7 @@ import io.domicile.core.catalog.CatalogHost;
 import io.domicile.core.catalog.CatalogStore;
 import io.domicile.protocol.Clock;
 import io.domicile.server.metrics.NodeMetrics;
+import io.domicile.storage.DataDirectory;
 import java.io.File;
 import java.time.Instant;
 import java.util.concurrent.Executors;
@@ -14,17 +15,19 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The periodic work of a node outside its shards: the catalog agent, and the checks of certificates and disk space. */
+/** The periodic work of a node outside its shards: the catalog agent, the trust marker, certificates and disk space. */
 final class NodeTimers implements AutoCloseable {
     private static final long CHECK_INTERVAL_MILLIS = 1_000;
     private static final Logger LOG = LoggerFactory.getLogger(NodeTimers.class);
 
     private final NodeSetup setup;
+    private final DataDirectory dataDirectory;
     private final NodeMetrics metrics;
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("timers").daemon().factory());
 
-    NodeTimers(NodeSetup setup, NodeMetrics metrics) {
+    NodeTimers(NodeSetup setup, DataDirectory dataDirectory, NodeMetrics metrics) {
+        this.dataDirectory = dataDirectory;
         this.setup = setup;
         this.metrics = metrics;
     }
@@ -38,6 +41,8 @@ final class NodeTimers implements AutoCloseable {
         CatalogAgent agent = new CatalogAgent(setup.node.id(), store, host, Clock.SYSTEM, settings);
         executor.scheduleWithFixedDelay(this::checkDiskSpace, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(this::checkCertificates, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        executor.scheduleWithFixedDelay(
+                dataDirectory::renewTrustMarker, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(agent::tick, 0, CatalogAgent.TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 

@@ -23,6 +23,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's locked data directory: whose it is, which disk it is, and whether its contents can be trusted to be current.
@@ -31,7 +33,7 @@ import java.util.stream.Stream;
  * <pre>
  * label                 the stamp, the disk id and the retired disk ids
  * lock                  held by the running node
- * trusted, anchor-*     see TrustMarker
+ * trust-NONCE/          see TrustMarker
  * shard-N/log/          a write-ahead log
  * shard-N/store/        a record store
  * </pre>
@@ -42,6 +44,8 @@ public final class DataDirectory implements AutoCloseable {
 
     static final String LABEL_NAME = "label";
     static final String LOCK_NAME = "lock";
+
+    private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
 
     /** An empty store is valid for a new node, so only this file's absence shows that a store was deleted. */
     private static final String STORE_MARKER_NAME = "present";
@@ -110,9 +114,12 @@ public final class DataDirectory implements AutoCloseable {
 
     private final DirectoryLock lock;
     private final DiskLabel label;
+    private final TrustMarker marker;
     private volatile boolean untrusted;
+    private boolean renewalFailed;
 
-    private DataDirectory(DirectoryLock lock, DiskLabel label, boolean untrusted) {
+    private DataDirectory(DirectoryLock lock, DiskLabel label, TrustMarker marker, boolean untrusted) {
+        this.marker = marker;
         this.lock = lock;
         this.label = label;
         this.untrusted = untrusted;
@@ -166,11 +173,11 @@ public final class DataDirectory implements AutoCloseable {
                 boolean untrusted = restored || !marker.isValid() || !hasAllStores(lock.directory, stamp);
                 if (untrusted) {
                     marker.removeMarker();
-                } else {
-                    marker.renewMarker();
                 }
                 createLayout(lock.directory, label);
-                return new DataDirectory(lock, label, untrusted);
+                DataDirectory directory = new DataDirectory(lock, label, marker, untrusted);
+                directory.renewTrustMarker();
+                return directory;
             } catch (IOException | RuntimeException e) {
                 lock.close();
                 throw e;
@@ -207,11 +214,27 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Trusts the directory from now on. Call it once every shard has durably recorded that it must recover. */
     public synchronized void markTrusted() {
-        if (untrusted) {
-            untrusted = runOperation(lock.directory, () -> {
-                new TrustMarker(lock.directory).renewMarker();
-                return false;
-            });
+        untrusted = false;
+        renewTrustMarker();
+    }
+
+    /**
+     * Makes the copies that were taken until now recognizable, even if they are restored over this directory. A running
+     * node calls it periodically. A failure, as on a full volume, is only logged: it changes nothing, and the next call
+     * tries again.
+     */
+    public synchronized void renewTrustMarker() {
+        if (untrusted || !lock.channel.isOpen()) {
+            return;
+        }
+        try {
+            marker.renewMarker();
+            renewalFailed = false;
+        } catch (IOException | UncheckedIOException e) {
+            if (!renewalFailed) {
+                LOG.warn("Cannot renew the trust marker of {}, and will retry: {}", lock.directory, e.toString());
+            }
+            renewalFailed = true;
         }
     }
 
@@ -232,7 +255,8 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
+        renewTrustMarker();
         runOperation(lock.directory, () -> {
             lock.close();
             return lock;

@@ -65,7 +65,7 @@ public final class ReadOnlyDataDirectory implements AutoCloseable {
 
     /** Lists the files outside the shards that this module fills. They hold no contents. */
     public List<Path> listMetadataFiles() {
-        return List.of(directory.resolve(DataDirectory.LABEL_NAME), directory.resolve(TrustMarker.MARKER_NAME));
+        return List.of(directory.resolve(DataDirectory.LABEL_NAME), directory.resolve(LegacyTrustMarker.MARKER_NAME));
     }
 
     @Override

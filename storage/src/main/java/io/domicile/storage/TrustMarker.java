@@ -1,80 +1,152 @@
 package io.domicile.storage;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import io.domicile.storage.disk.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.UUID;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the files that a node created from a copy of them.
  *
- * <p>The marker records the name, inode number and change time of an empty anchor file. No copy tool can set those, and
- * overwriting the anchor in place advances its change time. Each start replaces the anchor, so an old marker that is
- * copied over a newer directory matches nothing either. A block-level rollback keeps all three and is not detected.
+ * <pre>
+ * trust-NONCE/                              renamed at each start
+ * trust-NONCE/present                       an empty file, for tools that copy no empty directories
+ * trust-NONCE/inode-NUMBER-TIME-NONCE/      renamed periodically
+ * trust-NONCE/inode-NUMBER-TIME-NONCE/anchor/
+ * </pre>
+ *
+ * <p>NUMBER and TIME are the inode number and birth time of the empty directory {@code anchor}. No tool can copy, set
+ * or hard-link them, and no change of metadata affects them. A backup that is restored over the existing files has
+ * earlier names, so it adds a second marker, or replaces the marker by a copy. A block-level rollback is not detected.
+ *
+ * <p>The marker consists of names only, so a renewal is atomic and allocates neither a block nor an inode.
  */
 final class TrustMarker {
-    static final String MARKER_NAME = "trusted";
-    private static final String ANCHOR_PREFIX = "anchor-";
+    private static final String ROOT_PREFIX = "trust-";
+    private static final String RECORD_PREFIX = "inode-";
+    private static final String ANCHOR_NAME = "anchor";
 
     private final Path directory;
+    private final LegacyTrustMarker legacyMarker;
+
+    /** The parent of the anchor, once this object has renewed or created the marker. */
+    private @Nullable Path record;
 
     TrustMarker(Path directory) {
         this.directory = directory;
+        legacyMarker = new LegacyTrustMarker(directory);
     }
 
     boolean isValid() throws IOException {
-        Path marker = directory.resolve(MARKER_NAME);
-        if (!Files.exists(marker)) {
-            return false;
-        }
-        byte[] contents = Files.readAllBytes(marker);
-        for (Path anchor : listAnchors()) {
-            if (Arrays.equals(contents, describeAnchor(anchor).getBytes(UTF_8))) {
-                return true;
-            }
-        }
-        return false;
+        // Beside a current marker, a legacy marker is either an interrupted upgrade or a restored backup.
+        return legacyMarker.isPresent() ? legacyMarker.isValid() : findValidRecord() != null;
     }
 
-    /** Marks the directory as trusted with a new anchor. A crash leaves the old state or the new one. */
+    /**
+     * Marks the directory as trusted, and makes every earlier copy recognizable. It needs free space only if there is
+     * no valid marker in the current format. A crash or an exception leaves the old state or the new one.
+     */
     void renewMarker() throws IOException {
-        Path[] oldAnchors = listAnchors();
-        Path anchor = directory.resolve(ANCHOR_PREFIX + UUID.randomUUID());
-        Files.write(anchor, new byte[0], CREATE_NEW, WRITE, SYNC);
-        FileDisk.syncDirectory(directory);
-        DataDirectory.replaceFile(directory.resolve(MARKER_NAME), describeAnchor(anchor));
-        for (Path oldAnchor : oldAnchors) {
-            Files.delete(oldAnchor);
+        if (record != null) {
+            // No sync: the marker is valid under either name.
+            record = replaceNonce(record);
+            return;
         }
+        Path validRecord = findValidRecord();
+        if (validRecord == null) {
+            removeRoots();
+            validRecord = createRecord();
+        }
+        Path root = replaceNonce(requireNonNull(validRecord.getParent()));
+        FileDisk.syncDirectory(directory);
+        legacyMarker.removeMarker();
+        FileDisk.syncDirectory(directory);
+        record = root.resolve(validRecord.getFileName());
     }
 
     /** Marks the directory as untrusted, which needs no free space. */
     void removeMarker() throws IOException {
-        Files.deleteIfExists(directory.resolve(MARKER_NAME));
-        for (Path anchor : listAnchors()) {
-            Files.delete(anchor);
-        }
+        removeRoots();
+        legacyMarker.removeMarker();
         FileDisk.syncDirectory(directory);
     }
 
-    private Path[] listAnchors() throws IOException {
-        try (Stream<Path> paths = Files.list(directory)) {
-            return paths.filter(path -> path.getFileName().toString().startsWith(ANCHOR_PREFIX))
-                    .toArray(Path[]::new);
+    static List<Path> listEntries(Path parent, String namePrefix) throws IOException {
+        try (Stream<Path> paths = Files.list(parent)) {
+            return paths.filter(path -> path.getFileName().toString().startsWith(namePrefix))
+                    .toList();
+        }
+    }
+
+    private @Nullable Path findValidRecord() throws IOException {
+        List<Path> roots = listEntries(directory, ROOT_PREFIX);
+        List<Path> records = roots.size() == 1 ? listEntries(roots.getFirst(), RECORD_PREFIX) : List.of();
+        if (records.size() != 1) {
+            return null;
+        }
+        Path anchor = records.getFirst().resolve(ANCHOR_NAME);
+        return Files.isDirectory(anchor)
+                        && records.getFirst().getFileName().toString().startsWith(describeAnchor(anchor))
+                ? records.getFirst()
+                : null;
+    }
+
+    private Path createRecord() throws IOException {
+        Path root = directory.resolve(ROOT_PREFIX + generateNonce());
+        Path newRecord = root.resolve("new");
+        Path anchor = Files.createDirectories(newRecord.resolve(ANCHOR_NAME));
+        Files.createFile(root.resolve("present"));
+        Files.setLastModifiedTime(anchor, FileTime.fromMillis(0));
+        FileDisk.syncDirectory(anchor);
+        FileDisk.syncDirectory(newRecord);
+        Path namedRecord = Files.move(newRecord, root.resolve(describeAnchor(anchor) + generateNonce()));
+        FileDisk.syncDirectory(root);
+        return namedRecord;
+    }
+
+    /** Removes the anchors first, so that a crash cannot leave the valid one of two markers behind. */
+    private void removeRoots() throws IOException {
+        List<Path> paths = new ArrayList<>();
+        for (Path root : listEntries(directory, ROOT_PREFIX)) {
+            try (Stream<Path> tree = Files.walk(root)) {
+                tree.forEach(paths::add);
+            }
+        }
+        paths.sort(Comparator.comparingInt(Path::getNameCount).reversed());
+        for (Path path : paths) {
+            Files.delete(path);
         }
     }
 
     private static String describeAnchor(Path anchor) throws IOException {
-        return "anchor=" + anchor.getFileName()
-                + "\ninode=" + Files.getAttribute(anchor, "unix:ino")
-                + "\nchange_time=" + Files.getAttribute(anchor, "unix:ctime") + "\n";
+        BasicFileAttributes attributes = Files.readAttributes(anchor, BasicFileAttributes.class);
+        // If the file system records no birth time, the JDK returns the modification time, which a copy keeps.
+        FileTime time = attributes.creationTime().equals(attributes.lastModifiedTime())
+                ? (FileTime) Files.getAttribute(anchor, "unix:ctime")
+                : attributes.creationTime();
+        return RECORD_PREFIX + Files.getAttribute(anchor, "unix:ino") + "-" + time.to(TimeUnit.NANOSECONDS) + "-";
+    }
+
+    private static Path replaceNonce(Path path) throws IOException {
+        String name = path.getFileName().toString();
+        String newName = name.substring(0, name.lastIndexOf('-') + 1) + generateNonce();
+        return Files.move(path, path.resolveSibling(newName), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static String generateNonce() {
+        return HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
     }
 }

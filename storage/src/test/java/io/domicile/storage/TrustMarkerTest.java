@@ -1,0 +1,138 @@
+package io.domicile.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.storage.DataDirectory.Stamp;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Applies the tools of operators to the directory {@code data}. */
+class TrustMarkerTest {
+    private static final Stamp STAMP = new Stamp("cluster-1", "eu", "eu-1-a", 1);
+
+    @TempDir
+    Path root;
+
+    private Path path;
+
+    @BeforeEach
+    void formatDirectory() {
+        path = root.resolve("data");
+        DataDirectory.format(path, STAMP);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "chmod -R go-rwx data",
+                "chown -R $(id -u):$(id -g) data",
+                "find data -exec touch {} +",
+                "cp -al data backup",
+                "cp -al data backup && rm -r backup",
+                "mkdir parent && mv data parent/renamed && mkdir data && mv parent/renamed/* data"
+            })
+    void changeOfMetadataKeepsTrust(String command) throws Exception {
+        runShell(command);
+
+        assertThat(isUntrusted()).isFalse();
+        assertThat(isUntrusted()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "cp -a data backup, cp -a backup/. data",
+        "cp -a data backup, cp -r backup/. data",
+        "cp -a data backup, rm -r data && cp -a backup data",
+        "cp -al data backup, rm -r data && mv backup data",
+        "cp -al data backup, rm -r data/* && cp -al backup/. data",
+        "tar cf backup.tar data, tar xf backup.tar",
+        "tar cf backup.tar data, tar xf backup.tar --skip-old-files"
+    })
+    void restoredBackupOfRunningNodeIsUntrusted(String backupCommand, String restoreCommand) throws Exception {
+        try (DataDirectory directory = DataDirectory.open(path, STAMP, false)) {
+            runShell(backupCommand);
+            directory.renewTrustMarker();
+            // Before the close, as after a crash.
+            runShell(restoreCommand);
+
+            assertThat(new TrustMarker(path).isValid()).isFalse();
+        }
+        assertThat(isUntrusted()).isTrue();
+        assertThat(isUntrusted()).isTrue();
+    }
+
+    @Test
+    void backupWithoutEmptyDirectoriesIsUntrusted() throws Exception {
+        runShell("find data -type f | tar cf backup.tar -T -");
+        assertThat(isUntrusted()).isFalse();
+
+        runShell("tar xf backup.tar");
+
+        assertThat(isUntrusted()).isTrue();
+    }
+
+    @Test
+    void copyWithReusedInodeNumberIsUntrusted() throws Exception {
+        runShell("cp -a data copy && rm -r data && mv copy data && cd data/trust-*"
+                + " && name=$(echo inode-*) && mv $name renamed"
+                + " && mv renamed inode-$(stat -c %i renamed/anchor)-${name#inode-*-}");
+
+        assertThat(isUntrusted()).isTrue();
+    }
+
+    @Test
+    void legacyMarkerIsTrustedAndReplaced() throws Exception {
+        writeLegacyMarker();
+
+        assertThat(isUntrusted()).isFalse();
+        runShell("chmod -R go-rwx data");
+
+        assertThat(isUntrusted()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cp -a backup/. data", "rm -r data && mv backup data"})
+    void restoredBackupWithLegacyMarkerIsUntrusted(String restoreCommand) throws Exception {
+        writeLegacyMarker();
+        runShell("cp -a data backup");
+        assertThat(isUntrusted()).isFalse();
+
+        runShell(restoreCommand);
+
+        assertThat(isUntrusted()).isTrue();
+    }
+
+    /** Writes the marker as release 0.1.0 did. */
+    private void writeLegacyMarker() throws Exception {
+        runShell("rm -rf data/trust* data/anchor-*");
+        Path anchor = Files.createFile(path.resolve("anchor-1"));
+        Files.writeString(
+                path.resolve("trusted"),
+                "anchor=anchor-1\ninode=%s\nchange_time=%s\n"
+                        .formatted(Files.getAttribute(anchor, "unix:ino"), Files.getAttribute(anchor, "unix:ctime")));
+    }
+
+    private boolean isUntrusted() {
+        try (DataDirectory directory = DataDirectory.open(path, STAMP, false)) {
+            return directory.isUntrusted();
+        }
+    }
+
+    /** The delay exceeds the resolution of file times, so that the command's times differ from the marker's. */
+    private void runShell(String command) throws IOException, InterruptedException {
+        Process process = new ProcessBuilder("sh", "-c", "sleep 0.02 && " + command)
+                .directory(root.toFile())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(process.waitFor()).as(output).isZero();
+    }
+}
