@@ -290,7 +290,7 @@ public final class Shard {
 
         @Override
         public void requestMerge(Partition partition, RemoteReplica leader) {
-            catchUp.requestMerge(partition, leader);
+            catchUp.requestMerge(partition, leader, () -> {});
         }
 
         @Override

@@ -36,5 +36,11 @@ public final class Limits {
     /** A request id older than this, by the customer's watermark, is refused. */
     public static final long REQUEST_ID_RETENTION_MILLIS = 120_000;
 
+    /** All jurisdictions of a deployment together can be recovered this many times. */
+    public static final int MAX_INCARNATION = 900;
+
+    /** One order to recover a jurisdiction repeats at most this many erasures. */
+    public static final int MAX_REPEATED_ERASURES = 1_000_000;
+
     private Limits() {}
 }

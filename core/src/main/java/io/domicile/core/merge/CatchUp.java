@@ -26,14 +26,17 @@ public final class CatchUp {
 
     private record SenderKey(RemoteReplica peer, int slot) {}
 
+    private record MergeRequest(RemoteReplica peer, Runnable onMerged) {}
+
     private final ShardContext context;
     private final Customers customers;
     private final Checkpointer checkpointer;
     private final Map<Partition, CopyWindow> windows = new LinkedHashMap<>();
     private final Map<SenderKey, CopySender> senders = new LinkedHashMap<>();
-    private final LinkedHashMap<Partition, RemoteReplica> queuedMerges = new LinkedHashMap<>();
+    private final LinkedHashMap<Partition, MergeRequest> queuedMerges = new LinkedHashMap<>();
     private final Set<Partition> awaitingCheckpoint = new HashSet<>();
     private @Nullable Merge merge;
+    private Runnable onMerged = () -> {};
 
     public CatchUp(ShardContext context, Customers customers, Checkpointer checkpointer) {
         this.context = context;
@@ -52,9 +55,10 @@ public final class CatchUp {
         }
     }
 
-    public void requestMerge(Partition partition, RemoteReplica leader) {
+    /** Does nothing if the partition is merging. {@code onMerged} does not run either if the merge is abandoned. */
+    public void requestMerge(Partition partition, RemoteReplica peer, Runnable onMerged) {
         if (!isMerging(partition)) {
-            queuedMerges.put(partition, leader);
+            queuedMerges.put(partition, new MergeRequest(peer, onMerged));
         }
     }
 
@@ -97,18 +101,24 @@ public final class CatchUp {
         senders.values().forEach(CopySender::tick);
         windows.values().forEach(CopyWindow::tick);
         if (merge == null && !queuedMerges.isEmpty()) {
-            Map.Entry<Partition, RemoteReplica> next = queuedMerges.pollFirstEntry();
+            Map.Entry<Partition, MergeRequest> next = queuedMerges.pollFirstEntry();
             LOG.info("{}: merges partition {}", context, next.getKey().getIndex());
             context.count(Counter.MERGES_STARTED);
-            merge = new Merge(context, next.getKey(), customers, getWindow(next.getKey()), next.getValue());
+            merge = new Merge(
+                    context,
+                    next.getKey(),
+                    customers,
+                    getWindow(next.getKey()),
+                    next.getValue().peer());
+            onMerged = next.getValue().onMerged();
         }
         if (merge != null) {
-            advanceMerge(merge);
+            advanceMerge(merge, onMerged);
         }
         windows.values().forEach(CopyWindow::flush);
     }
 
-    private void advanceMerge(Merge current) {
+    private void advanceMerge(Merge current, Runnable onFinished) {
         current.advance();
         if (current.isCopied()) {
             merge = null;
@@ -121,6 +131,7 @@ public final class CatchUp {
                 context.count(Counter.MERGES_FINISHED);
                 if (awaitingCheckpoint.remove(current.getPartition())) {
                     current.raiseBases();
+                    onFinished.run();
                 }
             });
         } else if (current.isAbandoned()) {

@@ -2,20 +2,32 @@ package io.domicile.core.partition;
 
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Change;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
 /** The committed changes of a partition that cannot be applied yet. */
 final class HeldChanges {
-    private record Held(Change change, int home, long index, long heldAtMillis) {}
+    record Held(Change change, int home, long index, long heldAtMillis) {}
 
-    private final Map<Digest, TreeMap<Long, Held>> changesBySequence = new LinkedHashMap<>();
+    /** A recovery logs a sequence number in several logs. A change that can be applied precedes its scrubbed twins. */
+    private static final Comparator<Held> ORDER = Comparator.<Held>comparingLong(
+                    held -> held.change().getHeader().getSequence())
+            .thenComparing(held -> held.change().getScrubbed())
+            .thenComparingInt(Held::home)
+            .thenComparingLong(Held::index);
+
+    private final Map<Digest, TreeSet<Held>> changesBySequence = new LinkedHashMap<>();
     private final List<TreeSet<Long>> indexesByHome = List.of(new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
+
+    /** Returns the held changes of each customer, in sequence order. */
+    Map<Digest, TreeSet<Held>> getAll() {
+        return changesBySequence;
+    }
 
     boolean contains(Digest digest) {
         return !changesBySequence.isEmpty() && changesBySequence.containsKey(digest);
@@ -30,17 +42,16 @@ final class HeldChanges {
 
     void add(Digest digest, Change change, int home, long index, long nowMillis) {
         changesBySequence
-                .computeIfAbsent(digest, _ -> new TreeMap<>())
-                .put(change.getHeader().getSequence(), new Held(change, home, index, nowMillis));
+                .computeIfAbsent(digest, _ -> new TreeSet<>(ORDER))
+                .add(new Held(change, home, index, nowMillis));
         indexesByHome.get(home).add(index);
     }
 
     /** Removes the customer's changes in sequence order for as long as {@code consumer} accepts them. */
     void drain(Digest digest, Predicate<Change> consumer) {
-        TreeMap<Long, Held> changes = changesBySequence.getOrDefault(digest, new TreeMap<>());
-        while (!changes.isEmpty()
-                && consumer.test(changes.firstEntry().getValue().change())) {
-            Held held = changes.pollFirstEntry().getValue();
+        TreeSet<Held> changes = changesBySequence.getOrDefault(digest, new TreeSet<>(ORDER));
+        while (!changes.isEmpty() && consumer.test(changes.first().change())) {
+            Held held = changes.removeFirst();
             indexesByHome.get(held.home()).remove(held.index());
         }
         if (changes.isEmpty()) {
@@ -51,9 +62,12 @@ final class HeldChanges {
     /** Visits each customer held since {@code beforeMillis}, with the sequence number that would release it. */
     void forEachGap(long beforeMillis, ObjLongConsumer<Digest> visitor) {
         changesBySequence.forEach((digest, changes) -> {
-            Held first = changes.firstEntry().getValue();
+            Held first = changes.first();
             if (first.heldAtMillis() <= beforeMillis) {
-                visitor.accept(digest, changes.firstKey() - (first.change().getScrubbed() ? 0 : 1));
+                visitor.accept(
+                        digest,
+                        first.change().getHeader().getSequence()
+                                - (first.change().getScrubbed() ? 0 : 1));
             }
         });
     }
