@@ -577,7 +577,7 @@ components:
         destination_home: {type: string, description: Absent for an erasure.}
         waiting_for:
           type: array
-          description: Nodes, jurisdictions, earlier moves, or `other moves` while the copy is queued.
+          description: Nodes (with a replaced disk or an invalid certificate), jurisdictions, earlier moves, or `other moves` while the copy is queued.
           items: {type: string}
         started_at: {type: string, format: date-time}
         finished_at: {type: string, format: date-time}
@@ -595,6 +595,9 @@ components:
         move_id: {type: string}
         source_jurisdiction: {type: string}
         destination_jurisdiction: {type: string, description: Absent for an erasure.}
+        destination_home: {type: string, description: Absent for an erasure and in version 1.}
+        started_at: {type: string, format: date-time, description: Absent in version 1.}
+        finished_at: {type: string, format: date-time, description: Absent in version 1.}
         signed_by: {type: string, description: The node that drove the move.}
         holders:
           type: array
@@ -608,6 +611,10 @@ components:
         disk_id: {type: string}
         retired: {type: boolean, description: An operator attested that the disk was destroyed.}
         erased_at: {type: string, format: date-time, description: Absent if the disk is retired.}
+        overwritten:
+          type: boolean
+          description: False if the file system may have kept the erased bytes. Absent if the disk is retired, and in version 1.
+        file_system: {type: string, description: Present together with overwritten.}
     Signed:
       type: object
       required: [body_base64, signature_base64, certificate_base64]

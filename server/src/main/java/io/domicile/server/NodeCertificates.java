@@ -2,6 +2,7 @@ package io.domicile.server;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.host.Signer;
+import io.domicile.protocol.wire.CertificateState;
 import io.domicile.protocol.wire.Signed;
 import io.domicile.server.net.NodeTls;
 import io.domicile.server.pki.CertificateAuthority;
@@ -71,6 +72,11 @@ final class NodeCertificates implements Signer {
     @Override
     public Signed sign(ByteString body) {
         return current.credential().sign(body);
+    }
+
+    @Override
+    public CertificateState getCertificateState(long wallMillis) {
+        return current.credential().getCertificateState(wallMillis);
     }
 
     /** Adopts the files if they have changed and are valid together. It blocks. */

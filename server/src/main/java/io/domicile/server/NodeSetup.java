@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.Volume;
 import io.domicile.server.NodeConfig.AddressOverride;
 import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.StrictJson;
@@ -32,6 +33,7 @@ final class NodeSetup {
     final Topology.Location location;
     final byte[] clusterSecret;
     final NodeCertificates certificates;
+    final Volume volume;
 
     /** Reads the files. A mismatch is an {@link IllegalArgumentException} whose message is for the operator. */
     NodeSetup(NodeConfig config) throws IOException {
@@ -42,6 +44,7 @@ final class NodeSetup {
         location = topology.locateNode(node.id());
         getDialOverrides().keySet().forEach(name -> findNode("dial_overrides", name));
         clusterSecret = readClusterSecret(config.clusterSecretFile());
+        volume = VolumeInspector.inspectVolume(config.dataDirectory()).createVolume();
         checkForeignAuthorities();
         certificates = new NodeCertificates(
                 config,

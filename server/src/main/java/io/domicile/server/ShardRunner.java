@@ -88,6 +88,7 @@ final class ShardRunner implements ShardInput {
                             connections,
                             storage.log(),
                             storage.store(),
+                            setup.volume,
                             setup.certificates,
                             storage.signingQueue()));
         } catch (RuntimeException e) {

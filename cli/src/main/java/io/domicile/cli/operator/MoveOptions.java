@@ -6,8 +6,10 @@ import io.domicile.cli.console.Console;
 import io.domicile.client.BlockingClient;
 import io.domicile.client.Move;
 import io.domicile.server.json.MoveJson;
+import io.domicile.server.pki.ReceiptJson;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -42,7 +44,13 @@ public final class MoveOptions {
                 ? MoveWaiter.waitUntilFinished(source, move, Duration.ofSeconds(timeoutSeconds), console::printProgress)
                 : move;
         MoveJson json = MoveJson.of(latest);
-        console.printResult(json, () -> MoveWaiter.describeMove(latest));
+        console.printResult(
+                json,
+                () -> MoveWaiter.describeMove(latest)
+                        + Optional.ofNullable(json.receipt())
+                                .flatMap(ReceiptJson::describeRemainingBytes)
+                                .map(problem -> ", but " + problem)
+                                .orElse(""));
         if (receiptFile != null) {
             if (json.receipt() == null) {
                 throw new CommandException("move_aborted", "move " + move.moveId() + " was aborted and has no receipt");

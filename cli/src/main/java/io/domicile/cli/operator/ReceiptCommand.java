@@ -1,17 +1,11 @@
 package io.domicile.cli.operator;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Table;
 import io.domicile.cli.deploy.ClusterDirectory;
-import io.domicile.protocol.Json;
-import io.domicile.server.pki.InvalidReceiptException;
+import io.domicile.cli.operator.ReceiptFiles.VerifiedReceipt;
 import io.domicile.server.pki.ReceiptJson;
-import io.domicile.server.pki.Receipts;
-import io.domicile.transport.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,16 +19,20 @@ import picocli.CommandLine.Parameters;
 /** The {@code receipt} commands. */
 @Command(name = "receipt", description = "Check erasure receipts offline.")
 public final class ReceiptCommand {
-    private static final String INVALID_RECEIPT = "invalid_receipt";
-    private static final int MAX_RECEIPT_BYTES = 4 << 20;
-
     private final Console console;
 
+    /**
+     * The result of a verification.
+     *
+     * @param overwritten false if a disk may have kept the erased bytes; null if a version 1 statement leaves it open
+     */
     private record Result(
             boolean valid,
             String moveId,
             String sourceJurisdiction,
             @Nullable String destinationJurisdiction,
+            @Nullable Boolean overwritten,
+            List<String> unsignedFields,
             List<ReceiptJson.HolderJson> holders) {}
 
     static final class AuthorityOptions {
@@ -64,7 +62,8 @@ public final class ReceiptCommand {
             }
             ClusterDirectory directory = ClusterDirectory.open(root);
             if (directory.topology().findJurisdiction(jurisdiction).isEmpty()) {
-                throw new CommandException(INVALID_RECEIPT, "source_jurisdiction is not a jurisdiction of the cluster");
+                throw new CommandException(
+                        ReceiptFiles.INVALID_RECEIPT, "source_jurisdiction is not a jurisdiction of the cluster");
             }
             return directory.getAuthorityCertificateFile(jurisdiction);
         }
@@ -76,47 +75,53 @@ public final class ReceiptCommand {
 
     @Command(name = "verify", description = "Verify the signatures of a receipt, and that it lacks no holder.")
     void verifyReceipt(
-            @Parameters(paramLabel = "FILE", description = "A receipt, or a move's JSON that holds one; - for stdin.")
+            @Parameters(paramLabel = "FILE", description = "A receipt (JSON or binary) or a move's JSON; - for stdin.")
                     Path file,
             @Mixin AuthorityOptions authority)
             throws IOException {
-        ReceiptJson receipt;
-        try {
-            receipt = Receipts.parseJson(extractReceipt(console.readInput(file, MAX_RECEIPT_BYTES)));
-            Receipts.verifyReceipt(
-                    receipt, Credentials.readCertificates(authority.getCertificateFile(receipt.sourceJurisdiction())));
-        } catch (InvalidReceiptException e) {
-            throw new CommandException(INVALID_RECEIPT, String.valueOf(e.getMessage()), e);
-        }
-        Table table = new Table("NODE", "DISK", "ERASED AT");
-        for (ReceiptJson.HolderJson holder : receipt.holders()) {
-            table.addRow(holder.node(), holder.diskId(), Objects.toString(holder.erasedAt(), "retired by an operator"));
-        }
+        VerifiedReceipt verified = ReceiptFiles.readVerifiedReceipt(console, file, authority::getCertificateFile);
+        ReceiptJson receipt = verified.receipt();
         console.printResult(
                 new Result(
                         true,
                         receipt.moveId(),
                         receipt.sourceJurisdiction(),
                         receipt.destinationJurisdiction(),
+                        summarizeOverwrites(receipt),
+                        verified.unsignedFields(),
                         receipt.holders()),
-                () -> "The receipt is valid: move %s left no copy in %s.\n\n%s"
-                        .formatted(receipt.moveId(), receipt.sourceJurisdiction(), table));
+                () -> formatReceipt(receipt, verified.unsignedFields()));
     }
 
-    private static byte[] extractReceipt(byte[] document) throws IOException {
-        ObjectMapper mapper = Json.createMapper();
-        JsonNode root;
-        try {
-            root = mapper.readTree(document);
-        } catch (JsonProcessingException e) {
-            throw new CommandException(INVALID_RECEIPT, "the file is not JSON: " + e.getOriginalMessage(), e);
+    private static @Nullable Boolean summarizeOverwrites(ReceiptJson receipt) {
+        if (receipt.describeRemainingBytes().isPresent()) {
+            return false;
         }
-        if (root.hasNonNull("receipt")) {
-            return mapper.writeValueAsBytes(root.get("receipt"));
+        return receipt.holders().stream().allMatch(holder -> holder.retired() || holder.overwritten() != null)
+                ? Boolean.TRUE
+                : null;
+    }
+
+    private static String formatReceipt(ReceiptJson receipt, List<String> unsignedFields) {
+        StringBuilder text = new StringBuilder(receipt.describeRemainingBytes()
+                .map(problem -> "The receipt is valid: move %s left no file with a copy in %s, but %s.\n"
+                        .formatted(receipt.moveId(), receipt.sourceJurisdiction(), problem))
+                .orElse("The receipt is valid: move %s left no copy in %s.\n"
+                        .formatted(receipt.moveId(), receipt.sourceJurisdiction())));
+        if (summarizeOverwrites(receipt) == null) {
+            text.append("That assumes file systems that overwrite in place; a version 1 statement names none.\n");
         }
-        if (root.has("state")) {
-            throw new CommandException(INVALID_RECEIPT, "the move has no receipt; it gets one in state done");
+        if (!unsignedFields.isEmpty()) {
+            text.append("Not signed in version 1, and so not verified: " + String.join(", ", unsignedFields) + ".\n");
         }
-        return document;
+        Table table = new Table("NODE", "DISK", "ERASED AT", "FILE SYSTEM");
+        for (ReceiptJson.HolderJson holder : receipt.holders()) {
+            table.addRow(
+                    holder.node(),
+                    holder.diskId(),
+                    Objects.toString(holder.erasedAt(), "retired by an operator"),
+                    Objects.toString(holder.fileSystem(), "-"));
+        }
+        return text + "\n" + table;
     }
 }

@@ -11,11 +11,11 @@ import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
+import io.domicile.protocol.wire.CertificateState;
 import io.domicile.protocol.wire.ErasureReply;
 import io.domicile.protocol.wire.ErasureRequest;
 import io.domicile.protocol.wire.ErasureStatement;
 import io.domicile.protocol.wire.PeerMessage;
-import io.domicile.protocol.wire.Signed;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -31,6 +31,7 @@ final class Eraser {
     /** The residence window, with a margin for clock drift. */
     private static final long WAIT_MILLIS = Limits.RESIDENCE_WINDOW_MILLIS * 11 / 10;
 
+    private static final int STATEMENT_FORMAT_VERSION = 2;
     private static final long APPLY_TIMEOUT_MILLIS = 300;
     private static final long STATEMENT_RETENTION_MILLIS = 10_000;
     private static final int MAX_JOBS = 20_000;
@@ -68,7 +69,7 @@ final class Eraser {
     private final Map<ErasureRequest, Job> jobs = new HashMap<>();
     private final ArrayDeque<Job> awaitingDecision = new ArrayDeque<>();
     private final ArrayDeque<Job> purging = new ArrayDeque<>();
-    private final ArrayDeque<Job> signed = new ArrayDeque<>();
+    private final ArrayDeque<Job> finished = new ArrayDeque<>();
 
     Eraser(
             ShardContext context,
@@ -83,7 +84,7 @@ final class Eraser {
         this.localRequester = localRequester;
     }
 
-    /** Answers {@code requester}, or this shard if it is null, once the statement is signed. */
+    /** Answers {@code requester}, or this shard if it is null, once the statement is signed or cannot be. */
     void receiveRequest(@Nullable RemoteReplica requester, ErasureRequest request) {
         Job job = jobs.get(request);
         if (job == null) {
@@ -104,8 +105,8 @@ final class Eraser {
         while (isDue(purging.peek(), nowMillis)) {
             signStatement(purging.remove());
         }
-        while (isDue(signed.peek(), nowMillis)) {
-            jobs.remove(signed.remove().request);
+        while (isDue(finished.peek(), nowMillis)) {
+            jobs.remove(finished.remove().request);
         }
     }
 
@@ -135,25 +136,31 @@ final class Eraser {
 
     private void signStatement(Job job) {
         ErasureStatement statement = ErasureStatement.newBuilder()
-                .setFormatVersion(Settlement.RECEIPT_FORMAT_VERSION)
+                .setFormatVersion(STATEMENT_FORMAT_VERSION)
                 .setClusterId(context.getTopology().clusterId())
                 .setNode(context.getNodeName())
                 .setDiskId(context.getIdentity().diskId())
                 .setMoveId(new MoveId(job.getDigest(), job.request.getAttempt()).toString())
                 .setErasedAtMillis(context.getWallMillis())
+                .setVolume(context.getHost().volume())
                 .build();
-        context.getHost().signBody(statement.toByteString(), signature -> finishJob(job, signature));
+        CertificateState state = context.getHost()
+                .signBody(statement.toByteString(), statement.getErasedAtMillis(), signature -> {
+                    context.count(Counter.STATEMENTS_SIGNED);
+                    finishJob(job, ErasureReply.newBuilder().setStatement(signature));
+                });
+        if (state != CertificateState.CERTIFICATE_STATE_VALID) {
+            finishJob(job, ErasureReply.newBuilder().setCertificateState(state));
+        }
     }
 
-    private void finishJob(Job job, Signed statement) {
-        context.count(Counter.STATEMENTS_SIGNED);
-        job.reply = ErasureReply.newBuilder()
-                .setCustomer(job.request.getCustomer())
+    /** The reply is repeated until the job is dropped. A request after that starts a new job, which signs again. */
+    private void finishJob(Job job, ErasureReply.Builder reply) {
+        job.reply = reply.setCustomer(job.request.getCustomer())
                 .setAttempt(job.request.getAttempt())
-                .setStatement(statement)
                 .build();
         job.deadlineMillis = context.getNowMillis() + STATEMENT_RETENTION_MILLIS;
-        signed.add(job);
+        finished.add(job);
         sendReply(job);
     }
 

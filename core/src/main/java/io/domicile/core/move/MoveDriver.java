@@ -125,7 +125,7 @@ public final class MoveDriver {
         Digest digest = Positions.getDigest(reply.getCustomer());
         Settlement settlement = findSettlement(digest, reply.getAttempt());
         if (settlement != null) {
-            settlement.receiveStatement(replicaId, diskId, reply.getStatement());
+            settlement.receiveErasureReply(replicaId, diskId, reply);
             wake(digest);
         }
     }

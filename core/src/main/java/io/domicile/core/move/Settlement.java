@@ -1,6 +1,6 @@
 package io.domicile.core.move;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.merge.Positions;
 import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.OwnedCustomer;
@@ -11,8 +11,10 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.BorderMessage;
+import io.domicile.protocol.wire.CertificateState;
 import io.domicile.protocol.wire.Decision;
 import io.domicile.protocol.wire.DecisionReply;
+import io.domicile.protocol.wire.ErasureReply;
 import io.domicile.protocol.wire.ErasureRequest;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Move;
@@ -21,6 +23,7 @@ import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.Receipt;
 import io.domicile.protocol.wire.ReceiptHolder;
+import io.domicile.protocol.wire.ReleaseStatement;
 import io.domicile.protocol.wire.Signed;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  * the move. An aborted move needs the statements too: at the source they show that no replica still sends chunks.
  */
 final class Settlement {
-    static final int RECEIPT_FORMAT_VERSION = 1;
     private static final long HOLDER_RETRY_MILLIS = 1_000;
     private static final long SIGNATURE_POLL_MILLIS = 10;
 
@@ -45,10 +47,10 @@ final class Settlement {
     private final Services services;
     private final ShardContext context;
     private final Map<Disk, Signed> statements = new HashMap<>();
+    private final Map<Disk, CertificateState> refusals = new HashMap<>();
+    private final ReceiptSigner receiptSigner;
     private @Nullable Decision sentDecision;
     private @Nullable Decision completedDecision;
-    private @Nullable Signed signedReceipt;
-    private boolean isSigning;
     private int sendCount;
     private long nextDecisionMillis;
     private long nextHolderRequestMillis;
@@ -56,10 +58,15 @@ final class Settlement {
     Settlement(Services services) {
         this.services = services;
         context = services.context();
+        receiptSigner = new ReceiptSigner(context);
     }
 
-    void receiveStatement(int replicaId, long diskId, Signed statement) {
-        statements.put(new Disk(replicaId, diskId), statement);
+    void receiveErasureReply(int replicaId, long diskId, ErasureReply reply) {
+        if (reply.hasStatement()) {
+            statements.put(new Disk(replicaId, diskId), reply.getStatement());
+        } else {
+            refusals.put(new Disk(replicaId, diskId), reply.getCertificateState());
+        }
     }
 
     void receiveDecisionReply(DecisionReply reply) {
@@ -89,7 +96,10 @@ final class Settlement {
                 && listEarlierMoves(customer, move).isEmpty()
                 && !customer.getLeader().isChangingHolders()
                 && knowsAllHolders(customer)) {
-            return tryFinish(customer, move) ? MoveDriver.PROPOSED : SIGNATURE_POLL_MILLIS;
+            if (tryFinish(customer, move)) {
+                return MoveDriver.PROPOSED;
+            }
+            return receiptSigner.getRefusal() == null ? SIGNATURE_POLL_MILLIS : HOLDER_RETRY_MILLIS;
         }
         return awaitsDestination ? nextDecisionMillis - nowMillis : HOLDER_RETRY_MILLIS;
     }
@@ -100,7 +110,16 @@ final class Settlement {
         for (Holder holder : listMissingHolders(customer, move)) {
             String node = getNodeName(holder);
             boolean replaced = holder.getDiskId() != getCurrentDiskId(holder);
-            obstacles.add(replaced ? node + " disk " + Long.toHexString(holder.getDiskId()) : node);
+            CertificateState refusal = refusals.get(new Disk(holder.getReplicaId(), holder.getDiskId()));
+            if (replaced) {
+                obstacles.add(node + " disk " + Long.toHexString(holder.getDiskId()));
+            } else {
+                obstacles.add(refusal == null ? node : describeRefusal(node, refusal));
+            }
+        }
+        CertificateState ownRefusal = receiptSigner.getRefusal();
+        if (ownRefusal != null) {
+            obstacles.add(describeRefusal(context.getNodeName(), ownRefusal));
         }
         if (awaitsDestination(move)) {
             obstacles.add(move.getDestinationJurisdiction());
@@ -108,6 +127,11 @@ final class Settlement {
         listEarlierMoves(customer, move)
                 .forEach(attempt -> obstacles.add(new MoveId(customer.getDigest(), attempt).toString()));
         return obstacles;
+    }
+
+    private static String describeRefusal(String node, CertificateState state) {
+        boolean isExpired = state == CertificateState.CERTIFICATE_STATE_EXPIRED;
+        return node + (isExpired ? " certificate expired" : " certificate not yet valid");
     }
 
     private static Decision getDecision(Move move) {
@@ -177,43 +201,38 @@ final class Settlement {
         }
     }
 
-    /** Returns false while the receipt is being signed. */
+    /** Returns false until the receipt is signed. */
     private boolean tryFinish(OwnedCustomer customer, Move move) {
         Move.Builder next = move.toBuilder();
-        boolean committed = move.getState() == MoveState.MOVE_STATE_ERASING;
-        if (committed && !move.hasReceipt()) {
-            ByteString body = createReceipt(customer, move).toByteString();
-            // The holders can change during the signing.
-            if (signedReceipt == null || !signedReceipt.getBody().equals(body)) {
-                startSigning(body);
+        if (move.getState() != MoveState.MOVE_STATE_ERASING) {
+            context.count(Counter.MOVES_ABORTED, move.getInbound() ? 0 : 1);
+            next.setState(MoveState.MOVE_STATE_ABORTED).setFinishedAtMillis(context.getWallMillis());
+        } else if (hasDestination(move) && !move.hasReceipt()) {
+            // A move is done only after the destination has recorded that every holder is accounted for.
+            next.setReceipt(
+                    Signed.newBuilder().setBody(createReceipt(customer, move).toByteString()));
+        } else {
+            Signed receipt = receiptSigner.pollReceipt(
+                    move,
+                    move.hasReceipt()
+                            ? move.getReceipt().getBody()
+                            : createReceipt(customer, move).toByteString());
+            if (receipt == null) {
                 return false;
             }
-            next.setReceipt(signedReceipt);
-        }
-        // A committed move is done only after the destination has recorded that the receipt exists.
-        if (!committed || move.hasReceipt() || !hasDestination(move)) {
-            context.count(committed ? Counter.MOVES_DONE : Counter.MOVES_ABORTED, move.getInbound() ? 0 : 1);
-            next.setState(committed ? MoveState.MOVE_STATE_DONE : MoveState.MOVE_STATE_ABORTED)
-                    .setFinishedAtMillis(context.getWallMillis());
+            context.count(Counter.MOVES_DONE);
+            next.setState(MoveState.MOVE_STATE_DONE)
+                    .setReceipt(receipt)
+                    .setFinishedAtMillis(receiptSigner.getFinishedAtMillis());
         }
         customer.propose(
                 Moves.putMove(customer.createChange(), customer.getPlacement().toBuilder(), next), Completion.IGNORE);
         return true;
     }
 
-    private void startSigning(ByteString body) {
-        if (!isSigning) {
-            isSigning = true;
-            context.getHost().signBody(body, receipt -> {
-                isSigning = false;
-                signedReceipt = receipt;
-            });
-        }
-    }
-
+    /** Returns the receipt without the fields that {@link ReceiptSigner} adds. */
     private Receipt createReceipt(OwnedCustomer customer, Move move) {
         Receipt.Builder receipt = Receipt.newBuilder()
-                .setFormatVersion(RECEIPT_FORMAT_VERSION)
                 .setClusterId(context.getTopology().clusterId())
                 .setMoveId(new MoveId(customer.getDigest(), move.getAttempt()).toString())
                 .setSourceJurisdiction(context.getJurisdiction().name())
@@ -222,13 +241,28 @@ final class Settlement {
             ReceiptHolder.Builder entry =
                     ReceiptHolder.newBuilder().setNode(getNodeName(holder)).setDiskId(holder.getDiskId());
             Signed statement = findStatement(holder);
-            ReceiptHolder account =
-                    (statement != null ? entry.setStatement(statement) : entry.setRetired(true)).build();
-            if (!holder.hasRelease() && !receipt.getHoldersList().contains(account)) {
-                receipt.addHolders(account);
+            if (!holder.hasRelease()) {
+                entry = statement != null ? entry.setStatement(statement) : entry.setRetired(true);
+            } else if (mayKeepBlocks(holder.getRelease())) {
+                entry.setRelease(holder.getRelease());
+            } else {
+                continue;
+            }
+            if (!receipt.getHoldersList().contains(entry.build())) {
+                receipt.addHolders(entry);
             }
         }
         return receipt.build();
+    }
+
+    private static boolean mayKeepBlocks(Signed release) {
+        try {
+            ReleaseStatement statement = ReleaseStatement.parseFrom(release.getBody());
+            return statement.hasVolume() && !statement.getVolume().getOverwritesInPlace();
+        } catch (InvalidProtocolBufferException e) {
+            // The receipt lists the statement, and its verification reports the defect.
+            return true;
+        }
     }
 
     private @Nullable Signed findStatement(Holder holder) {

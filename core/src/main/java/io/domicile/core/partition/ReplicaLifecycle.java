@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReplicaLifecycle {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaLifecycle.class);
-    private static final int RELEASE_FORMAT_VERSION = 1;
+    private static final int RELEASE_FORMAT_VERSION = 2;
 
     private record Release(int partition, int replicaId, int requesterNodeId) {}
 
@@ -130,8 +130,10 @@ public final class ReplicaLifecycle {
                     .setPartition(index)
                     .setReplicaId(release.replicaId())
                     .setErasedAtMillis(context.getWallMillis())
+                    .setVolume(context.getHost().volume())
                     .build();
-            context.getHost().signBody(statement.toByteString(), onReleased);
+            // Without a valid certificate there is no reply, and the requester asks again.
+            context.getHost().signBody(statement.toByteString(), statement.getErasedAtMillis(), onReleased);
         });
     }
 

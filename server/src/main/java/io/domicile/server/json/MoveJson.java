@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.domicile.client.Move;
 import io.domicile.server.pki.ReceiptJson;
 import io.domicile.server.pki.Receipts;
-import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,18 +18,18 @@ public record MoveJson(
         @Nullable String finishedAt,
         @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable ReceiptJson receipt) {
     public static MoveJson of(Move move) {
+        ReceiptJson receipt = move.receipt().map(Receipts::convertToJson).orElse(null);
         return new MoveJson(
                 move.moveId(),
                 move.state().getStateName(),
                 move.destinationJurisdiction().orElse(null),
-                move.destinationHome().orElse(null),
+                // The region may have been replaced since the receipt was signed.
+                receipt != null && receipt.destinationHome() != null
+                        ? receipt.destinationHome()
+                        : move.destinationHome().orElse(null),
                 move.waitingFor(),
-                formatTime(move.startedAtMillis()),
-                formatTime(move.finishedAtMillis()),
-                move.receipt().map(Receipts::convertToJson).orElse(null));
-    }
-
-    private static @Nullable String formatTime(long millis) {
-        return millis == 0 ? null : Instant.ofEpochMilli(millis).toString();
+                Receipts.formatTime(move.startedAtMillis()),
+                Receipts.formatTime(move.finishedAtMillis()),
+                receipt);
     }
 }

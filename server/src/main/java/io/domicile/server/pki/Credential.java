@@ -2,6 +2,7 @@ package io.domicile.server.pki;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.host.Signer;
+import io.domicile.protocol.wire.CertificateState;
 import io.domicile.protocol.wire.Signed;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 
 /** A certificate and its private key. Thread-safe. */
 public record Credential(X509Certificate certificate, PrivateKey key) implements Signer {
@@ -44,6 +46,21 @@ public record Credential(X509Certificate certificate, PrivateKey key) implements
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("cannot sign with the key of " + this, e);
         }
+    }
+
+    @Override
+    public CertificateState getCertificateState(long wallMillis) {
+        return getCertificateState(certificate, wallMillis);
+    }
+
+    static CertificateState getCertificateState(X509Certificate certificate, long wallMillis) {
+        Instant time = Instant.ofEpochMilli(wallMillis);
+        if (time.isBefore(certificate.getNotBefore().toInstant())) {
+            return CertificateState.CERTIFICATE_STATE_NOT_YET_VALID;
+        }
+        return time.isAfter(certificate.getNotAfter().toInstant())
+                ? CertificateState.CERTIFICATE_STATE_EXPIRED
+                : CertificateState.CERTIFICATE_STATE_VALID;
     }
 
     /** Returns whether the key of {@code certificate} made the signature of {@code signed}. */

@@ -6,9 +6,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.CertificateState;
 import io.domicile.protocol.wire.ErasureStatement;
 import io.domicile.protocol.wire.Receipt;
 import io.domicile.protocol.wire.ReceiptHolder;
+import io.domicile.protocol.wire.ReleaseStatement;
 import io.domicile.protocol.wire.Signed;
 import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.StrictJson;
@@ -24,29 +26,38 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.jspecify.annotations.Nullable;
 
 /** Converts erasure receipts to and from JSON, and verifies them offline. Failures are InvalidReceiptExceptions. */
 public final class Receipts {
-    public static final int FORMAT_VERSION = 1;
+    /** The newest version of receipts and statements. A receipt can hold statements of an older one. */
+    private static final int FORMAT_VERSION = 2;
 
     private Receipts() {}
 
     /** Returns the JSON form of a signed {@link Receipt}, without verifying it. */
     public static ReceiptJson convertToJson(Signed signed) {
         Receipt receipt = parseBody(Receipt.parser(), signed);
-        String destination = receipt.getDestinationJurisdiction();
         return new ReceiptJson(
                 receipt.getFormatVersion(),
                 receipt.getClusterId(),
                 receipt.getMoveId(),
                 receipt.getSourceJurisdiction(),
-                destination.isEmpty() ? null : destination,
+                convertEmptyToNull(receipt.getDestinationJurisdiction()),
+                convertEmptyToNull(receipt.getDestinationHome()),
+                formatTime(receipt.getStartedAtMillis()),
+                formatTime(receipt.getFinishedAtMillis()),
                 getSubjectAttribute(parseCertificate(signed), BCStyle.CN),
                 receipt.getHoldersList().stream().map(Receipts::convertHolder).toList(),
                 new SignedJson(
                         encodeBase64(signed.getBody()),
                         encodeBase64(signed.getSignature()),
                         encodeBase64(signed.getCertificate())));
+    }
+
+    /** Returns the time in RFC 3339 format, or null for 0. */
+    public static @Nullable String formatTime(long millis) {
+        return millis == 0 ? null : Instant.ofEpochMilli(millis).toString();
     }
 
     /** Parses a receipt file, without verifying it. */
@@ -75,11 +86,12 @@ public final class Receipts {
                 .setSignature(decodeBase64(json.signed().signatureBase64()))
                 .setCertificate(decodeBase64(json.signed().certificateBase64()))
                 .build();
-        verifySignature("the receipt", signed, authorities);
+        X509Certificate signer = verifySignature("the receipt", signed, authorities);
         Receipt receipt = parseBody(Receipt.parser(), signed);
-        require(
-                receipt.getFormatVersion() == FORMAT_VERSION,
-                "format_version must be " + FORMAT_VERSION + ", not " + receipt.getFormatVersion());
+        requireKnownVersion("the receipt", receipt.getFormatVersion());
+        if (receipt.getFormatVersion() > 1) {
+            requireValidAt("the receipt", signer, receipt.getFinishedAtMillis());
+        }
         require(convertToJson(signed).equals(json), "the readable fields differ from the signed bytes");
         require(
                 authorities.stream()
@@ -99,9 +111,15 @@ public final class Receipts {
         Set<String> retiredNodes = new HashSet<>();
         for (ReceiptHolder holder : receipt.getHoldersList()) {
             String name = "holder " + holder.getNode();
-            require(holder.getRetired() != holder.hasStatement(), name + " must either have a statement or be retired");
+            require(
+                    holder.getRetired() != (holder.hasStatement() || holder.hasRelease())
+                            && !(holder.hasStatement() && holder.hasRelease()),
+                    name + " must either have a statement or be retired");
             if (holder.getRetired()) {
                 retiredNodes.add(holder.getNode());
+            } else if (holder.hasRelease()) {
+                // The partition had left this disk, so the disk accounts for no region.
+                verifyStatement(receipt, holder, authorities);
             } else {
                 signingRegions.add(getSubjectAttribute(verifyStatement(receipt, holder, authorities), BCStyle.L));
                 signingNodes.add(holder.getNode());
@@ -118,21 +136,32 @@ public final class Receipts {
     private static X509Certificate verifyStatement(
             Receipt receipt, ReceiptHolder holder, List<X509Certificate> authorities) {
         String name = "the statement of holder " + holder.getNode();
-        X509Certificate signer = verifySignature(name, holder.getStatement(), authorities);
-        ErasureStatement statement = parseBody(ErasureStatement.parser(), holder.getStatement());
-        require(statement.getFormatVersion() == FORMAT_VERSION, name + " has an unknown format_version");
+        X509Certificate signer =
+                verifySignature(name, holder.hasRelease() ? holder.getRelease() : holder.getStatement(), authorities);
+        ErasureStatement statement = parseStatement(holder);
+        requireKnownVersion(name, statement.getFormatVersion());
         require(statement.getClusterId().equals(receipt.getClusterId()), name + " is for another cluster");
-        require(statement.getMoveId().equals(receipt.getMoveId()), name + " is for another move");
+        require(
+                holder.hasRelease() || statement.getMoveId().equals(receipt.getMoveId()),
+                name + " is for another move");
         require(statement.getNode().equals(holder.getNode()), name + " is for another node");
         require(statement.getDiskId() == holder.getDiskId(), name + " is for another disk");
         require(getSubjectAttribute(signer, BCStyle.CN).equals(holder.getNode()), name + " is signed by another node");
-        // The time of the statement counts, so that a receipt stays valid after the certificate has expired.
-        Instant erasedAt = Instant.ofEpochMilli(statement.getErasedAtMillis());
-        require(
-                !erasedAt.isBefore(signer.getNotBefore().toInstant())
-                        && !erasedAt.isAfter(signer.getNotAfter().toInstant()),
-                name + " is dated outside the validity of its certificate");
+        requireValidAt(name, signer, statement.getErasedAtMillis());
         return signer;
+    }
+
+    /** The signed time counts, so that a receipt stays valid after the certificate has expired. */
+    private static void requireValidAt(String name, X509Certificate signer, long wallMillis) {
+        require(
+                Credential.getCertificateState(signer, wallMillis) == CertificateState.CERTIFICATE_STATE_VALID,
+                name + " is dated outside the validity of its certificate");
+    }
+
+    private static void requireKnownVersion(String name, int version) {
+        require(
+                version >= 1 && version <= FORMAT_VERSION,
+                name + " has format_version " + version + "; the supported versions are 1 to " + FORMAT_VERSION);
     }
 
     private static X509Certificate verifySignature(String name, Signed signed, List<X509Certificate> authorities) {
@@ -150,14 +179,34 @@ public final class Receipts {
     }
 
     private static HolderJson convertHolder(ReceiptHolder holder) {
-        String erasedAt = null;
-        if (holder.hasStatement()) {
-            long millis =
-                    parseBody(ErasureStatement.parser(), holder.getStatement()).getErasedAtMillis();
-            erasedAt = Instant.ofEpochMilli(millis).toString();
-        }
+        ErasureStatement statement = parseStatement(holder);
         return new HolderJson(
-                holder.getNode(), HexFormat.of().toHexDigits(holder.getDiskId()), holder.getRetired(), erasedAt);
+                holder.getNode(),
+                HexFormat.of().toHexDigits(holder.getDiskId()),
+                holder.getRetired(),
+                formatTime(statement.getErasedAtMillis()),
+                statement.hasVolume() ? Boolean.valueOf(statement.getVolume().getOverwritesInPlace()) : null,
+                convertEmptyToNull(statement.getVolume().getFileSystem()));
+    }
+
+    /** A release becomes a statement without a move id. The statement of a retired disk has no field. */
+    private static ErasureStatement parseStatement(ReceiptHolder holder) {
+        if (!holder.hasRelease()) {
+            return parseBody(ErasureStatement.parser(), holder.getStatement());
+        }
+        ReleaseStatement release = parseBody(ReleaseStatement.parser(), holder.getRelease());
+        return ErasureStatement.newBuilder()
+                .setFormatVersion(release.getFormatVersion())
+                .setClusterId(release.getClusterId())
+                .setNode(release.getNode())
+                .setDiskId(release.getDiskId())
+                .setErasedAtMillis(release.getErasedAtMillis())
+                .setVolume(release.getVolume())
+                .build();
+    }
+
+    private static @Nullable String convertEmptyToNull(String text) {
+        return text.isEmpty() ? null : text;
     }
 
     private static <T> T parseBody(Parser<T> parser, Signed signed) {

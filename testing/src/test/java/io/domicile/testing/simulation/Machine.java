@@ -12,6 +12,7 @@ final class Machine {
     final int region;
     final boolean hostsClient;
     final SimulatedClock clock;
+    final SimulatedSigner signer;
 
     private final SplittableRandom random;
     private final List<Runnable> deferredTasks = new ArrayList<>();
@@ -32,6 +33,7 @@ final class Machine {
         this.jurisdiction = jurisdiction;
         this.region = region;
         this.hostsClient = hostsClient;
+        signer = new SimulatedSigner(name);
         random = environment.createRandom("machine " + name);
         clock = new SimulatedClock(environment.events, random, scenario.maxClockDrift());
     }

@@ -58,7 +58,7 @@ final class ReceiptChecker implements PlacementTracker.MoveListener {
                 require(
                         holder.getRetired()
                                 ? devices.stream().anyMatch(device -> device.retired && isSameDisk(holder, device))
-                                : hasOwnStatement(holder, moveId),
+                                : hasOwnStatement(holder, moveId) || hasOwnRelease(holder),
                         Invariant.RECEIPT,
                         () -> "the receipt of " + move + " has neither a statement nor an attestation for disk "
                                 + holder.getDiskId() + " of " + holder.getNode());
@@ -83,6 +83,14 @@ final class ReceiptChecker implements PlacementTracker.MoveListener {
                 && statement.getNode().equals(holder.getNode())
                 && statement.getDiskId() == holder.getDiskId()
                 && holder.getStatement().getCertificate().toStringUtf8().equals(holder.getNode());
+    }
+
+    /** A receipt lists a release only for a disk that does not overwrite in place. */
+    private boolean hasOwnRelease(ReceiptHolder holder) {
+        return holder.getRelease().getCertificate().toStringUtf8().equals(holder.getNode())
+                && devices.stream()
+                        .anyMatch(device ->
+                                isSameDisk(holder, device) && !device.machine.signer.volume.getOverwritesInPlace());
     }
 
     private static boolean isSameDisk(ReceiptHolder holder, Device device) {

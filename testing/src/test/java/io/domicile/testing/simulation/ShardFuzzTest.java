@@ -18,7 +18,6 @@ import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.PeerFrame;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestId;
-import io.domicile.protocol.wire.Signed;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.storage.segment.SegmentStore;
@@ -146,7 +145,8 @@ class ShardFuzzTest {
                 SegmentStore.open(
                         openDirectory(disk, "store", nodeId),
                         new SegmentStoreSettings(1 << 18, 4_096, 512, 16_384, 4, 1 << 20)),
-                body -> Signed.newBuilder().setBody(body).build(),
+                SimulatedSigner.IN_PLACE_VOLUME,
+                new SimulatedSigner("node-" + nodeId),
                 openDirectory(disk, "signing", nodeId).openQueue("signing"));
         ShardIdentity identity =
                 new ShardIdentity(TOPOLOGY, nodeId, 0, ShardIdentity.INITIAL_DISK_ID, false, List.of());

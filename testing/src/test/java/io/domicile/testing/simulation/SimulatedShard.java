@@ -14,7 +14,6 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ShardStatus;
-import io.domicile.protocol.wire.Signed;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.disk.Disk;
@@ -75,7 +74,8 @@ final class SimulatedShard implements Network {
                 this,
                 log,
                 store,
-                this::signBody,
+                machine.signer.volume,
+                machine.signer,
                 openDirectory("signing-" + index).openQueue("signing"));
         shard = new Shard(identity, node.shardSettings, host);
     }
@@ -237,13 +237,5 @@ final class SimulatedShard implements Network {
         return new ObservedDisk(
                 device.disk.openDirectory(name, this::execute, node::handleFatalError),
                 text -> cluster.monitor.residency.checkDiskWrite(device, text));
-    }
-
-    /** Real signatures would take most of a run's time. The certificate names the signer. */
-    private Signed signBody(ByteString body) {
-        return Signed.newBuilder()
-                .setBody(body)
-                .setCertificate(ByteString.copyFromUtf8(machine.name))
-                .build();
     }
 }

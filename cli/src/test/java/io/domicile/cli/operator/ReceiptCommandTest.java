@@ -1,0 +1,211 @@
+package io.domicile.cli.operator;
+
+import static io.domicile.server.pki.CertificateAuthority.DEFAULT_VALIDITY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.domicile.cli.CommandResult;
+import io.domicile.client.Move;
+import io.domicile.protocol.Json;
+import io.domicile.protocol.wire.ErasureStatement;
+import io.domicile.protocol.wire.Receipt;
+import io.domicile.protocol.wire.ReceiptHolder;
+import io.domicile.protocol.wire.ReleaseStatement;
+import io.domicile.protocol.wire.Signed;
+import io.domicile.protocol.wire.Volume;
+import io.domicile.server.json.MoveJson;
+import io.domicile.server.json.StrictJson;
+import io.domicile.server.pki.CertificateAuthority;
+import io.domicile.server.pki.Credential;
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReceiptCommandTest {
+    private static final String MOVE_ID = "0".repeat(32) + "-1";
+    private static final CertificateAuthority AUTHORITY = CertificateAuthority.create("test", "eu");
+    private static final ObjectMapper MAPPER = Json.createMapper();
+    private static final long NOW_MILLIS = System.currentTimeMillis();
+    private static final Volume XFS =
+            Volume.newBuilder().setFileSystem("xfs").setOverwritesInPlace(true).build();
+    private static final Volume BTRFS =
+            Volume.newBuilder().setFileSystem("btrfs").build();
+
+    @TempDir
+    Path directory;
+
+    private Path caFile;
+
+    @BeforeEach
+    void writeAuthority() throws IOException {
+        caFile = directory.resolve("ca.pem");
+        AUTHORITY.write(caFile, directory.resolve("ca.key"));
+    }
+
+    @Test
+    void acceptsAMoveItsReceiptAndTheBytesOfTheJavaClient() throws IOException {
+        Move move = createMove(createReceipt(XFS));
+
+        for (byte[] document : List.of(
+                StrictJson.encode(MoveJson.of(move)),
+                StrictJson.encode(MoveJson.of(move).receipt()),
+                move.receipt().orElseThrow().toByteArray())) {
+            JsonNode result = verifyDocument(document, "json").parseOutput();
+            assertThat(result.get("move_id").asText()).isEqualTo(MOVE_ID);
+            assertThat(result.get("overwritten").asBoolean()).isTrue();
+            assertThat(result.get("unsigned_fields")).isEmpty();
+        }
+    }
+
+    @Test
+    void rejectsAlteredBytesOfTheJavaClient() throws IOException {
+        Signed altered = createMove(createReceipt(XFS)).receipt().orElseThrow().toBuilder()
+                .setBody(createReceipt(BTRFS).build().toByteString())
+                .build();
+
+        verifyDocument(altered.toByteArray(), "text").assertFailure("invalid_receipt", "does not match its signature");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "move_id|\"11111111111111111111111111111111-1\"",
+                "state|\"aborted\"",
+                "destination_jurisdiction|\"br\"",
+                "destination_jurisdiction|null",
+                "destination_home|\"us-2\"",
+                "waiting_for|[\"eu-1-0\"]",
+                "started_at|\"2020-01-01T00:00:00Z\"",
+                "finished_at|\"2020-01-01T00:00:00Z\""
+            })
+    void rejectsAMoveWithAnAlteredField(String field, String value) throws IOException {
+        ObjectNode move = MAPPER.valueToTree(MoveJson.of(createMove(createReceipt(XFS))));
+        move.set(field, MAPPER.readTree(value));
+
+        verifyDocument(MAPPER.writeValueAsBytes(move), "text")
+                .assertFailure("invalid_receipt", "field " + field + " of the move is " + value);
+    }
+
+    @Test
+    void rejectsAMoveWithAnAddedField() throws IOException {
+        ObjectNode move = MAPPER.valueToTree(MoveJson.of(createMove(createReceipt(XFS))));
+
+        verifyDocument(MAPPER.writeValueAsBytes(move.put("customer", "eu:ada")), "text")
+                .assertFailure("invalid_receipt", "the move is malformed");
+    }
+
+    @Test
+    void rejectsAReceiptDatedOutsideItsCertificate() throws IOException {
+        Move move = createMove(createReceipt(XFS).setFinishedAtMillis(NOW_MILLIS + 2 * DEFAULT_VALIDITY.toMillis()));
+
+        verifyDocument(StrictJson.encode(MoveJson.of(move)), "text")
+                .assertFailure("invalid_receipt", "the receipt is dated outside the validity");
+    }
+
+    @Test
+    void saysThatTheBytesWereNotOverwritten() throws IOException {
+        byte[] document = StrictJson.encode(MoveJson.of(createMove(createReceipt(BTRFS))));
+
+        assertThat(verifyDocument(document, "text").assertSuccess().output())
+                .contains("the bytes were not overwritten on eu-1-0 (btrfs), eu-2-0 (btrfs), eu-3-0 (btrfs)")
+                .doesNotContain("left no copy");
+        assertThat(verifyDocument(document, "json").parseOutput().get("overwritten"))
+                .hasToString("false");
+    }
+
+    @Test
+    void namesADiskThatReleasedThePartitionWithoutOverwritingIt() throws IOException {
+        ReleaseStatement release = ReleaseStatement.newBuilder()
+                .setFormatVersion(2)
+                .setClusterId("test")
+                .setNode("eu-1-1")
+                .setErasedAtMillis(NOW_MILLIS)
+                .setVolume(BTRFS)
+                .build();
+        Receipt.Builder receipt = createReceipt(XFS)
+                .addHolders(ReceiptHolder.newBuilder()
+                        .setNode("eu-1-1")
+                        .setRelease(issueCredential("eu-1-1").sign(release.toByteString())));
+
+        assertThat(verifyDocument(StrictJson.encode(MoveJson.of(createMove(receipt))), "text")
+                        .assertSuccess()
+                        .output())
+                .contains("the bytes were not overwritten on eu-1-1 (btrfs).");
+        verifyDocument(StrictJson.encode(MoveJson.of(createMove(receipt.removeHolders(0)))), "text")
+                .assertFailure("invalid_receipt", "a holder is missing");
+    }
+
+    /** Release 0.1.0 wrote the two files. */
+    @Test
+    void verifiesVersion1AndNamesWhatItDoesNotCover() throws IOException, URISyntaxException {
+        Path moveFile = Path.of(getClass().getResource("move-version-1.json").toURI());
+        caFile = moveFile.resolveSibling("ca-version-1.crt");
+
+        JsonNode result = verifyDocument(Files.readAllBytes(moveFile), "json").parseOutput();
+        assertThat(result.has("overwritten")).isFalse();
+        assertThat(result.get("unsigned_fields")).hasToString("[\"destination_home\",\"started_at\",\"finished_at\"]");
+
+        ObjectNode move = (ObjectNode) MAPPER.readTree(moveFile.toFile());
+        verifyDocument(MAPPER.writeValueAsBytes(move.get("receipt")), "text").assertSuccess();
+        verifyDocument(MAPPER.writeValueAsBytes(move.put("destination_jurisdiction", "us")), "text")
+                .assertFailure("invalid_receipt", "field destination_jurisdiction");
+    }
+
+    private CommandResult verifyDocument(byte[] document, String format) throws IOException {
+        Path file = Files.write(directory.resolve("receipt"), document);
+        return CommandResult.runCommand("receipt", "verify", file, "--ca", caFile, "--output", format);
+    }
+
+    private static Move createMove(Receipt.Builder receipt) {
+        return new Move(
+                MOVE_ID,
+                Move.State.DONE,
+                Optional.of("us"),
+                Optional.of("us-1"),
+                List.of(),
+                Optional.of(issueCredential("eu-1-0").sign(receipt.build().toByteString())),
+                receipt.getStartedAtMillis(),
+                receipt.getFinishedAtMillis());
+    }
+
+    private static Receipt.Builder createReceipt(Volume volume) {
+        Receipt.Builder receipt = Receipt.newBuilder()
+                .setFormatVersion(2)
+                .setClusterId("test")
+                .setMoveId(MOVE_ID)
+                .setSourceJurisdiction("eu")
+                .setDestinationJurisdiction("us")
+                .setDestinationHome("us-1")
+                .setStartedAtMillis(NOW_MILLIS - 3_000)
+                .setFinishedAtMillis(NOW_MILLIS);
+        for (String node : List.of("eu-1-0", "eu-2-0", "eu-3-0")) {
+            ErasureStatement statement = ErasureStatement.newBuilder()
+                    .setFormatVersion(2)
+                    .setClusterId("test")
+                    .setNode(node)
+                    .setMoveId(MOVE_ID)
+                    .setErasedAtMillis(NOW_MILLIS)
+                    .setVolume(volume)
+                    .build();
+            receipt.addHolders(ReceiptHolder.newBuilder()
+                    .setNode(node)
+                    .setStatement(issueCredential(node).sign(statement.toByteString())));
+        }
+        return receipt;
+    }
+
+    private static Credential issueCredential(String node) {
+        return AUTHORITY.issueNodeCredential(node.substring(0, 4), node, List.of("localhost"), DEFAULT_VALIDITY);
+    }
+}
