@@ -58,7 +58,7 @@ final class ChannelFile implements DiskFile {
     @Override
     public void readFromDevice(long offset, ByteBuffer target) {
         try (FileChannel directChannel = FileChannel.open(path, StandardOpenOption.READ, FileDisk.DIRECT)) {
-            DirectFile.readUnaligned(new ChannelFile(path, directChannel, blockBytes), offset, target);
+            new DirectFile(new ChannelFile(path, directChannel, blockBytes)).read(offset, target);
         } catch (IOException e) {
             throw describeFailure("open", e);
         }
@@ -87,18 +87,51 @@ final class ChannelFile implements DiskFile {
 
     @Override
     public void write(long offset, ByteBuffer source) {
-        long nextOffset = offset;
+        int startPosition = source.position();
+        int lengthBytes = source.remaining();
         try {
-            while (source.hasRemaining()) {
-                int byteCount = channel.write(sliceTransfer(source), nextOffset);
-                source.position(source.position() + byteCount);
-                nextOffset += byteCount;
+            try {
+                writeFully(offset, source);
+            } catch (IOException e) {
+                boolean replacedFirst = replaceBlockIfUnreadable(offset);
+                if (!replaceBlockIfUnreadable(offset + lengthBytes) && !replacedFirst) {
+                    throw e;
+                }
+                writeFully(offset, source.position(startPosition));
             }
         } catch (IOException e) {
             throw describeFailure("write", e);
         }
-        if (unsyncedBytes.addAndGet(nextOffset - offset) >= MAX_UNSYNCED_BYTES) {
+        if (unsyncedBytes.addAndGet(lengthBytes) >= MAX_UNSYNCED_BYTES) {
             sync();
+        }
+    }
+
+    private void writeFully(long offset, ByteBuffer source) throws IOException {
+        for (long nextOffset = offset; source.hasRemaining(); ) {
+            int byteCount = channel.write(sliceTransfer(source), nextOffset);
+            source.position(source.position() + byteCount);
+            nextOffset += byteCount;
+        }
+    }
+
+    /**
+     * Fills the block that {@code boundaryOffset} divides with zeros if it is unreadable, and returns whether it did. The
+     * page cache reads a block before it changes a part of it, so only a write of the whole block succeeds.
+     */
+    private boolean replaceBlockIfUnreadable(long boundaryOffset) throws IOException {
+        long blockOffset = boundaryOffset - boundaryOffset % blockBytes;
+        long sizeBytes = channel.size();
+        if (blockOffset == boundaryOffset || blockOffset >= sizeBytes) {
+            return false;
+        }
+        try {
+            readFromDevice(blockOffset, ByteBuffer.allocate(1));
+            return false;
+        } catch (UnreadableRangeException e) {
+            writeFully(blockOffset, ZEROS.slice(0, blockBytes));
+            channel.truncate(sizeBytes);
+            return true;
         }
     }
 

@@ -16,32 +16,15 @@ final class DirectFile implements DiskFile {
     private static final ThreadLocal<MemorySegment> STAGING =
             ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(STAGING_BYTES, MAX_BLOCK_BYTES));
 
-    private final DiskFile file;
+    private final ChannelFile file;
 
-    DirectFile(DiskFile file) {
+    DirectFile(ChannelFile file) {
         this.file = file;
     }
 
+    /** Reads the blocks that cover the range, so the range needs no alignment. */
     @Override
     public void read(long offset, ByteBuffer target) {
-        for (long nextOffset = offset; target.hasRemaining(); nextOffset += STAGING_BYTES) {
-            MemorySegment staging = sliceStaging(target);
-            try {
-                file.read(nextOffset, staging.asByteBuffer());
-                target.put(staging.asByteBuffer());
-            } finally {
-                staging.fill((byte) 0);
-            }
-        }
-    }
-
-    @Override
-    public void readFromDevice(long offset, ByteBuffer target) {
-        read(offset, target);
-    }
-
-    /** Reads any range of {@code file}, which is open for direct I/O, by reading the blocks that cover it. */
-    static void readUnaligned(ChannelFile file, long offset, ByteBuffer target) {
         int blockBytes = file.getBlockBytes();
         for (long nextOffset = offset; target.hasRemaining(); ) {
             int skippedBytes = (int) (nextOffset % blockBytes);
@@ -61,9 +44,14 @@ final class DirectFile implements DiskFile {
     }
 
     @Override
+    public void readFromDevice(long offset, ByteBuffer target) {
+        read(offset, target);
+    }
+
+    @Override
     public void write(long offset, ByteBuffer source) {
         for (long nextOffset = offset; source.hasRemaining(); nextOffset += STAGING_BYTES) {
-            MemorySegment staging = sliceStaging(source);
+            MemorySegment staging = STAGING.get().asSlice(0, Math.min(source.remaining(), STAGING_BYTES));
             int byteCount = (int) staging.byteSize();
             file.write(nextOffset, staging.asByteBuffer().put(0, source, source.position(), byteCount));
             source.position(source.position() + byteCount);
@@ -89,9 +77,5 @@ final class DirectFile implements DiskFile {
     @Override
     public void close() {
         file.close();
-    }
-
-    private static MemorySegment sliceStaging(ByteBuffer buffer) {
-        return STAGING.get().asSlice(0, Math.min(buffer.remaining(), STAGING_BYTES));
     }
 }

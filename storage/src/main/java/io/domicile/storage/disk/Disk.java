@@ -30,7 +30,7 @@ public interface Disk {
     }
 
     /**
-     * Opens an existing file for access that bypasses the page cache. Offsets and lengths must be multiples of
+     * Opens an existing file for access that bypasses the page cache. Offsets and lengths of writes must be multiples of
      * {@link #getBlockBytes}.
      */
     DiskFile openDirectFile(String name);

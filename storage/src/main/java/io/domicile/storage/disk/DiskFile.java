@@ -18,7 +18,7 @@ public interface DiskFile extends AutoCloseable {
 
     /**
      * Does the same as {@link #read}, but bypasses the page cache, which after a failed {@link #sync} can hold bytes
-     * that the device lacks, even in a later process. The range needs no alignment, unless the file is a direct one.
+     * that the device lacks, even in a later process. The range needs no alignment.
      */
     void readFromDevice(long offset, ByteBuffer target);
 
@@ -32,12 +32,18 @@ public interface DiskFile extends AutoCloseable {
         return true;
     }
 
-    /** Writes the remainder of {@code source}. The range must be inside the file, so a write needs no free space. */
+    /**
+     * Writes the remainder of {@code source}. The range must be inside the file, so a write needs no free space. Each
+     * unreadable block that it touches becomes readable, and is zero outside the range.
+     */
     void write(long offset, ByteBuffer source);
 
     void writeZeros(long offset, long lengthBytes);
 
-    /** Makes all earlier writes durable (fdatasync). */
+    /**
+     * Makes all earlier writes durable (fdatasync). If it fails, those writes may stay in the page cache without ever
+     * reaching the device, and a later sync does not repeat them.
+     */
     void sync();
 
     @Override

@@ -52,7 +52,10 @@ public final class FileDisk implements Disk {
         }
     }
 
-    /** Opens a directory for a scanner: {@link #openFile} needs no write permission. The caller opens no queue. */
+    /**
+     * Opens a directory for a scanner: {@link #openFile} needs no write permission, and bypasses the page cache. The
+     * caller opens no queue.
+     */
     public static Disk openReadOnly(Path directory) {
         return new FileDisk(directory, Runnable::run, _ -> {}, true);
     }
@@ -93,19 +96,18 @@ public final class FileDisk implements Disk {
                 return false;
             }
             try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
+                ChannelFile file = new ChannelFile(path, channel, blockBytes);
                 try {
-                    new ChannelFile(path, channel, blockBytes).writeZeros(oldSizeBytes, sizeBytes - oldSizeBytes);
+                    file.writeZeros(oldSizeBytes, sizeBytes - oldSizeBytes);
                 } catch (UncheckedIOException e) {
                     channel.truncate(oldSizeBytes);
                     throw e.getCause();
                 }
-                new ChannelFile(path, channel, blockBytes).sync();
+                file.sync();
             }
             return true;
         } catch (IOException e) {
-            // The JDK does not expose errno, so ENOSPC and EDQUOT are recognizable only by their messages.
-            String message = String.valueOf(e.getMessage());
-            if (!message.contains("No space left on device") && !message.contains("quota exceeded")) {
+            if (!SpaceErrors.isOutOfSpace(e)) {
                 throw describeFailure("allocate", path, e);
             }
             if (!existed && Files.exists(path)) {
@@ -117,7 +119,16 @@ public final class FileDisk implements Disk {
 
     @Override
     public DiskFile openFile(String name) {
-        return readOnly ? openChannel(name, READ) : openChannel(name, READ, WRITE);
+        return readOnly ? openFileForScan(name) : openChannel(name, READ, WRITE);
+    }
+
+    private DiskFile openFileForScan(String name) {
+        try {
+            return new DirectFile(openChannel(name, READ, DIRECT));
+        } catch (UncheckedIOException | UnsupportedOperationException e) {
+            // A copy may lie on a file system without direct I/O. No node runs there, so no overwrite has failed there.
+            return openChannel(name, READ);
+        }
     }
 
     @Override
@@ -136,7 +147,7 @@ public final class FileDisk implements Disk {
         return new DirectFile(openChannel(name, READ, WRITE, DIRECT));
     }
 
-    private DiskFile openChannel(String name, OpenOption... options) {
+    private ChannelFile openChannel(String name, OpenOption... options) {
         Path path = directory.resolve(name);
         try {
             return new ChannelFile(path, FileChannel.open(path, options), blockBytes);

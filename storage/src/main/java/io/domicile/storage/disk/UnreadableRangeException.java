@@ -5,8 +5,7 @@ import java.io.UncheckedIOException;
 
 /**
  * The device failed a read, so at least one block of the requested range is lost. Unlike other I/O failures, this is
- * damage that the caller can repair: a write of the whole block ({@link Disk#getBlockBytes}) makes it readable again,
- * whereas a write to a part of it fails.
+ * damage that the caller can repair, since a {@link DiskFile#write} makes the block readable again.
  */
 public final class UnreadableRangeException extends UncheckedIOException {
     private static final long serialVersionUID = 1;

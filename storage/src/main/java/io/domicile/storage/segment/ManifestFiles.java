@@ -2,6 +2,7 @@ package io.domicile.storage.segment;
 
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
+import io.domicile.storage.disk.UnreadableRangeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -111,8 +112,11 @@ final class ManifestFiles {
             // A killed process may have left the copy in the page cache only.
             file.sync();
             ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));
-            file.read(0, buffer);
+            // After a failed sync, the page cache can show a valid copy where the device has a torn one.
+            file.readFromDevice(0, buffer);
             return Manifest.decode(buffer.array());
+        } catch (UnreadableRangeException e) {
+            return null;
         }
     }
 

@@ -2,6 +2,7 @@ package io.domicile.storage.segment;
 
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
+import io.domicile.storage.disk.UnreadableRangeException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Map;
@@ -23,6 +24,10 @@ final class SegmentFiles implements AutoCloseable {
 
     /** An open file and the id of the segment in it. */
     private record Handle(DiskFile file, long segmentId, long sizeBytes) {}
+
+    private interface RangeReader {
+        void read(long offset, ByteBuffer target);
+    }
 
     private final Disk disk;
     private final DamageMarker damageMarker;
@@ -158,28 +163,38 @@ final class SegmentFiles implements AutoCloseable {
         }
     }
 
-    /** Makes a range durably zero. It writes only where the range is not zero yet. */
+    /**
+     * Makes a range durably zero. It skips a chunk only if that is zero both on the device and in the page cache. After
+     * a failed sync either can hold contents that the other lacks, and a later write would flush those of the cache.
+     */
     void clearRange(int slot, long fromOffset, long toOffset) {
         DiskFile file = getFile(slot);
-        long offset = findNonzeroChunk(file, fromOffset, toOffset);
-        boolean overwritten = offset < toOffset;
-        while (offset < toOffset) {
-            long endOffset = Math.min(toOffset, offset + TRANSFER_BYTES);
-            file.writeZeros(offset, endOffset - offset);
-            offset = findNonzeroChunk(file, endOffset, toOffset);
+        byte[] buffer = new byte[(int) Math.min(TRANSFER_BYTES, toOffset - fromOffset)];
+        boolean overwritten = false;
+        for (long offset = fromOffset; offset < toOffset; offset += buffer.length) {
+            int lengthBytes = (int) Math.min(buffer.length, toOffset - offset);
+            if (!isZero(file::readFromDevice, offset, buffer, lengthBytes)
+                    || !isZero(file::read, offset, buffer, lengthBytes)) {
+                file.writeZeros(offset, lengthBytes);
+                overwritten = true;
+            }
         }
-        // Zeros that a killed process wrote may be in the page cache only.
+        // Zeros that a killed process wrote may not be durable yet.
         file.sync();
         if (overwritten) {
             verifyZeros(slot, fromOffset, toOffset);
         }
     }
 
+    /** Throws unless the range is zero on the device. */
     void verifyZeros(int slot, long fromOffset, long toOffset) {
-        long offset = findNonzeroChunk(getFile(slot), fromOffset, toOffset);
-        if (offset < toOffset) {
-            throw new IllegalStateException(
-                    getFileName(slot) + " is not zero near offset " + offset + " after it was overwritten");
+        byte[] buffer = new byte[(int) Math.min(TRANSFER_BYTES, toOffset - fromOffset)];
+        for (long offset = fromOffset; offset < toOffset; offset += buffer.length) {
+            if (!isZero(
+                    getFile(slot)::readFromDevice, offset, buffer, (int) Math.min(buffer.length, toOffset - offset))) {
+                throw new IllegalStateException(getFileName(slot) + " is not zero on the device near offset " + offset
+                        + " after it was overwritten");
+            }
         }
     }
 
@@ -189,17 +204,14 @@ final class SegmentFiles implements AutoCloseable {
         handles.clear();
     }
 
-    /** Returns the offset of the first chunk that has a nonzero byte, or {@code toOffset}. */
-    private static long findNonzeroChunk(DiskFile file, long fromOffset, long toOffset) {
-        byte[] chunk = new byte[(int) Math.min(TRANSFER_BYTES, toOffset - fromOffset)];
-        for (long offset = fromOffset; offset < toOffset; offset += chunk.length) {
-            int lengthBytes = (int) Math.min(chunk.length, toOffset - offset);
-            file.read(offset, ByteBuffer.wrap(chunk, 0, lengthBytes));
-            if (!Bytes.isZero(chunk, 0, lengthBytes)) {
-                return offset;
-            }
+    /** An unreadable range is not zero, since the device may still hold its bytes. */
+    private static boolean isZero(RangeReader reader, long offset, byte[] buffer, int lengthBytes) {
+        try {
+            reader.read(offset, ByteBuffer.wrap(buffer, 0, lengthBytes));
+            return Bytes.isZero(buffer, 0, lengthBytes);
+        } catch (UnreadableRangeException e) {
+            return false;
         }
-        return toOffset;
     }
 
     private boolean allocateDurably(int slot, int sizeBytes) {

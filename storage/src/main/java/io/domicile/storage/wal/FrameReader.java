@@ -98,10 +98,16 @@ final class FrameReader {
     Tail scanTail() {
         long nonzeroEndOffset = nextOffset;
         boolean corrupt = foundMalformedFrame;
+        boolean foundZeroSector = false;
         for (long offset = nextOffset; offset < endOffset; offset += settings.sectorBytes()) {
             int index = loadSector(offset);
-            if (!sectors.isZero(buffer, index)) {
-                nonzeroEndOffset = offset + settings.sectorBytes();
+            if (sectors.isZero(buffer, index)) {
+                foundZeroSector = true;
+                continue;
+            }
+            nonzeroEndOffset = offset + settings.sectorBytes();
+            // No durable frame lies beyond a zero sector, so an unreadable sector there has lost nothing.
+            if (!foundZeroSector || !sectors.isUnreadable(buffer, index)) {
                 corrupt |= !sectors.isValid(buffer, index, offset)
                         || sectors.getBatchOffset(buffer, index, offset) > nextOffset;
             }

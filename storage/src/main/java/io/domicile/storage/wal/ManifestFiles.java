@@ -2,6 +2,7 @@ package io.domicile.storage.wal;
 
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
+import io.domicile.storage.disk.UnreadableRangeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -96,7 +97,10 @@ final class ManifestFiles {
         ByteBuffer buffer;
         try (DiskFile file = disk.openFile(name)) {
             buffer = ByteBuffer.allocate((int) Math.min(file.getSizeBytes(), MAX_FILE_BYTES));
-            file.read(0, buffer);
+            // After a failed sync, the page cache can show a copy that the device lacks.
+            file.readFromDevice(0, buffer);
+        } catch (UnreadableRangeException e) {
+            return null;
         }
         if (buffer.flip().limit() < FILE_BYTES
                 || buffer.getInt() != MAGIC

@@ -2,6 +2,7 @@ package io.domicile.storage.wal;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -13,6 +14,9 @@ import java.util.zip.CRC32C;
  */
 final class Sectors {
     static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+    /** Stands for each byte of an unreadable sector, which is then neither zero nor valid. */
+    static final byte UNREADABLE_BYTE = -1;
 
     private final CRC32C checksum = new CRC32C();
     private final byte[] zeros;
@@ -49,6 +53,11 @@ final class Sectors {
 
     boolean isZero(ByteBuffer buffer, int index) {
         return Arrays.equals(buffer.array(), index, index + sectorBytes, zeros, 0, sectorBytes);
+    }
+
+    boolean isUnreadable(ByteBuffer buffer, int index) {
+        return IntStream.range(index, index + sectorBytes)
+                .allMatch(byteIndex -> buffer.get(byteIndex) == UNREADABLE_BYTE);
     }
 
     boolean isValid(ByteBuffer buffer, int index, long offset) {

@@ -2,6 +2,7 @@ package io.domicile.storage.wal;
 
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
+import io.domicile.storage.disk.UnreadableRangeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -85,11 +86,12 @@ final class SegmentFiles implements AutoCloseable {
         disk.deleteFile(getFileName(segmentOffset));
     }
 
+    /** Reads whole blocks, and fills each unreadable one with {@link Sectors#UNREADABLE_BYTE}. */
     void read(long offset, ByteBuffer target) {
         visitRanges(
                 offset,
                 offset + target.remaining(),
-                (file, fileOffset, lengthBytes) -> file.read(fileOffset, takeSlice(target, lengthBytes)));
+                (file, fileOffset, lengthBytes) -> readBlocks(file, fileOffset, takeSlice(target, lengthBytes)));
     }
 
     void write(long offset, ByteBuffer source) {
@@ -113,13 +115,32 @@ final class SegmentFiles implements AutoCloseable {
         openFiles.values().forEach(DiskFile::close);
     }
 
+    private void readBlocks(DiskFile file, long fileOffset, ByteBuffer target) {
+        try {
+            file.read(fileOffset, target);
+        } catch (UnreadableRangeException e) {
+            int blockBytes = settings.blockBytes();
+            if (target.capacity() == blockBytes) {
+                Arrays.fill(
+                        target.array(),
+                        target.arrayOffset(),
+                        target.arrayOffset() + blockBytes,
+                        Sectors.UNREADABLE_BYTE);
+                return;
+            }
+            for (int index = 0; index < target.capacity(); index += blockBytes) {
+                readBlocks(file, fileOffset + index, target.slice(index, blockBytes));
+            }
+        }
+    }
+
     private void eraseFileRange(DiskFile file, long fileOffset, int lengthBytes) {
         file.writeZeros(fileOffset, lengthBytes);
         file.sync();
         byte[] bytes = new byte[Math.min(lengthBytes, settings.getTransferBytes())];
         for (int verifiedBytes = 0; verifiedBytes < lengthBytes; verifiedBytes += bytes.length) {
             int byteCount = Math.min(bytes.length, lengthBytes - verifiedBytes);
-            file.read(fileOffset + verifiedBytes, ByteBuffer.wrap(bytes, 0, byteCount));
+            file.readFromDevice(fileOffset + verifiedBytes, ByteBuffer.wrap(bytes, 0, byteCount));
             // All bytes are zero if the first one is, and each equals its successor.
             if (bytes[0] != 0 || !Arrays.equals(bytes, 0, byteCount - 1, bytes, 1, byteCount)) {
                 throw new UncheckedIOException(new IOException(

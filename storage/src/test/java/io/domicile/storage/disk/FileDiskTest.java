@@ -2,10 +2,12 @@ package io.domicile.storage.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -78,6 +80,19 @@ class FileDiskTest {
 
         assertThat(disk.allocateFile("file", Long.MAX_VALUE)).isFalse();
         assertThat(disk.listFiles()).isEmpty();
+    }
+
+    /** The JDK reports a failed write and a failed open with different exceptions. */
+    @Test
+    void onlyLackOfSpaceCountsAsFullVolume() {
+        IOException full = catchIOException(() -> Files.write(Path.of("/dev/full"), new byte[1]));
+
+        assertThat(SpaceErrors.isOutOfSpace(full)).isTrue();
+        assertThat(SpaceErrors.isOutOfSpace(new FileSystemException("file", null, full.getMessage())))
+                .isTrue();
+        assertThat(SpaceErrors.isOutOfSpace(catchIOException(
+                        () -> Files.write(directory.resolve(full.getMessage()).resolve("file"), new byte[1]))))
+                .isFalse();
     }
 
     @Test

@@ -52,19 +52,18 @@ final class SimulatedDirectory implements Disk {
         }
         SimulatedFile file = fileSystem.getFile(directory + name);
         file.extend(Math.toIntExact(sizeBytes));
-        device.beginSync();
-        file.sync();
+        device.syncFile(file, false);
         return true;
     }
 
     @Override
     public DiskFile openFile(String name) {
-        return new FileHandle(directory + name, 1);
+        return new FileHandle(directory + name, false);
     }
 
     @Override
     public DiskFile openDirectFile(String name) {
-        return new FileHandle(directory + name, device.getSectorBytes());
+        return new FileHandle(directory + name, true);
     }
 
     @Override
@@ -81,7 +80,7 @@ final class SimulatedDirectory implements Disk {
 
     @Override
     public void syncDirectory() {
-        device.beginSync();
+        device.beginDirectorySync();
         getFileSystem().syncDirectory(directory);
     }
 
@@ -114,14 +113,14 @@ final class SimulatedDirectory implements Disk {
     private final class FileHandle implements DiskFile {
         private final String path;
         private final SimulatedFile file;
-        private final int alignmentBytes;
+        private final boolean direct;
         private boolean closed;
         private int checkCount;
 
-        FileHandle(String path, int alignmentBytes) {
+        FileHandle(String path, boolean direct) {
             this.path = path;
             this.file = getFileSystem().getFile(path);
-            this.alignmentBytes = alignmentBytes;
+            this.direct = direct;
         }
 
         @Override
@@ -131,20 +130,18 @@ final class SimulatedDirectory implements Disk {
 
         @Override
         public void read(long offset, ByteBuffer target) {
-            checkAccess(offset, target.remaining());
-            if (offset + target.remaining() > file.getSizeBytes()) {
-                throw new UncheckedIOException(new EOFException("Read at offset " + offset + " passes the file's end"));
+            checkRead(offset, target.remaining());
+            if (direct) {
+                file.readFromDevice((int) offset, target);
+            } else {
+                file.read((int) offset, target);
             }
-            if (!file.isReadable((int) offset, (int) offset + target.remaining())) {
-                throw new UnreadableRangeException(
-                        path, offset, target.remaining(), new IOException("Simulated read error"));
-            }
-            file.read((int) offset, target);
         }
 
         @Override
         public void readFromDevice(long offset, ByteBuffer target) {
-            read(offset, target);
+            checkRead(offset, target.remaining());
+            file.readFromDevice((int) offset, target);
         }
 
         /** Misses at a fixed interval, so that the seed's random numbers do not depend on it. */
@@ -155,11 +152,15 @@ final class SimulatedDirectory implements Disk {
 
         @Override
         public void write(long offset, ByteBuffer source) {
-            checkAccess(offset, source.remaining());
+            checkOpen();
+            int sectorBytes = device.getSectorBytes();
+            if (direct && (offset % sectorBytes != 0 || source.remaining() % sectorBytes != 0)) {
+                throw new IllegalArgumentException("Offset " + offset + " or length " + source.remaining()
+                        + " is not a multiple of " + sectorBytes);
+            }
             Objects.checkFromIndexSize(offset, source.remaining(), file.getSizeBytes());
-            checkPartialSectorsReadable((int) offset, (int) offset + source.remaining());
             device.beginMutation();
-            file.write((int) offset, source);
+            file.write((int) offset, source, sectorBytes);
         }
 
         @Override
@@ -169,9 +170,8 @@ final class SimulatedDirectory implements Disk {
 
         @Override
         public void sync() {
-            checkAccess(0, 0);
-            device.beginSync();
-            file.sync();
+            checkOpen();
+            device.syncFile(file, direct);
         }
 
         @Override
@@ -179,25 +179,20 @@ final class SimulatedDirectory implements Disk {
             closed = true;
         }
 
-        /** The page cache has to read a sector of which a write covers only a part. */
-        private void checkPartialSectorsReadable(int fromOffset, int toOffset) {
-            int sectorBytes = device.getSectorBytes();
-            if (fromOffset < toOffset
-                    && (!file.isReadable(fromOffset / sectorBytes * sectorBytes, fromOffset)
-                            || !file.isReadable(toOffset, Math.ceilDiv(toOffset, sectorBytes) * sectorBytes))) {
-                throw new UncheckedIOException(
-                        new IOException("Simulated failure of a write to a part of an unreadable sector of " + path));
+        private void checkRead(long offset, int lengthBytes) {
+            checkOpen();
+            if (offset + lengthBytes > file.getSizeBytes()) {
+                throw new UncheckedIOException(new EOFException("Read at offset " + offset + " passes the file's end"));
+            }
+            if (!file.isReadable((int) offset, (int) offset + lengthBytes)) {
+                throw new UnreadableRangeException(path, offset, lengthBytes, new IOException("Simulated read error"));
             }
         }
 
-        private void checkAccess(long offset, int lengthBytes) {
+        private void checkOpen() {
             checkProcessAlive();
             if (closed) {
                 throw new IllegalStateException("The file is closed");
-            }
-            if (offset % alignmentBytes != 0 || lengthBytes % alignmentBytes != 0) {
-                throw new IllegalArgumentException(
-                        "Offset " + offset + " or length " + lengthBytes + " is not a multiple of " + alignmentBytes);
             }
         }
     }

@@ -67,7 +67,7 @@ public final class SimulatedDisk {
     private int processId;
     private long mutationCount;
     private boolean stalled;
-    private boolean failNextSync;
+    private long syncsUntilFailure = -1;
     private boolean inBackgroundTask;
     private @Nullable CrashPoint crashPoint;
     private long mutationsUntilCrash;
@@ -94,8 +94,7 @@ public final class SimulatedDisk {
     /** Cuts the power: ends the process, and loses or tears whatever was not synced. */
     public void crash() {
         killProcess();
-        double keepProbability = KEEP_PROBABILITIES[random.nextInt(KEEP_PROBABILITIES.length)];
-        fileSystem.loseUnsyncedChanges(random, settings.sectorBytes, keepProbability);
+        fileSystem.loseUnsyncedChanges(random, settings.sectorBytes, drawKeepProbability());
     }
 
     /**
@@ -136,9 +135,20 @@ public final class SimulatedDisk {
         this.capacityBytes = capacityBytes;
     }
 
-    /** Makes the next sync throw without making anything durable. */
     public void failNextSync() {
-        failNextSync = true;
+        failSyncAfter(0);
+    }
+
+    /**
+     * Lets {@code allowedSyncCount} syncs succeed and makes the next one throw. Some of that file's dirty sectors then
+     * never reach the device, although the page cache shows them until {@link #evictCleanPages} or {@link #crash}.
+     */
+    public void failSyncAfter(long allowedSyncCount) {
+        syncsUntilFailure = allowedSyncCount;
+    }
+
+    public void evictCleanPages() {
+        fileSystem.getFiles().values().forEach(SimulatedFile::evictCleanPages);
     }
 
     /** Flips a random bit of a random nonempty file whose path starts with {@code pathPrefix}, if there is one. */
@@ -152,8 +162,8 @@ public final class SimulatedDisk {
     }
 
     /**
-     * Makes reads of the sector around {@code offset} throw {@link UnreadableRangeException}, and writes to a part of it
-     * fail, until a write covers all of it. {@link #containsBytes} still finds its bytes.
+     * Makes reads of the sector around {@code offset} throw {@link UnreadableRangeException} until a write touches it.
+     * {@link #containsBytes} still finds its bytes.
      */
     public void makeSectorUnreadable(String path, int offset) {
         int sectorOffset = offset / settings.sectorBytes * settings.sectorBytes;
@@ -274,11 +284,37 @@ public final class SimulatedDisk {
         mutationCount++;
     }
 
-    void beginSync() {
+    void beginDirectorySync() {
         beginMutation();
-        if (failNextSync) {
-            failNextSync = false;
-            throw new UncheckedIOException(new IOException("Simulated sync failure"));
+        if (isSyncFailureDue()) {
+            throw createSyncFailure();
         }
+    }
+
+    void syncFile(SimulatedFile file, boolean direct) {
+        beginMutation();
+        if (isSyncFailureDue()) {
+            // A direct write is not in the page cache. It either stays in the device's volatile cache, or is lost.
+            if (!direct || random.nextBoolean()) {
+                file.failSync(random, settings.sectorBytes, drawKeepProbability());
+            }
+            if (direct) {
+                file.evictCleanPages();
+            }
+            throw createSyncFailure();
+        }
+        file.sync();
+    }
+
+    private boolean isSyncFailureDue() {
+        return syncsUntilFailure >= 0 && syncsUntilFailure-- == 0;
+    }
+
+    private static UncheckedIOException createSyncFailure() {
+        return new UncheckedIOException(new IOException("Simulated sync failure"));
+    }
+
+    private double drawKeepProbability() {
+        return KEEP_PROBABILITIES[random.nextInt(KEEP_PROBABILITIES.length)];
     }
 }

@@ -8,6 +8,8 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -69,15 +71,39 @@ class SimulatedDiskTest {
     }
 
     @Test
-    void sectorStaysUnreadableUntilOneWriteCoversIt() {
+    void sectorStaysUnreadableUntilWriteReplacesIt() {
         DiskFile file = createFile(device, "aaaa");
         device.makeSectorUnreadable("directory/file", 3);
 
         file.read(0, ByteBuffer.allocate(2));
-        assertThatThrownBy(() -> file.write(2, encodeText("b"))).isExactlyInstanceOf(UncheckedIOException.class);
         assertThatThrownBy(() -> readText(device, "file")).isInstanceOf(UnreadableRangeException.class);
-        file.write(2, encodeText("cc"));
-        assertThat(readText(device, "file")).isEqualTo("aacc");
+        file.write(2, encodeText("c"));
+        assertThat(readText(device, "file")).isEqualTo("aac\0");
+    }
+
+    @Test
+    void failedSyncLeavesCleanPagesThatOnlyAnotherWriteMakesDurable() {
+        Set<String> deviceTexts = new TreeSet<>();
+        for (long seed = 0; seed < 100; seed++) {
+            SimulatedDisk seededDevice = new SimulatedDisk(seed, scheduler, SETTINGS);
+            DiskFile file = createFile(seededDevice, "aaaa");
+            file.write(0, encodeText("bbbb"));
+            seededDevice.failNextSync();
+            assertThatThrownBy(file::sync).isInstanceOf(UncheckedIOException.class);
+            file.write(0, encodeText("c"));
+            file.sync();
+            ByteBuffer buffer = ByteBuffer.allocate(4);
+            file.readFromDevice(0, buffer);
+            String deviceText = new String(buffer.array(), UTF_8);
+            deviceTexts.add(deviceText);
+
+            seededDevice.killProcess();
+            assertThat(readText(seededDevice, "file")).isEqualTo("cbbb");
+            assertThat(seededDevice.containsBytes("aa".getBytes(UTF_8))).isEqualTo(deviceText.contains("aa"));
+            seededDevice.crash();
+            assertThat(readText(seededDevice, "file")).isEqualTo(deviceText);
+        }
+        assertThat(deviceTexts).containsExactly("cbaa", "cbbb");
     }
 
     private String tearWrites(long seed) {

@@ -6,15 +6,21 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
-/** The contents of a simulated file, with an undo log of its unsynced writes. */
+/** The contents of a simulated file, as the page cache shows them, with an undo log of its unsynced writes. */
 final class SimulatedFile {
     private record UnsyncedWrite(int offset, byte[] oldBytes) {}
 
     private final List<UnsyncedWrite> unsyncedWrites = new ArrayList<>();
     /** Has a bit for each byte of each unreadable sector. */
     private final BitSet unreadableOffsets = new BitSet();
+
+    /** By offset, the device's version of each sector that a failed sync left different and clean in the page cache. */
+    private final NavigableMap<Integer, byte[]> staleSectors = new TreeMap<>();
 
     private byte[] bytes = new byte[0];
     private int durableSizeBytes;
@@ -33,11 +39,27 @@ final class SimulatedFile {
         target.put(bytes, offset, target.remaining());
     }
 
-    void write(int offset, ByteBuffer source) {
+    /** Sees unsynced writes too, since a direct read flushes the dirty pages of its range. */
+    void readFromDevice(int offset, ByteBuffer target) {
+        target.put(staleSectors.isEmpty() ? bytes : copyDeviceBytes(), offset, target.remaining());
+    }
+
+    void write(int offset, ByteBuffer source, int sectorBytes) {
         int lengthBytes = source.remaining();
+        if (lengthBytes == 0) {
+            return;
+        }
+        int startOffset = offset / sectorBytes * sectorBytes;
+        int endOffset = Math.ceilDiv(offset + lengthBytes, sectorBytes) * sectorBytes;
+        // The sectors become dirty as a whole, so the next sync writes all their cached bytes.
+        Map<Integer, byte[]> dirtiedSectors = staleSectors.subMap(startOffset, endOffset);
+        dirtiedSectors.forEach(
+                (sectorOffset, deviceBytes) -> unsyncedWrites.add(new UnsyncedWrite(sectorOffset, deviceBytes)));
+        dirtiedSectors.clear();
+        unreadableOffsets.get(startOffset, endOffset).stream().forEach(index -> bytes[startOffset + index] = 0);
+        unreadableOffsets.clear(startOffset, endOffset);
         unsyncedWrites.add(new UnsyncedWrite(offset, Arrays.copyOfRange(bytes, offset, offset + lengthBytes)));
         source.get(bytes, offset, lengthBytes);
-        unreadableOffsets.clear(offset, offset + lengthBytes);
     }
 
     void makeUnreadable(int fromOffset, int toOffset) {
@@ -54,12 +76,51 @@ final class SimulatedFile {
         durableSizeBytes = bytes.length;
     }
 
+    /** Writes only some of the dirty sectors and marks all of them clean, as Linux does after a write error. */
+    void failSync(RandomGenerator random, int sectorBytes, double keepProbability) {
+        byte[] cachedBytes = bytes.clone();
+        tearUnsyncedWrites(random, sectorBytes, keepProbability);
+        for (int offset = 0; offset < bytes.length; offset += sectorBytes) {
+            int endOffset = Math.min(bytes.length, offset + sectorBytes);
+            if (!Arrays.equals(bytes, offset, endOffset, cachedBytes, offset, endOffset)) {
+                staleSectors.put(offset, Arrays.copyOfRange(bytes, offset, endOffset));
+            }
+        }
+        bytes = cachedBytes;
+        unsyncedWrites.clear();
+    }
+
+    /** Drops the clean pages, so that reads see the device again. */
+    void evictCleanPages() {
+        if (!staleSectors.isEmpty()) {
+            bytes = copyDeviceBytes();
+            staleSectors.clear();
+        }
+    }
+
+    private byte[] copyDeviceBytes() {
+        byte[] deviceBytes = bytes.clone();
+        staleSectors.forEach((offset, sector) -> System.arraycopy(sector, 0, deviceBytes, offset, sector.length));
+        return deviceBytes;
+    }
+
     void flipBit(int offset, int bitIndex) {
         bytes[offset] ^= (byte) (1 << bitIndex);
     }
 
-    /** Leaves each sector as it was after some prefix of the unsynced writes, independently of other sectors. */
+    /** Loses the page cache. */
     void loseUnsyncedWrites(RandomGenerator random, int sectorBytes, double keepProbability) {
+        evictCleanPages();
+        tearUnsyncedWrites(random, sectorBytes, keepProbability);
+        if (durableSizeBytes < bytes.length) {
+            int addedSectorCount = (bytes.length - durableSizeBytes) / sectorBytes;
+            bytes = Arrays.copyOf(bytes, durableSizeBytes + sectorBytes * random.nextInt(addedSectorCount + 1));
+        }
+        sync();
+    }
+
+    /** Leaves each sector as it was after some prefix of the unsynced writes, independently of other sectors. */
+    private void tearUnsyncedWrites(RandomGenerator random, int sectorBytes, double keepProbability) {
         BitSet keptSectors = new BitSet();
         for (UnsyncedWrite write : unsyncedWrites.reversed()) {
             int endOffset = write.offset + write.oldBytes.length;
@@ -74,17 +135,13 @@ final class SimulatedFile {
                 offset = nextOffset;
             }
         }
-        if (durableSizeBytes < bytes.length) {
-            int addedSectorCount = (bytes.length - durableSizeBytes) / sectorBytes;
-            bytes = Arrays.copyOf(bytes, durableSizeBytes + sectorBytes * random.nextInt(addedSectorCount + 1));
-        }
-        sync();
     }
 
-    /** Searches the current contents and every earlier version that a crash could bring back. */
+    /** Searches the page cache, the device and every earlier version that a crash could bring back. */
     boolean containsBytes(byte[] pattern) {
-        byte[] version = unsyncedWrites.isEmpty() ? bytes : bytes.clone();
-        boolean found = ByteSearch.containsBytes(version, pattern);
+        byte[] version = unsyncedWrites.isEmpty() && staleSectors.isEmpty() ? bytes : copyDeviceBytes();
+        boolean found = ByteSearch.containsBytes(version, pattern)
+                || (!staleSectors.isEmpty() && ByteSearch.containsBytes(bytes, pattern));
         for (int index = unsyncedWrites.size() - 1; index >= 0 && !found; index--) {
             UnsyncedWrite write = unsyncedWrites.get(index);
             System.arraycopy(write.oldBytes, 0, version, write.offset, write.oldBytes.length);
@@ -94,7 +151,7 @@ final class SimulatedFile {
     }
 
     boolean isDurablyZero() {
-        return unsyncedWrites.isEmpty() && Arrays.equals(bytes, new byte[bytes.length]);
+        return unsyncedWrites.isEmpty() && staleSectors.isEmpty() && Arrays.equals(bytes, new byte[bytes.length]);
     }
 
     SimulatedFile copyFile() {
@@ -102,6 +159,7 @@ final class SimulatedFile {
         copy.bytes = bytes.clone();
         copy.durableSizeBytes = durableSizeBytes;
         copy.unreadableOffsets.or(unreadableOffsets);
+        copy.staleSectors.putAll(staleSectors);
         copy.unsyncedWrites.addAll(unsyncedWrites);
         return copy;
     }

@@ -1,10 +1,13 @@
 package io.domicile.storage.wal;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.domicile.protocol.Digest;
 import io.domicile.storage.ByteSearch;
+import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
 import io.domicile.storage.disk.ManualScheduler;
@@ -14,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,6 +76,87 @@ class SegmentedLogTest {
             }
         }
         assertThat(lossCount).isGreaterThanOrEqualTo(12 * SETTINGS.sectorBytes());
+    }
+
+    @Test
+    void unreadableSectorIsRepairedAndIsDamageOnlyIfItMayHoldRecords() {
+        List<ByteString> records = commitRecords(12);
+        SimulatedDisk.Snapshot snapshot = device.takeSnapshot();
+        for (String path : device.listPaths()) {
+            long segmentOffset = SectorHeaders.parseSegmentOffset(path.substring("log/".length()));
+            for (int offset = 0; offset < device.getFileSizeBytes(path); offset += SETTINGS.sectorBytes()) {
+                long blockIndex = segmentOffset == SectorHeaders.NOT_A_SEGMENT
+                        ? Long.MAX_VALUE
+                        : (segmentOffset + offset) / SETTINGS.blockBytes();
+                device.makeSectorUnreadable(path, offset);
+
+                for (int startCount = 0; startCount < 2; startCount++) {
+                    assertThat(reopenLog()).isEqualTo(records.subList(0, (int) Math.min(blockIndex, records.size())));
+                    assertThat(log.isDamaged()).as("%s at %d", path, offset).isEqualTo(blockIndex <= records.size());
+                }
+                try (DiskFile file = openDirectory().openFile(path.substring("log/".length()))) {
+                    file.read(offset, ByteBuffer.allocate(SETTINGS.sectorBytes()));
+                }
+                device.restoreSnapshot(snapshot);
+            }
+        }
+    }
+
+    @Test
+    void twoUnreadableManifestsAreDamageAndEraseTheSegments() {
+        List<ByteString> records = commitRecords(3);
+        device.makeSectorUnreadable("log/manifest-0", 0);
+        device.makeSectorUnreadable("log/manifest-1", 0);
+
+        assertThat(reopenLog()).isEmpty();
+        assertThat(log.isDamaged()).isTrue();
+        assertThat(device.containsBytes(records.getFirst().toByteArray())).isFalse();
+    }
+
+    @Test
+    void erasureOverwritesUnreadableContentsAndLeavesTheDamageVisible() {
+        Digest owner = new Digest(1, 1);
+        log.append(createRecord(0), new WriteAheadLog.Contents(owner, 0, ByteString.copyFromUtf8("<marker>")));
+        flushUntilIdle();
+        device.makeSectorUnreadable("log/segment-0000000000000000", 0);
+
+        AtomicBoolean erased = new AtomicBoolean();
+        log.eraseContents(Map.of(owner, 1), () -> erased.set(true));
+        flushUntilIdle();
+
+        assertThat(erased).isTrue();
+        assertThat(device.containsBytes("<marker>".getBytes(UTF_8))).isFalse();
+        assertThat(reopenLog()).isEmpty();
+        assertThat(log.isDamaged()).isTrue();
+    }
+
+    @Test
+    void restartWithoutRebootAfterFailureOfEverySyncReplaysOnlyDurableRecords() {
+        List<ByteString> truncatedRecords = commitRecords(20);
+        SimulatedDisk.Snapshot snapshot = device.takeSnapshot();
+        int syncCount = 0;
+        for (; syncCount == fatalErrors.size(); syncCount++) {
+            device.restoreSnapshot(snapshot);
+            reopenLog();
+            device.failSyncAfter(syncCount);
+            log.truncate(log.roll(), () -> {});
+            for (int index = 100; index < 130 && syncCount == fatalErrors.size(); index++) {
+                log.append(createRecord(index));
+                flushUntilIdle();
+            }
+            device.failSyncAfter(-1);
+            long durablePosition = log.getDurablePosition();
+
+            device.killProcess();
+            List<ByteString> replayed = openLog();
+
+            assertThat(log.getDurablePosition()).isGreaterThanOrEqualTo(durablePosition);
+            assertThat(device.containsBytes(truncatedRecords.getFirst().toByteArray()))
+                    .isEqualTo(replayed.contains(truncatedRecords.getFirst()));
+            assertThat(reopenLog()).as("after failure of sync %d", syncCount).isEqualTo(replayed);
+            assertThat(log.isDamaged()).isFalse();
+        }
+        assertThat(syncCount).isGreaterThan(40);
     }
 
     @Test
@@ -290,6 +375,10 @@ class SegmentedLogTest {
 
     private List<ByteString> reopenLog() {
         device.crash();
+        return openLog();
+    }
+
+    private List<ByteString> openLog() {
         log = SegmentedLog.open(openDirectory(), SETTINGS);
         List<ByteString> replayed = new ArrayList<>();
         log.replay(replayed::add);
