@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 class HttpInputTest extends ClusterFixture {
     private static final String CUSTOMER_ID = "eu:1";
     private static final String CUSTOMER = "/v1/customers/" + CUSTOMER_ID;
+    private static final String BALANCE = CUSTOMER + "/records/balance";
     private static final String DEPOSIT = "{\"operations\": [{\"op\": \"add\", \"key\": \"balance\", \"amount\": 1}]}";
 
     private DomicileClient client;
@@ -51,6 +52,83 @@ class HttpInputTest extends ClusterFixture {
         assertThat(readBalance()).isEqualTo("4");
         parseBody(422, nodes.sendRequest("eu-app", "PUT", CUSTOMER + "/records/k", "", "Idempotency-Key", "pay-2"));
         parseBody(400, sendDeposit("Idempotency-Key", "\"\""));
+    }
+
+    @Test
+    void refusesInputThatItCannotHonorAndChangesNothing() throws IOException, InterruptedException {
+        parseBody(200, sendDeposit());
+
+        parseBody(400, nodes.sendRequest("eu-admin", "DELETE", CUSTOMER, "{\"dry_run\": true}"));
+        parseBody(400, nodes.sendRequest("eu-app", "DELETE", BALANCE, "{\"if_version\": 9}"));
+        parseBody(400, nodes.sendRequest("eu-app", "GET", CUSTOMER + "/records", "{\"prefix\": \"a\"}"));
+        parseBody(400, nodes.sendRequest("eu-app", "PUT", BALANCE, "9", "Content-Range", "bytes 1-1/2"));
+        parseBody(
+                400,
+                nodes.sendRequest("eu-app", "POST", CUSTOMER + "/rehome", "{\"home\": \"eu-2\", \"pinned\": null}"));
+        String transactions = CUSTOMER + "/transactions";
+        for (String field : List.of("\"if_present\": false", "\"min\": null")) {
+            parseBody(
+                    400, nodes.sendRequest("eu-app", "POST", transactions, DEPOSIT.replace("1}", "1, " + field + "}")));
+        }
+        String read = "{\"operations\": [{\"op\": \"get\", \"key\": \"balance\"}]}";
+        parseBody(400, nodes.sendRequest("eu-app", "POST", transactions, read, "Idempotency-Key", "read-1"));
+
+        assertThat(readBalance()).isEqualTo("1");
+        assertThat(client.locate(CUSTOMER_ID).join().home()).isEqualTo("eu-1");
+        parseBody(202, nodes.sendRequest("eu-admin", "DELETE", CUSTOMER, "{}"));
+    }
+
+    @Test
+    void honorsHeadAndTheConditionsOfARead() throws IOException, InterruptedException {
+        parseBody(200, sendDeposit());
+
+        HttpResponse<String> head = nodes.sendRequest("eu-app", "HEAD", BALANCE, "");
+        assertThat(head.statusCode()).isEqualTo(200);
+        assertThat(head.headers().map())
+                .containsEntry("etag", List.of("\"1\""))
+                .containsEntry("content-length", List.of("1"));
+        assertThat(nodes.sendRequest("eu-app", "HEAD", BALANCE + "-missing", "").statusCode())
+                .isEqualTo(404);
+        assertThat(sendRead("If-Match", "\"7\", \"1\"").body()).isEqualTo("1");
+        assertThat(sendRead("If-Match", "*").body()).isEqualTo("1");
+        assertThat(sendRead("If-None-Match", "\"7\"").body()).isEqualTo("1");
+        parseBody(412, sendRead("If-Match", "\"7\""));
+        for (String tags : List.of("\"1\"", "\"7\", W/\"1\"", "*")) {
+            HttpResponse<String> response = sendRead("If-None-Match", tags);
+            assertThat(response.statusCode()).isEqualTo(304);
+            assertThat(response.headers().firstValue("ETag")).contains("\"1\"");
+        }
+    }
+
+    @Test
+    void refusesRequestsFromPagesOfOtherOrigins() throws IOException, InterruptedException {
+        String ownOrigin = "https://" + RunningCluster.HOST + ":"
+                + nodes.getAddress("eu-1-0").httpPort();
+
+        for (String origin : List.of("https://other.example", "null", ownOrigin + "0", ownOrigin.replace("s:", ":"))) {
+            parseBody(403, sendDeposit("Origin", origin));
+        }
+        for (String site : List.of("cross-site", "same-site")) {
+            parseBody(403, sendDeposit("Sec-Fetch-Site", site, "Sec-Fetch-Dest", "document"));
+            parseBody(403, sendRead("Sec-Fetch-Site", site, "Sec-Fetch-Dest", "document"));
+            assertThat(openConsole(site, "script")).isEqualTo(403);
+            assertThat(openConsole(site, "document")).isEqualTo(200);
+        }
+        assertThat(openConsole("none", "document")).isEqualTo(200);
+        assertThat(openConsole("same-origin", "script")).isEqualTo(200);
+        parseBody(200, sendDeposit("Origin", ownOrigin, "Sec-Fetch-Site", "same-origin"));
+
+        assertThat(readBalance()).isEqualTo("1");
+    }
+
+    private int openConsole(String site, String destination) throws IOException, InterruptedException {
+        return nodes.sendRequest(
+                        "eu-admin", "GET", "/console/", "", "Sec-Fetch-Site", site, "Sec-Fetch-Dest", destination)
+                .statusCode();
+    }
+
+    private HttpResponse<String> sendRead(String... headers) throws IOException, InterruptedException {
+        return nodes.sendRequest("eu-admin", "GET", BALANCE, "", headers);
     }
 
     private HttpResponse<String> sendDeposit(String... headers) throws IOException, InterruptedException {

@@ -61,8 +61,8 @@ public final class TransactionCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         TransactionJson transaction = StrictJson.parse(readJson(), TransactionJson.class);
-        List<Operation> operations = transaction.convertToOperations();
         RequestOptions options = consistency.applyTo(idempotency.createRequestOptions());
+        List<Operation> operations = transaction.convertToOperations(options);
         TransactionResult result = customer.sendRequest(client -> client.transact(customer.id, operations, options));
         console.printResult(TransactionResultJson.of(transaction, result), () -> formatResult(transaction, result));
         return ExitCode.OK;

@@ -1,5 +1,6 @@
 package io.domicile.cli.transfer;
 
+import io.domicile.server.json.RefusesNull;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param value UTF-8 text
  * @param version written by an export and ignored by an import, because the cluster assigns versions
  */
+@RefusesNull
 record RecordLine(
         String customer,
         @Nullable String home,

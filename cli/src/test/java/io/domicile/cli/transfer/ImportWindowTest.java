@@ -42,6 +42,8 @@ class ImportWindowTest {
             {"customer": "eu:1", "key": "secret"}                                 | exactly one of
             {"customer": "eu:1", "key": "k", "value": "secret", "value_base64": ""} | exactly one of
             {"customer": "eu:1", "key": "k", "value_base64": "secret!"}           | not valid base64
+            {"customer": "eu:1", "key": null, "value": null}                      | 'key' is null
+            {"customer": "eu:1", "home": null, "key": "k", "value": "secret"}     | 'home' is null
             {"customer": "eu:1", "key": "secret", "value": 5}                     | must be a string
             {"customer": "eu:1", "key": "\\ud800", "value": "secret"}             | unpaired surrogate
             """)

@@ -2,6 +2,7 @@ package io.domicile.server.http;
 
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.HEAD;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
@@ -51,8 +52,25 @@ enum Endpoint {
         this.pathPattern = Pattern.compile(pathPattern, Pattern.DOTALL);
     }
 
-    String getMethodName() {
-        return methodName;
+    /** Returns the endpoint's method, and HEAD beside GET. */
+    List<String> listMethodNames() {
+        return isRead() ? List.of(methodName, HEAD.name()) : List.of(methodName);
+    }
+
+    boolean isRead() {
+        return methodName.equals(GET.name());
+    }
+
+    boolean hasBody() {
+        return this == CREATE_CUSTOMER
+                || this == PUT_RECORD
+                || this == TRANSACT
+                || this == REHOME
+                || this == START_MOVE;
+    }
+
+    boolean acceptsIdempotencyKey() {
+        return !isRead() && this != ABORT_MOVE;
     }
 
     Matcher createMatcher(String rawPath) {

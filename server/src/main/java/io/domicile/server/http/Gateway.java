@@ -5,6 +5,7 @@ import static io.domicile.server.http.Responses.createJsonResponse;
 import static io.domicile.server.http.Responses.createResponse;
 import static io.netty.handler.codec.http.HttpResponseStatus.ACCEPTED;
 import static io.netty.handler.codec.http.HttpResponseStatus.CREATED;
+import static io.netty.handler.codec.http.HttpResponseStatus.NOT_MODIFIED;
 import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
@@ -24,6 +25,7 @@ import io.domicile.server.audit.Order;
 import io.domicile.server.console.ConsoleSite;
 import io.domicile.server.json.MoveJson;
 import io.domicile.server.json.PlacementJson;
+import io.domicile.server.json.RefusesNull;
 import io.domicile.server.json.ScanPageJson;
 import io.domicile.server.json.StrictJson;
 import io.domicile.server.json.TransactionJson;
@@ -54,8 +56,10 @@ final class Gateway implements RequestExecutor {
     private final NodeMetrics metrics;
     private final ConsoleSite console;
 
+    @RefusesNull
     record HomeJson(String home) {}
 
+    @RefusesNull
     record RehomeJson(String home, @Nullable Boolean pinned) {}
 
     Gateway(DomicileClient client, byte[] clusterSecret, AuditLog auditLog, NodeMonitor monitor, NodeMetrics metrics) {
@@ -82,7 +86,7 @@ final class Gateway implements RequestExecutor {
             case PUT_RECORD -> putRecord(head, body);
             case GET_RECORD ->
                 client.get(customerId, head.getResourceName(), head.getOptions())
-                        .thenApply(Gateway::createRecordResponse);
+                        .thenApply(result -> createRecordResponse(head, result));
             case DELETE_RECORD ->
                 client.delete(customerId, head.getResourceName(), head.getCondition(), head.getOptions())
                         .thenApply(result -> createEmptyResponse(NO_CONTENT));
@@ -123,7 +127,8 @@ final class Gateway implements RequestExecutor {
 
     private CompletableFuture<FullHttpResponse> runTransaction(RequestHead head, byte[] body) {
         TransactionJson transaction = StrictJson.parse(body, TransactionJson.class);
-        return client.transact(head.getCustomerId(), transaction.convertToOperations(), head.getOptions())
+        return client.transact(
+                        head.getCustomerId(), transaction.convertToOperations(head.getOptions()), head.getOptions())
                 .thenApply(result -> createJsonResponse(OK, TransactionResultJson.of(transaction, result)));
     }
 
@@ -182,9 +187,10 @@ final class Gateway implements RequestExecutor {
         return StrictJson.parse(body, HomeJson.class).home();
     }
 
-    private static FullHttpResponse createRecordResponse(GetResult result) {
-        FullHttpResponse response =
-                createResponse(OK, "application/octet-stream", result.value().asReadOnlyByteBuffer());
+    private static FullHttpResponse createRecordResponse(RequestHead head, GetResult result) {
+        FullHttpResponse response = head.getPreconditions().checkNotModified(result.version())
+                ? createEmptyResponse(NOT_MODIFIED)
+                : createResponse(OK, "application/octet-stream", result.value().asReadOnlyByteBuffer());
         response.headers().set("Domicile-Jurisdiction", result.jurisdiction());
         return addEntityTag(response, result.version());
     }

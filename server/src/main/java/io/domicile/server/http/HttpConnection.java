@@ -196,7 +196,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (exchange.body != null) {
             exchange.body.appendChunk(content.content());
         }
-        if (content instanceof LastHttpContent) {
+        if (content instanceof LastHttpContent last) {
+            if (!last.trailingHeaders().isEmpty()) {
+                throw RequestHead.reportInvalid("trailer fields are not supported; send them as headers");
+            }
             receiving = null;
             isExecuting = true;
             context.channel().config().setAutoRead(false);
@@ -211,7 +214,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             return CompletableFuture.failedFuture(Objects.requireNonNull(exchange.refusal));
         }
         try {
-            return executor.executeRequest(caller, exchange.head, exchange.body.copyBytes());
+            byte[] body = exchange.body.copyBytes();
+            exchange.head.checkBody(body);
+            return executor.executeRequest(caller, exchange.head, body);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -18,10 +18,8 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The routed and decoded request line and headers. Malformed input is a {@link DomicileException} that quotes none of it.
@@ -30,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * then checked as UTF-8, because a lenient decoder would map distinct keys to the same replacement character.
  */
 final class RequestHead {
-    private static final Pattern ENTITY_TAG = Pattern.compile("(\"?)([0-9]{1,18})\\1");
+    private static final Pattern EMPTY_BODY = Pattern.compile("\\s*+(\\{\\s*+}\\s*+)?");
+    private static final Pattern PARAMETER_WITHOUT_VALUE = Pattern.compile("(?:^|&)[^&=]++(?:&|$)");
     private static final Pattern SCAN_LIMIT = Pattern.compile("[0-9]{1,9}");
     private static final int MAX_QUERY_PARAMETERS = 64;
 
@@ -39,19 +38,17 @@ final class RequestHead {
     private final String resourceName;
     private final Map<String, List<String>> parameters;
     private final RequestOptions options;
-    private final Condition condition;
+    private final Preconditions preconditions;
 
     private RequestHead(Endpoint endpoint, Matcher path, QueryStringDecoder target, HttpHeaders headers) {
+        RequestHeaders.checkOrigin(endpoint, headers);
+        RequestHeaders.checkSupport(headers);
         this.endpoint = endpoint;
         this.customerId = path.groupCount() < 1 ? "" : decodePathComponent("customer id", path.group(1));
         this.resourceName = path.groupCount() < 2 ? "" : decodePathComponent("record key or move id", path.group(2));
         this.parameters = parseParameters(endpoint, target);
         this.options = new RequestOptions(parseIdempotencyKey(endpoint, headers), parseQuorumRead());
-        this.condition = parseCondition(endpoint, headers);
-        String encoding = getHeader(headers, "Content-Encoding");
-        if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
-            throw reportInvalid("Content-Encoding is not supported");
-        }
+        this.preconditions = Preconditions.parse(endpoint, headers);
     }
 
     /** Parses {@code request}, or throws a {@link RouteException} if no endpoint matches. */
@@ -65,10 +62,10 @@ final class RequestHead {
         for (Endpoint endpoint : Endpoint.values()) {
             Matcher path = endpoint.createMatcher(rawPath);
             if (path.matches()) {
-                if (endpoint.getMethodName().equals(request.method().name())) {
+                if (endpoint.listMethodNames().contains(request.method().name())) {
                     return new RequestHead(endpoint, path, target, request.headers());
                 }
-                allowedMethods.add(endpoint.getMethodName());
+                allowedMethods.addAll(endpoint.listMethodNames());
             }
         }
         throw new RouteException(allowedMethods);
@@ -92,7 +89,20 @@ final class RequestHead {
     }
 
     Condition getCondition() {
-        return condition;
+        return preconditions.convertToCondition();
+    }
+
+    Preconditions getPreconditions() {
+        return preconditions;
+    }
+
+    /** Throws {@code invalid_argument} if {@code body} holds input that the endpoint does not read. */
+    void checkBody(byte[] body) {
+        if (body.length > 0
+                && !endpoint.hasBody()
+                && !EMPTY_BODY.matcher(new String(body, ISO_8859_1)).matches()) {
+            throw reportInvalid(endpoint.getLabel() + " takes no request body");
+        }
     }
 
     ScanQuery parseScanQuery() {
@@ -147,13 +157,20 @@ final class RequestHead {
                 throw reportInvalid("query parameter " + name + " is repeated");
             }
         });
+        // Netty gives it the empty value, so a flag such as keys_only would count as absent.
+        if (PARAMETER_WITHOUT_VALUE.matcher(target.rawQuery()).find()) {
+            throw reportInvalid("each query parameter needs '=' and a value, as in reverse=true");
+        }
         return parameters;
     }
 
     private static Contents parseIdempotencyKey(Endpoint endpoint, HttpHeaders headers) {
-        String key = getHeader(headers, "Idempotency-Key");
-        if (key == null || endpoint.getMethodName().equals("GET")) {
+        String key = RequestHeaders.getHeader(headers, "Idempotency-Key");
+        if (key == null) {
             return Contents.EMPTY;
+        }
+        if (!endpoint.acceptsIdempotencyKey()) {
+            throw reportInvalid(endpoint.getLabel() + " takes no Idempotency-Key; repeating it is always safe");
         }
         if (key.isEmpty() || key.equals("\"\"")) {
             throw reportInvalid("Idempotency-Key is empty");
@@ -163,42 +180,6 @@ final class RequestHead {
         ByteString bare =
                 spelling.size() > Limits.MAX_IDEMPOTENCY_KEY_BYTES ? IdempotencyKeys.findOtherSpelling(spelling) : null;
         return Contents.wrap(bare != null && bare.size() < spelling.size() ? bare : spelling);
-    }
-
-    private static Condition parseCondition(Endpoint endpoint, HttpHeaders headers) {
-        String ifMatch = getHeader(headers, "If-Match");
-        String ifNoneMatch = getHeader(headers, "If-None-Match");
-        if ((ifMatch == null && ifNoneMatch == null) || endpoint.getMethodName().equals("GET")) {
-            return Condition.NONE;
-        }
-        if (endpoint != Endpoint.PUT_RECORD && endpoint != Endpoint.DELETE_RECORD) {
-            throw reportInvalid("If-Match and If-None-Match apply only to PUT and DELETE of a record");
-        }
-        if (ifNoneMatch != null && !ifNoneMatch.equals("*")) {
-            throw reportInvalid("If-None-Match must be *");
-        }
-        if (ifMatch == null) {
-            return Condition.IF_ABSENT;
-        }
-        if (ifNoneMatch != null) {
-            throw reportInvalid("If-Match contradicts If-None-Match");
-        }
-        if (ifMatch.equals("*")) {
-            return Condition.IF_PRESENT;
-        }
-        Matcher tag = ENTITY_TAG.matcher(ifMatch);
-        if (!tag.matches()) {
-            throw reportInvalid("If-Match must be * or one version, such as \"7\"");
-        }
-        return new Condition(OptionalLong.of(Long.parseLong(tag.group(2))), false, false);
-    }
-
-    private static @Nullable String getHeader(HttpHeaders headers, String name) {
-        List<String> values = headers.getAll(name);
-        if (values.size() > 1) {
-            throw reportInvalid("header " + name + " is repeated");
-        }
-        return values.isEmpty() ? null : values.getFirst();
     }
 
     private static String decodePathComponent(String name, String encoded) {
@@ -218,7 +199,7 @@ final class RequestHead {
         return bytes.toStringUtf8();
     }
 
-    private static DomicileException reportInvalid(String detail) {
+    static DomicileException reportInvalid(String detail) {
         return new DomicileException(ErrorCode.INVALID_ARGUMENT, detail);
     }
 }

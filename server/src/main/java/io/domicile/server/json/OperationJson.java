@@ -38,10 +38,18 @@ public record OperationJson(
         if (ifVersion != null && ifVersion < 0) {
             throw reportInvalid("if_version must not be negative");
         }
+        // False could mean either no condition or the opposite one.
+        if (Boolean.FALSE.equals(ifAbsent) || Boolean.FALSE.equals(ifPresent)) {
+            throw reportInvalid("if_absent and if_present must be true; omit them for no condition");
+        }
         return operation.withCondition(new Condition(
                 ifVersion == null ? OptionalLong.empty() : OptionalLong.of(ifVersion),
-                Boolean.TRUE.equals(ifAbsent),
-                Boolean.TRUE.equals(ifPresent)));
+                ifAbsent != null,
+                ifPresent != null));
+    }
+
+    boolean isRead() {
+        return op.equals("get") || op.equals("check");
     }
 
     private Operation createAdd() {

@@ -25,6 +25,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.databind.type.LogicalType;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -59,9 +60,15 @@ public final class StrictJson {
     }
 
     private static <T> T parse(ObjectMapper mapper, byte[] json, Class<T> type) {
+        // Jackson would decode an overlong sequence or an encoded surrogate, and so change a key or a value.
+        if (!UnsafeByteOperations.unsafeWrap(json).isValidUtf8()) {
+            throw new InvalidJsonException("the document is not valid UTF-8", false);
+        }
         T value;
-        try {
-            value = mapper.readValue(json, type);
+        String nullPath;
+        try (NullDetectingParser parser = new NullDetectingParser(mapper.createParser(json))) {
+            value = mapper.readValue(parser, type);
+            nullPath = parser.getFirstNullPath();
         } catch (IOException e) {
             // The cause is dropped, because Jackson's messages quote the input.
             throw new InvalidJsonException(
@@ -70,6 +77,9 @@ public final class StrictJson {
         }
         if (value == null) {
             throw new InvalidJsonException("the document must be exactly one JSON object", false);
+        }
+        if (nullPath != null && type.isAnnotationPresent(RefusesNull.class)) {
+            throw new InvalidJsonException("field '" + nullPath + "' is null; give it a value or omit it", false);
         }
         return value;
     }

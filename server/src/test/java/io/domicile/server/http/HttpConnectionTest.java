@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpConnectionTest {
     private static final String PUT = "PUT /v1/customers/eu:1/records/k HTTP/1.1\r\n";
@@ -175,7 +176,36 @@ class HttpConnectionTest {
     void listsTheAllowedMethods() {
         assertThat(sendText("POST /v1/customers/eu:1 HTTP/1.1\r\n\r\n"))
                 .startsWith("HTTP/1.1 405")
-                .contains("Allow: PUT, GET, DELETE");
+                .contains("Allow: PUT, GET, HEAD, DELETE");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Transfer-Encoding: gzip, chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n",
+                "Transfer-Encoding: gzip\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n",
+                "Transfer-Encoding: gzip\r\nContent-Length: 1\r\n\r\nx",
+                "Transfer-Encoding: chunked\r\nContent-Length: 1\r\n\r\n1\r\nx\r\n0\r\n\r\n",
+                "Transfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\nIf-Match: *\r\n\r\n",
+                "Content-Length: 1\r\nContent-Length: 2\r\n\r\nxy"
+            })
+    void refusesABodyWhoseFramingItCannotHonor(String headersAndBody) {
+        assertThat(sendText(PUT + headersAndBody + GET))
+                .startsWith("HTTP/1.1 400")
+                .contains("Connection: close");
+        assertThat(calls).isEmpty();
+    }
+
+    @Test
+    void omitsOnlyTheBodyOfTheResponseToHead() {
+        sendText(PUT + "Expect: 100-continue\r\nContent-Length: 1\r\n\r\nx" + "HEAD /nothing HTTP/1.1\r\n\r\n"
+                + "GET /nothing HTTP/1.1\r\n\r\n");
+
+        assertThat(completeLastCall().split("HTTP/1.1 404"))
+                .satisfiesExactly(
+                        put -> assertThat(put).startsWith("HTTP/1.1 204"),
+                        head -> assertThat(head).contains("Content-Length").endsWith("\r\n\r\n"),
+                        get -> assertThat(get).contains("path_not_found"));
     }
 
     @Test

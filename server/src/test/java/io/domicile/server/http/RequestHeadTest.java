@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import java.net.URLEncoder;
+import java.util.Locale;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -113,6 +114,14 @@ class RequestHeadTest {
             PUT  | /records/k                  | If-None-Match    | "7"     | If-None-Match must be *
             PUT  | /records/k                  | Idempotency-Key  | ''      | Idempotency-Key is empty
             PUT  | /records/k                  | Content-Encoding | gzip    | not supported
+            PUT  | /records/k                  | If-Match         | "7","8" | one version
+            GET  | /records/k                  | If-Match         | SECRET  | If-Match must be
+            GET  | /records/k                  | If-None-Match    | ''      | If-None-Match must be
+            GET  | /records                    | If-None-Match    | *       | apply only to
+            GET  | /records/k                  | Idempotency-Key  | SECRET  | takes no Idempotency-Key
+            POST | /moves/m/abort              | Idempotency-Key  | SECRET  | takes no Idempotency-Key
+            GET  | /records?keys_only          |                  |         | needs '='
+            GET  | /records?reverse&limit=1    |                  |         | needs '='
             POST | /transactions               | If-Match         | "7"     | apply only to
             """)
     void rejectsMalformedInputWithoutQuotingIt(
@@ -124,6 +133,39 @@ class RequestHeadTest {
                 .hasMessageContaining("invalid_argument")
                 .hasMessageContaining(expectedMessage)
                 .hasMessageNotContaining("SECRET");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Range                     | bytes=0-1
+            Content-Range             | bytes 0-1/9
+            If-Range                  | "7"
+            If-Modified-Since         | Wed, 06 Jan 2027 12:00:00 GMT
+            If-Unmodified-Since       | Wed, 06 Jan 2027 12:00:00 GMT
+            Transfer-Encoding         | gzip, chunked
+            Content-Transfer-Encoding | base64
+            Content-Type              | Multipart/Form-Data; boundary=SECRET
+            Content-MD5               | SECRET
+            Content-Digest            | sha-256=:SECRET:
+            Expect                    | SECRET
+            X-HTTP-Method-Override    | DELETE
+            X-Idempotency-Key         | SECRET
+            Domicile-Jurisdiction     | us
+            """)
+    void rejectsAHeaderThatItCannotHonor(String name, String value) {
+        assertThatThrownBy(() -> parseHead("PUT", "/records/k", name.toUpperCase(Locale.ROOT), value))
+                .hasMessageContainingAll("invalid_argument", name, "not supported")
+                .hasMessageNotContaining("SECRET");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Idempotency-Key,k", "If-Match,*", "If-None-Match,*", "Content-Encoding,identity", "Transfer-Encoding,chunked",
+        "Content-Type,text/plain", "Expect,100-continue", "Host,node", "Origin,null", "Sec-Fetch-Site,none"
+    })
+    void rejectsARepeatedHeader(String name, String value) {
+        assertThatThrownBy(() -> parseHead("PUT", "/records/k", name, value, name, value))
+                .hasMessageContaining("header " + name + " is repeated");
     }
 
     private static RequestHead parseHead(String method, String suffix, String... headers) {

@@ -1,5 +1,6 @@
 package io.domicile.server.json;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +11,7 @@ import io.domicile.client.Contents;
 import io.domicile.client.DomicileException;
 import io.domicile.client.Operation;
 import io.domicile.client.OperationResult;
+import io.domicile.client.RequestOptions;
 import io.domicile.client.TransactionResult;
 import java.util.List;
 import net.jqwik.api.ForAll;
@@ -32,7 +34,7 @@ class TransactionJsonTest {
 
     @Test
     void convertsEveryOperation() {
-        assertThat(parseTransaction(PAYMENT).convertToOperations())
+        assertThat(parseTransaction(PAYMENT).convertToOperations(RequestOptions.DEFAULT))
                 .usingRecursiveComparison()
                 .withEqualsForType(Object::equals, io.domicile.protocol.wire.Operation.class)
                 .isEqualTo(List.of(
@@ -80,6 +82,12 @@ class TransactionJsonTest {
             {"op":"put","key":"k","value":"v","if_absent":1}       | 'operations[0].if_absent' must be true or false
             {"op":"put","key":"k","value":"v","if_absent":"true"}  | 'operations[0].if_absent' must be true or false
             {"op":"put","key":"k","value":"v","if_version":-1}     | if_version must not be negative
+            {"op":"put","key":"k","value":"v","if_present":false}  | if_absent and if_present must be true
+            {"op":"put","key":"k","value":"v","if_absent":false}   | if_absent and if_present must be true
+            {"op":"put","key":"k","value":"v","if_version":null}   | 'operations[0].if_version' is null
+            {"op":"put","key":"k","value":"v","if_absent":null}    | 'operations[0].if_absent' is null
+            {"op":"add","key":"k","amount":-1,"min":null}          | 'operations[0].min' is null
+            {"op":"add","min":null,"key":"k","amount":-1}          | 'operations[0].min' is null
             {"op":"put","key":"k","value":"v","min":0}             | amount and min apply only to add
             {"op":"put","key":"k"}                                 | exactly one of value and value_base64
             {"op":"put","key":"k","value":"","value_base64":""}    | exactly one of value and value_base64
@@ -93,8 +101,8 @@ class TransactionJsonTest {
             {"op":"put","key":"k","value":SECRET}                  | malformed JSON at line 1
             """)
     void namesTheFieldAndQuotesNoValue(String operation, String expectedMessage) {
-        assertThatThrownBy(() ->
-                        parseTransaction("{\"operations\":[" + operation + "]}").convertToOperations())
+        assertThatThrownBy(() -> parseTransaction("{\"operations\":[" + operation + "]}")
+                        .convertToOperations(RequestOptions.DEFAULT))
                 .hasMessageContaining(expectedMessage)
                 .hasMessageNotContaining("SECRET")
                 .hasNoCause();
@@ -106,6 +114,14 @@ class TransactionJsonTest {
             value = {"''", "null", "[]", "7", "{\"operations\":[]} {}"})
     void rejectsAnythingButOneObject(String json) {
         assertThatThrownBy(() -> parseTransaction(json)).hasMessageContaining("exactly one JSON object");
+    }
+
+    @Test
+    void rejectsAnOverlongUtf8Sequence() {
+        byte[] json =
+                PAYMENT.replace("ledger/", "ledger" + (char) 0xC0 + (char) 0xAF).getBytes(ISO_8859_1);
+
+        assertThatThrownBy(() -> StrictJson.parse(json, TransactionJson.class)).hasMessageContaining("not valid UTF-8");
     }
 
     @Test
@@ -124,7 +140,7 @@ class TransactionJsonTest {
         json[index] = replacement;
 
         Throwable error = catchThrowable(
-                () -> StrictJson.parse(json, TransactionJson.class).convertToOperations());
+                () -> StrictJson.parse(json, TransactionJson.class).convertToOperations(RequestOptions.DEFAULT));
 
         if (error != null) {
             assertThat(error)
