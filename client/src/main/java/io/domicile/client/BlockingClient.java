@@ -90,12 +90,24 @@ public final class BlockingClient {
         return awaitResult(() -> client.rehome(customerId, home, pinned, options));
     }
 
+    public Placement rehome(String customerId, String home, @Nullable Boolean pinned, PlacementOptions options) {
+        return awaitResult(() -> client.rehome(customerId, home, pinned, options));
+    }
+
+    public Move startMove(String customerId, String home, PlacementOptions options) {
+        return awaitResult(() -> client.startMove(customerId, home, options));
+    }
+
     public Move startMove(String customerId, String home) {
         return awaitResult(() -> client.startMove(customerId, home));
     }
 
     public Move eraseCustomer(String customerId) {
         return awaitResult(() -> client.eraseCustomer(customerId));
+    }
+
+    public Move eraseCustomer(String customerId, PlacementOptions options) {
+        return awaitResult(() -> client.eraseCustomer(customerId, options));
     }
 
     public Move getMove(String moveId) {

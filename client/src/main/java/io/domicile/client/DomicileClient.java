@@ -200,12 +200,18 @@ public final class DomicileClient implements AutoCloseable {
     /** Re-homes a customer. A pinned home does not follow traffic; a null {@code pinned} keeps the setting. */
     public CompletableFuture<Placement> rehome(
             String customerId, String home, @Nullable Boolean pinned, RequestOptions options) {
+        return rehome(customerId, home, pinned, PlacementOptions.of(options));
+    }
+
+    public CompletableFuture<Placement> rehome(
+            String customerId, String home, @Nullable Boolean pinned, PlacementOptions options) {
         return sender.sendRequest(
                 () -> {
                     Rehome.Builder rehome = Rehome.newBuilder().setHome(getLocalRegionIndex(home));
                     if (pinned != null) {
                         rehome.setPinned(pinned);
                     }
+                    options.expectedEpoch().ifPresent(rehome::setExpectedEpoch);
                     return sender.createRequest(customerId, options).setRehome(rehome);
                 },
                 decoder::decodePlacement);
@@ -213,28 +219,37 @@ public final class DomicileClient implements AutoCloseable {
 
     /**
      * Starts moving a customer to a region of another jurisdiction. Needs role admin. Repeating the call returns the
-     * same move.
+     * same move, until that is aborted or the customer has returned.
      */
     public CompletableFuture<Move> startMove(String customerId, String home) {
+        return startMove(customerId, home, PlacementOptions.DEFAULT);
+    }
+
+    /** With an idempotency key, a repeat returns the first result wherever the customer is, and never moves it again. */
+    public CompletableFuture<Move> startMove(String customerId, String home, PlacementOptions options) {
         return sendMoveRequest(() -> {
             Topology.Location destination = getLocation(home);
-            if (destination.jurisdiction().name().equals(getJurisdiction())) {
+            // The destination has the result of a repeat.
+            if (destination.jurisdiction().name().equals(getJurisdiction())
+                    && options.idempotencyKey().toByteString().isEmpty()) {
                 throw new DomicileException(
                         ErrorCode.INVALID_ARGUMENT,
                         "region " + home + " is in jurisdiction " + getJurisdiction() + "; use a re-home");
             }
-            return sender.createRequest(customerId, RequestOptions.DEFAULT)
-                    .setStartMove(StartMove.newBuilder()
-                            .setDestinationJurisdiction(
-                                    destination.jurisdiction().name())
-                            .setDestinationHome(destination.regionIndex()));
+            StartMove.Builder move = StartMove.newBuilder()
+                    .setDestinationJurisdiction(destination.jurisdiction().name())
+                    .setDestinationHome(destination.regionIndex());
+            return sender.createMoveRequest(customerId, move, options);
         });
     }
 
     /** Starts erasing a customer for good: a move without a destination. Needs role admin. */
     public CompletableFuture<Move> eraseCustomer(String customerId) {
-        return sendMoveRequest(() ->
-                sender.createRequest(customerId, RequestOptions.DEFAULT).setStartMove(StartMove.getDefaultInstance()));
+        return eraseCustomer(customerId, PlacementOptions.DEFAULT);
+    }
+
+    public CompletableFuture<Move> eraseCustomer(String customerId, PlacementOptions options) {
+        return sendMoveRequest(() -> sender.createMoveRequest(customerId, StartMove.newBuilder(), options));
     }
 
     /** Returns the status of a move whose source is this jurisdiction. Needs role admin. */

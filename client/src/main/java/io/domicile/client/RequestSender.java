@@ -9,6 +9,7 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.StartMove;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -39,6 +40,21 @@ final class RequestSender {
                 .setIssuer(getIssuer(customerId))
                 .setIdempotencyKey(options.idempotencyKey().toByteString())
                 .setQuorumRead(options.quorumRead());
+    }
+
+    /** Starts a re-home, a move or an erasure. The caller adds the command with the expected epoch. */
+    Request.Builder createRequest(String customerId, PlacementOptions options) {
+        return createRequest(customerId, new RequestOptions(options.idempotencyKey(), false))
+                .setAgeMillis(options.age().toMillis());
+    }
+
+    Request.Builder createMoveRequest(String customerId, StartMove.Builder move, PlacementOptions options) {
+        options.expectedEpoch().ifPresent(move::setExpectedEpoch);
+        Request.Builder request = createRequest(customerId, options).setStartMove(move);
+        if (!request.getIdempotencyKey().isEmpty()) {
+            request.setIdempotencyKeyDigest(digester.get().computeKeyDigest(customerId, request.getIdempotencyKey()));
+        }
+        return request;
     }
 
     Request.Builder createRequest(Digest digest) {

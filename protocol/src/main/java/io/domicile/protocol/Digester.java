@@ -1,5 +1,6 @@
 package io.domicile.protocol;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
@@ -12,6 +13,9 @@ public final class Digester {
     public static final String CATALOG_SUFFIX = ":$catalog";
 
     private static final String ALGORITHM = "HmacSHA256";
+
+    /** No UTF-8 text contains this byte. */
+    private static final byte KEY_SEPARATOR = (byte) 0xFF;
 
     private final Mac mac;
 
@@ -31,5 +35,16 @@ public final class Digester {
         }
         ByteBuffer hash = ByteBuffer.wrap(mac.doFinal(customerId.getBytes(StandardCharsets.UTF_8)));
         return new Digest(hash.getLong(), hash.getLong());
+    }
+
+    /** Returns a digest of one customer's idempotency key, which is equal for both spellings of the key. */
+    public ByteString computeKeyDigest(String customerId, ByteString idempotencyKey) {
+        ByteString otherSpelling = IdempotencyKeys.findOtherSpelling(idempotencyKey);
+        ByteString bareKey =
+                otherSpelling != null && otherSpelling.size() < idempotencyKey.size() ? otherSpelling : idempotencyKey;
+        mac.update(customerId.getBytes(StandardCharsets.UTF_8));
+        mac.update(KEY_SEPARATOR);
+        mac.update(bareKey.asReadOnlyByteBuffer());
+        return ByteString.copyFrom(mac.doFinal(), 0, 2 * Long.BYTES);
     }
 }

@@ -2,6 +2,7 @@ package io.domicile.client.internal;
 
 import com.google.protobuf.CodedOutputStream;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.Request;
@@ -10,6 +11,7 @@ import io.domicile.protocol.wire.Response;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,9 @@ public abstract class Call {
 
     private static final int MAX_RECORDED_REDIRECTS = 16;
 
+    /** The longest timeout. The result of an older call may have expired before another attempt arrives. */
+    private static final long MAX_AGE_MILLIS = Limits.REQUEST_ID_RETENTION_MILLIS / 2;
+
     private static final byte[] NO_BYTES = {};
 
     // The request is validated and encoded on the caller's thread, so the core reads one array, not an object graph.
@@ -36,6 +41,12 @@ public abstract class Call {
     final boolean needsResidence;
     final @Nullable Failure validationFailure;
     private final byte[] encodedRequest;
+
+    /** The fields of a re-home or a move that only an attempt with a placement version carries; otherwise null. */
+    private final Request.@Nullable Builder placementFields;
+
+    /** The time for which the request had waited when the call started. */
+    private final long initialAgeMillis;
 
     /** The shard that an operator request addresses; null for a customer request. */
     final @Nullable ShardAddress target;
@@ -61,8 +72,11 @@ public abstract class Call {
     long minSequence;
     boolean isRelayed;
 
-    /** For a re-home or a move: the placement version from the last refusal, or 0. */
-    long expectedPlacementVersion;
+    /** The encoded {@link #placementFields} of the current attempt. */
+    private byte[] encodedPlacementFields = NO_BYTES;
+
+    /** A reading of a shard's clock that was taken while this call was open and young enough, or 0. */
+    private long clockReading;
 
     /** The client's region, for the requests that a home follows. */
     int clientRegion = NONE;
@@ -113,9 +127,17 @@ public abstract class Call {
         command = request.getCommandCase();
         isQuorumRead = request.getQuorumRead();
         isWrite = Requests.isWrite(request);
-        needsResidence = Requests.needsResidence(request);
         validationFailure = Requests.validate(request);
-        encodedRequest = validationFailure == null ? request.toByteArray() : NO_BYTES;
+        initialAgeMillis = request.getAgeMillis();
+        placementFields = request.hasRehome() || request.hasStartMove() ? Request.newBuilder() : null;
+        Request commonFields = request;
+        if (placementFields != null && !request.getIdempotencyKeyDigest().isEmpty()) {
+            // The former jurisdiction of a customer finds the result by the digest, and must not receive the key.
+            placementFields.setIdempotencyKey(request.getIdempotencyKey());
+            commonFields = request.toBuilder().clearIdempotencyKey().build();
+        }
+        needsResidence = Requests.needsResidence(commonFields);
+        encodedRequest = validationFailure == null ? commonFields.toByteArray() : NO_BYTES;
         this.target = target;
     }
 
@@ -179,7 +201,44 @@ public abstract class Call {
     }
 
     final boolean maySendAt(long nowNanos) {
-        return !needsResidence || (hasResidence && nowNanos - residenceExpiryNanos < 0);
+        return !needsResidence || isResidenceConfirmed(nowNanos);
+    }
+
+    private boolean isResidenceConfirmed(long nowNanos) {
+        return hasResidence && nowNanos - residenceExpiryNanos < 0;
+    }
+
+    /** Adopts the version in a refusal of the last attempt, which also confirms residence. */
+    final void adoptPlacementVersion(long version) {
+        if (placementFields != null) {
+            placementFields.setExpectedPlacementVersion(version);
+            extendResidence(sentNanos + ResidenceChecker.WINDOW_NANOS);
+        }
+    }
+
+    /** Adopts a link's last clock reading, unless an earlier attempt may have taken effect. */
+    final void offerClockReading(long reading, long nowNanos) {
+        if (isWrite && reading != 0 && !isRelayed && !hasUnknownOutcome && getAgeMillis(nowNanos) <= MAX_AGE_MILLIS) {
+            clockReading = reading;
+        }
+    }
+
+    /**
+     * Adopts the reading in a refusal, or returns false if the result of an earlier attempt may have expired. The wall
+     * clock reveals a suspension of this machine, during which the monotonic clock stands still.
+     */
+    final boolean renewClockReading(long reading, long nowNanos, long wallMillis) {
+        if (requestId == null
+                || getAgeMillis(nowNanos) > MAX_AGE_MILLIS
+                || (hasUnknownOutcome && wallMillis - requestId.getCreatedAtMillis() > MAX_AGE_MILLIS)) {
+            return false;
+        }
+        clockReading = reading;
+        return true;
+    }
+
+    private long getAgeMillis(long nowNanos) {
+        return TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos);
     }
 
     /** Records that the attempt in flight will get no usable response. */
@@ -193,6 +252,13 @@ public abstract class Call {
         isInFlight = true;
         sentNanos = nowNanos;
         attemptCount++;
+        if (placementFields != null) {
+            // Without a version the attempt is refused, which gets the confirmation that a held key needs.
+            boolean isComplete = placementFields.getExpectedPlacementVersion() != 0
+                    && (placementFields.getIdempotencyKey().isEmpty() || isResidenceConfirmed(nowNanos));
+            placementFields.setAgeMillis(initialAgeMillis + getAgeMillis(nowNanos));
+            encodedPlacementFields = isComplete ? placementFields.build().toByteArray() : NO_BYTES;
+        }
     }
 
     /** Returns the size of the output of {@link #writeAttempt}. */
@@ -205,10 +271,10 @@ public abstract class Call {
         size += hasUnknownOutcome
                 ? CodedOutputStream.computeBoolSize(Request.AFTER_UNKNOWN_OUTCOME_FIELD_NUMBER, true)
                 : 0;
-        size += expectedPlacementVersion == 0
+        size += encodedPlacementFields.length;
+        size += clockReading == 0
                 ? 0
-                : CodedOutputStream.computeUInt64Size(
-                        Request.EXPECTED_PLACEMENT_VERSION_FIELD_NUMBER, expectedPlacementVersion);
+                : CodedOutputStream.computeFixed64Size(Request.CLOCK_READING_FIELD_NUMBER, clockReading);
         size += requestId == null
                 ? 0
                 : CodedOutputStream.computeMessageSize(Request.REQUEST_ID_FIELD_NUMBER, requestId);
@@ -231,8 +297,9 @@ public abstract class Call {
         if (hasUnknownOutcome) {
             output.writeBool(Request.AFTER_UNKNOWN_OUTCOME_FIELD_NUMBER, true);
         }
-        if (expectedPlacementVersion != 0) {
-            output.writeUInt64(Request.EXPECTED_PLACEMENT_VERSION_FIELD_NUMBER, expectedPlacementVersion);
+        output.writeRawBytes(encodedPlacementFields);
+        if (clockReading != 0) {
+            output.writeFixed64(Request.CLOCK_READING_FIELD_NUMBER, clockReading);
         }
         if (requestId != null) {
             output.writeMessage(Request.REQUEST_ID_FIELD_NUMBER, requestId);

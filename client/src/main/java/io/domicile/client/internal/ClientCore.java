@@ -80,7 +80,7 @@ public final class ClientCore {
         this.calls = new CallTable(settings, requestIds, topology.getCatalogPartition() + 1);
         this.lastTickNanos = clock.getMonotonicNanos();
         this.cache = new CustomerCache(settings.maxCachedCustomers());
-        this.router = new Router(sharedTopology, location, cache, random, network, calls, lastTickNanos);
+        this.router = new Router(sharedTopology, location, cache, clock, random, network, calls, lastTickNanos);
         this.links = router.getLinks();
     }
 

@@ -58,6 +58,9 @@ final class Link {
     /** The map lists this shard as a replica of a partition that the client uses. */
     boolean isReplica;
 
+    /** The last reading of the shard's clock that a response carried, or 0. */
+    long clockReading;
+
     private final ClientNetwork network;
     private final RandomGenerator random;
     private final Consumer<Call> rerouter;
@@ -179,6 +182,7 @@ final class Link {
             if (call.isDone || !call.maySendAt(nowNanos)) {
                 rerouter.accept(call);
             } else {
+                call.offerClockReading(clockReading, nowNanos);
                 call.startAttempt(attempts.addCall(call), nowNanos);
                 sentCalls.add(call);
                 byteCount += call.getRequestBytes();

@@ -2,6 +2,7 @@ package io.domicile.client.internal;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.domicile.protocol.Clock;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Failure;
@@ -47,6 +48,7 @@ final class Router {
     private final LinkTable links;
     private final ResidenceChecker residence;
     private final TopologyFetcher fetcher;
+    private final Clock clock;
     private final RandomGenerator random;
     private final @Nullable Group[] groups;
     private final ArrayDeque<Group> blockedGroups = new ArrayDeque<>();
@@ -60,12 +62,14 @@ final class Router {
             SharedTopology sharedTopology,
             Topology.Location location,
             CustomerCache cache,
+            Clock clock,
             RandomGenerator random,
             ClientNetwork network,
             CallTable calls,
             long nowNanos) {
         Topology topology = sharedTopology.getTopology();
         this.calls = calls;
+        this.clock = clock;
         this.random = random;
         this.groups = new Group[(topology.getCatalogPartition() + 1) * Topology.REGION_COUNT];
         this.links = new LinkTable(
@@ -160,7 +164,11 @@ final class Router {
             }
             return;
         }
-        boolean isUnavailable = response.hasFailure() && isUnavailable(response.getFailure());
+        if (response.getClockReading() != 0 && !call.isRelayed) {
+            link.clockReading = response.getClockReading();
+        }
+        Failure failure = response.getFailure();
+        boolean isUnavailable = response.hasFailure() && isUnavailable(failure) && !failure.getNeedsClockReading();
         if (call.target == null) {
             residence.recordResponse(call, response);
             if (!isUnavailable) {
@@ -170,14 +178,19 @@ final class Router {
         if (discardIfAbandoned(call)) {
             return;
         }
-        Failure failure = response.getFailure();
         if (!response.hasFailure() || failure.getFenced()) {
             finishCall(call, link, response);
         } else if (isUnavailable) {
             retryUnavailable(call, link, failure);
         } else if (failure.getPlacementVersion() != 0) {
-            call.expectedPlacementVersion = failure.getPlacementVersion();
+            call.adoptPlacementVersion(failure.getPlacementVersion());
             link.enqueueCall(call, nowNanos);
+        } else if (failure.getNeedsClockReading()) {
+            if (call.renewClockReading(response.getClockReading(), nowNanos, clock.getWallMillis())) {
+                link.enqueueCall(call, nowNanos);
+            } else {
+                calls.failCall(call, failure);
+            }
         } else if (failure.getCode() == FailureCode.FAILURE_CODE_MOVING) {
             call.lastFailure = failure;
             backOff(call, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
