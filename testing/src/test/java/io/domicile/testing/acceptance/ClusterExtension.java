@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
@@ -35,6 +36,7 @@ final class ClusterExtension implements BeforeAllCallback, BeforeEachCallback, A
     private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
+    private Function<String[], CommandResult> commandLine = CommandResult::runInProcess;
     private Installation installation;
     private JsonNode status;
 
@@ -106,7 +108,13 @@ final class ClusterExtension implements BeforeAllCallback, BeforeEachCallback, A
     CommandResult runCommand(String... arguments) {
         List<String> command = new ArrayList<>(List.of(arguments));
         command.addAll(List.of("--dir", getDirectory().toString()));
-        return CommandResult.runInProcess(command.toArray(String[]::new));
+        return commandLine.apply(command.toArray(String[]::new));
+    }
+
+    /** Sets the version of the command line that runs later commands. The nodes that it starts are of that version. */
+    ClusterExtension setCommandLine(Function<String[], CommandResult> commandLine) {
+        this.commandLine = commandLine;
+        return this;
     }
 
     Path getDirectory() {
