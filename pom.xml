@@ -26,6 +26,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <openapi-generator.version>7.25.0</openapi-generator.version>
     <protobuf.version>4.36.2</protobuf.version>
     <tcnative.version>2.0.86.Final</tcnative.version>
     <test.jvmOptions>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED</test.jvmOptions>

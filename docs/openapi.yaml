@@ -4,7 +4,9 @@ info:
   version: "1"
   description: >-
     Every node serves this API for any customer of its jurisdiction, and responds within 5 s.
-    JSON is strict: an unknown or duplicate field is invalid_argument, as is an unknown query parameter.
+    Every GET also accepts HEAD. Input that the node cannot honor is invalid_argument: an unknown, duplicate or null
+    field, an unknown query parameter, a body where none is defined, or a header such as Range.
+    A request that a browser sends for a page of another origin is permission_denied.
 servers:
   - url: https://{host}:{port}
     variables:
@@ -102,7 +104,8 @@ paths:
         required: true
         description: The value, at most 4 MiB.
         content:
-          application/octet-stream: {}
+          application/octet-stream:
+            schema: {type: string, format: binary}
       responses:
         "200": {$ref: "#/components/responses/Version"}
         "400": {$ref: "#/components/responses/Error400"}
@@ -119,10 +122,14 @@ paths:
       summary: Read a record
       parameters:
         - $ref: "#/components/parameters/Consistency"
+        - $ref: "#/components/parameters/ReadIfMatch"
+        - $ref: "#/components/parameters/ReadIfNoneMatch"
       responses:
         "200": {$ref: "#/components/responses/Value"}
+        "304": {$ref: "#/components/responses/NotModified"}
         "400": {$ref: "#/components/responses/Error400"}
         "404": {$ref: "#/components/responses/Error404"}
+        "412": {$ref: "#/components/responses/Error412"}
         "413": {$ref: "#/components/responses/Error413"}
         "421": {$ref: "#/components/responses/Error421"}
         "429": {$ref: "#/components/responses/Error429"}
@@ -317,7 +324,7 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: At most 255 bytes. Repeating a successful write within 24 h returns its first result.
+      description: At most 255 bytes, bare or in double quotes; both spellings are one key. Repeating a successful write within 24 h returns its first result.
       schema: {type: string, minLength: 1}
     IfMatch:
       name: If-Match
@@ -329,6 +336,16 @@ components:
       in: header
       description: The record must not exist.
       schema: {type: string, enum: ["*"]}
+    ReadIfMatch:
+      name: If-Match
+      in: header
+      description: "* or a list of versions. A record with another version is condition_failed."
+      schema: {type: string, examples: ['"7"']}
+    ReadIfNoneMatch:
+      name: If-None-Match
+      in: header
+      description: "* or a list of versions. For a record with one of them, the response is 304."
+      schema: {type: string, examples: ['"7"']}
     Consistency:
       name: consistency
       in: query
@@ -388,6 +405,7 @@ components:
       content:
         application/json:
           schema:
+            title: Version
             type: object
             required: [version]
             properties:
@@ -397,6 +415,7 @@ components:
       content:
         application/json:
           schema:
+            title: Probe
             type: object
             required: [status]
             properties:
@@ -409,7 +428,12 @@ components:
           description: The jurisdiction that served the read.
           schema: {type: string}
       content:
-        application/octet-stream: {}
+        application/octet-stream:
+          schema: {type: string, format: binary}
+    NotModified:
+      description: The record has a version that If-None-Match lists.
+      headers:
+        ETag: {$ref: "#/components/headers/ETag"}
     Deleted:
       description: The record does not exist any more, or never did.
     Metrics:
@@ -533,8 +557,8 @@ components:
         amount: {type: integer, format: int64, description: Required for add.}
         min: {type: integer, format: int64, description: An add fails if its sum is lower.}
         if_version: {type: integer, format: int64, minimum: 0}
-        if_absent: {type: boolean}
-        if_present: {type: boolean}
+        if_absent: {type: boolean, description: True or absent; false is invalid_argument.}
+        if_present: {type: boolean, description: True or absent; false is invalid_argument.}
     TransactionResult:
       type: object
       required: [version, results, jurisdiction]

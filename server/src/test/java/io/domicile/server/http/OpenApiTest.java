@@ -135,6 +135,14 @@ class OpenApiTest {
                         .toList());
     }
 
+    /** A generator creates no parameter and no result for a body without a schema. */
+    @Test
+    void givesEveryBodyASchema() {
+        assertThat(document.findValues("content").stream().flatMap(JsonNode::valueStream))
+                .isNotEmpty()
+                .allMatch(mediaType -> mediaType.has("schema"));
+    }
+
     @Test
     void resolvesEveryReference() {
         assertThat(document.findParents("$ref"))

@@ -13,6 +13,7 @@ public final class SharedClusterOrderer implements ClassOrderer {
     private static final List<Class<?>> SHARING_CLASSES = List.of(
             ConsoleIT.class,
             HealthyClusterIT.class,
+            GeneratedClientIT.class,
             SeveralGeneratorsIT.class,
             TransferIT.class,
             OutageIT.class,
