@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 
 /**
  * Sends frames to the shard of the same index on another node. Calls never block. A frame may be lost, repeated or
- * reordered, but the host discards one that it could not deliver within 1.5 s instead of sending it later.
+ * reordered. The host discards the frames of a connection that has made no progress for 1.5 s, and those of a process
+ * that has ended, instead of sending them later. A slow connection can take any time, which {@link #getPendingMillis}
+ * reveals.
  */
 public interface Network {
     /** A separate connection, so that one kind of traffic cannot delay another. */
@@ -14,9 +16,27 @@ public interface Network {
         BULK
     }
 
+    /** A separate connection to a node of another jurisdiction. */
+    enum BorderLane {
+        /** Every message without contents. */
+        CONTROL,
+        /** The last chunk of a frozen customer, whose writes wait for it. */
+        CUTOVER,
+        BULK
+    }
+
     /** Sends to a node of this jurisdiction. The host refuses any other node. */
     void sendPeerFrame(int nodeId, Lane lane, ByteString frame);
 
     /** Sends to a node of another jurisdiction. */
-    void sendBorderFrame(int nodeId, ByteString frame);
+    void sendBorderFrame(int nodeId, BorderLane lane, ByteString frame);
+
+    /** Returns the age of the oldest frame, to any node, that may still be delivered, or 0 if there is none. */
+    long getPendingMillis();
+
+    /**
+     * Returns the age of the oldest undelivered frame to {@code nodeId} on a connection that is slow but makes progress.
+     * Returns 0 if every connection to that node is fast, idle or silent.
+     */
+    long getBacklogMillis(int nodeId);
 }

@@ -213,6 +213,7 @@ public final class Heartbeats {
                 .setSentAtMillis(nowMillis)
                 .setSentAtWallMillis(context.getWallMillis())
                 .setSupportMillis(context.getSettings().supportMillis())
+                .setBacklogMillis(context.getHost().network().getBacklogMillis(peer.getNodeId()))
                 .setStaleSession(link.staleSession)
                 .setNeedsContact(link.sharesPartition || peer.isInContact())
                 .addAllRetiredDiskIds(context.getIdentity().retiredDiskIds());

@@ -4,6 +4,7 @@ import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ReplyTimer;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CopyReply;
@@ -32,16 +33,16 @@ final class CopyReceiver {
 
     private record Need(RemoteReplica peer, long minSequence) {}
 
-    private record Flight(
-            RemoteReplica peer, long session, List<Digest> digests, CopyRequest request, long deadlineMillis) {}
+    private record Flight(RemoteReplica peer, long session, List<Digest> digests, CopyRequest request) {}
 
     private final ShardContext context;
     private final Partition partition;
     private final Customers customers;
     private final LinkedHashMap<Digest, Need> needs = new LinkedHashMap<>();
+    private final ReplyTimer flightTimer = new ReplyTimer();
+    private final ReplyTimer resendTimer = new ReplyTimer();
     private final int slot;
     private long requestId;
-    private long resendMillis;
     private @Nullable Flight flight;
 
     /** The customer that the last reply left incomplete. */
@@ -85,13 +86,17 @@ final class CopyReceiver {
     }
 
     void tick() {
-        if (flight != null
-                && (context.getNowMillis() > flight.deadlineMillis()
-                        || flight.session() != flight.peer().getSession())) {
+        if (flight == null) {
+            return;
+        }
+        long nowMillis = context.getNowMillis();
+        long backlogMillis = flight.peer().peer().getBacklogMillis();
+        if (flightTimer.isExpired(nowMillis, backlogMillis)
+                || flight.session() != flight.peer().getSession()) {
             flight.digests().forEach(needs::remove);
             flight = null;
             discardImport();
-        } else if (flight != null && importing != null && context.getNowMillis() >= resendMillis) {
+        } else if (importing != null && resendTimer.isExpired(nowMillis, backlogMillis)) {
             sendRequest(flight);
         }
     }
@@ -124,14 +129,14 @@ final class CopyReceiver {
         }
         if (peer != null) {
             request.setRequestId(++requestId);
-            flight = new Flight(
-                    peer, peer.getSession(), digests, request.build(), context.getNowMillis() + TIMEOUT_MILLIS);
+            flight = new Flight(peer, peer.getSession(), digests, request.build());
+            flightTimer.start(context.getNowMillis(), TIMEOUT_MILLIS);
             sendRequest(flight);
         }
     }
 
     private void sendRequest(Flight sent) {
-        resendMillis = context.getNowMillis() + RESEND_MILLIS;
+        resendTimer.start(context.getNowMillis(), RESEND_MILLIS);
         sent.peer().sendBulk(PeerMessage.newBuilder().setCopyRequest(sent.request()));
     }
 

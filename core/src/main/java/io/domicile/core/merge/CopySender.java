@@ -8,6 +8,7 @@ import io.domicile.core.partition.RecordLoad;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ReplyTimer;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CopyReply;
@@ -35,13 +36,13 @@ final class CopySender {
     private final Customers customers;
     private final RemoteReplica peer;
     private final RecordLoad recordLoad = new RecordLoad();
+    private final ReplyTimer exportTimer = new ReplyTimer();
 
     /** The request whose customers are being loaded from disk. */
     private @Nullable CopyRequest deferredRequest;
 
     private long session;
     private long lastRequestId;
-    private long lastRequestMillis;
 
     /** The customer that the last reply left incomplete. */
     private @Nullable Export openExport;
@@ -102,7 +103,7 @@ final class CopySender {
             closeExport();
         }
         lastRequestId = request.getRequestId();
-        lastRequestMillis = context.getNowMillis();
+        exportTimer.start(context.getNowMillis(), EXPORT_TIMEOUT_MILLIS);
         CopyReply.Builder reply =
                 CopyReply.newBuilder().setRequestId(lastRequestId).setSlot(request.getSlot());
         long remainingBytes = context.getSettings().chunkBytes();
@@ -123,7 +124,8 @@ final class CopySender {
         if (deferredRequest != null && session == peer.getSession()) {
             receiveCopyRequest(deferredRequest);
         }
-        if (!isExportOpen() || context.getNowMillis() - lastRequestMillis > EXPORT_TIMEOUT_MILLIS) {
+        if (!isExportOpen()
+                || exportTimer.isExpired(context.getNowMillis(), peer.peer().getBacklogMillis())) {
             closeExport();
         }
     }

@@ -5,6 +5,7 @@ import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.runtime.ReplyTimer;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerPosition;
@@ -30,6 +31,7 @@ final class Merge {
     private final CopyWindow window;
     private final RemoteReplica peer;
     private final long session;
+    private final ReplyTimer listTimer = new ReplyTimer();
 
     /** The listed customers that this replica may still lack. */
     private final ArrayDeque<CustomerPosition> missing = new ArrayDeque<>();
@@ -41,7 +43,6 @@ final class Merge {
     private int lastPageSize;
     private boolean hasNewPage;
     private long requestId;
-    private long nextListMillis;
     private int unansweredCount;
 
     Merge(ShardContext context, Partition partition, Customers customers, CopyWindow window, RemoteReplica peer) {
@@ -76,7 +77,6 @@ final class Merge {
         }
         requestId = 0;
         unansweredCount = 0;
-        nextListMillis = 0;
         if (firstPage == null) {
             firstPage = page.toBuilder().clearCustomers().build();
         }
@@ -102,8 +102,8 @@ final class Merge {
                     .forEach(position -> window.request(Positions.getDigest(position), position.getSequence(), peer));
         }
         // The next page is listed while this one is copied, so that the window does not drain between them.
-        if (nextDigest != null && missing.size() <= lastPageSize / 2 && context.getNowMillis() >= nextListMillis) {
-            nextListMillis = context.getNowMillis() + LIST_TIMEOUT_MILLIS;
+        if (nextDigest != null && missing.size() <= lastPageSize / 2 && isListDue()) {
+            listTimer.start(context.getNowMillis(), LIST_TIMEOUT_MILLIS);
             unansweredCount++;
             requestId = context.getHost().random().nextLong(1, Long.MAX_VALUE);
             ListRequest.Builder request = ListRequest.newBuilder()
@@ -123,6 +123,11 @@ final class Merge {
                 group.raiseBase(firstPage.getApplied(group.getHome()));
             }
         }
+    }
+
+    private boolean isListDue() {
+        return requestId == 0
+                || listTimer.isExpired(context.getNowMillis(), peer.peer().getBacklogMillis());
     }
 
     private boolean isMissing(CustomerPosition position) {

@@ -1,11 +1,13 @@
 package io.domicile.core.move;
 
+import io.domicile.core.host.Network.BorderLane;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BorderMessage;
+import io.domicile.protocol.wire.BorderMessageOrBuilder;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveChunk;
 import java.util.HashMap;
@@ -61,14 +63,25 @@ public final class Border {
 
     /** Returns the id of a node that replicates {@code digest} in the named jurisdiction. */
     int findReplica(String jurisdiction, Digest digest, int retryCount) {
-        Topology topology = context.getTopology();
-        int partition = topology.getPartition(digest);
-        List<Integer> nodeIds =
-                topology.listReplicas(topology.findJurisdiction(jurisdiction).orElseThrow(), partition).stream()
-                        .map(Topology.Replica::nodeId)
-                        .toList();
+        int partition = context.getTopology().getPartition(digest);
+        List<Integer> nodeIds = listReplicaNodes(jurisdiction, partition);
         int preferredIndex = nodeIds.indexOf(preferredNodes.getOrDefault(new Route(jurisdiction, partition), -1));
         return nodeIds.get((Math.max(0, preferredIndex) + retryCount) % nodeIds.size());
+    }
+
+    /** Returns the age of the oldest frame that a slow link to a replica of {@code digest} has not delivered, or 0. */
+    long getBacklogMillis(String jurisdiction, Digest digest) {
+        return listReplicaNodes(jurisdiction, context.getTopology().getPartition(digest)).stream()
+                .mapToLong(context.getHost().network()::getBacklogMillis)
+                .max()
+                .orElse(0);
+    }
+
+    static BorderLane selectLane(BorderMessageOrBuilder message) {
+        if (!message.hasChunk()) {
+            return BorderLane.CONTROL;
+        }
+        return message.getChunk().hasFinalState() ? BorderLane.CUTOVER : BorderLane.BULK;
     }
 
     void recordReply(BorderMessage reply) {
@@ -100,6 +113,13 @@ public final class Border {
                 BorderMessage.newBuilder().setAttempt(move.getAttempt()).setChunk(chunk));
     }
 
+    private List<Integer> listReplicaNodes(String jurisdiction, int partition) {
+        Topology topology = context.getTopology();
+        return topology.listReplicas(topology.findJurisdiction(jurisdiction).orElseThrow(), partition).stream()
+                .map(Topology.Replica::nodeId)
+                .toList();
+    }
+
     private static void requireNoChunk(BorderMessage.Builder message) {
         if (message.hasChunk()) {
             throw new IllegalArgumentException("a control message cannot hold a chunk");
@@ -110,6 +130,8 @@ public final class Border {
         message.setDigestHigh(digest.high())
                 .setDigestLow(digest.low())
                 .setOriginNodeId(context.getIdentity().nodeId());
-        context.getHost().network().sendBorderFrame(nodeId, message.build().toByteString());
+        context.getHost()
+                .network()
+                .sendBorderFrame(nodeId, selectLane(message), message.build().toByteString());
     }
 }

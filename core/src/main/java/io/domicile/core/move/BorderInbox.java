@@ -1,5 +1,6 @@
 package io.domicile.core.move;
 
+import io.domicile.core.host.Network.BorderLane;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.RoutedTask;
@@ -14,14 +15,12 @@ import io.domicile.protocol.wire.Decision;
 import io.domicile.protocol.wire.MoveChunk;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.RelayedBorderMessage;
+import io.domicile.storage.RecordStore;
 import org.jspecify.annotations.Nullable;
 
 /** Takes border messages to the part of the shard, or the replica of this jurisdiction, that handles them. */
 public final class BorderInbox {
     private static final int MAX_HOPS = 4;
-
-    /** The largest record is the stored result of a transaction. */
-    private static final int MAX_RECORD_BYTES = Limits.MAX_TRANSACTION_BYTES + (1 << 20);
 
     private static final int MAX_CHUNK_BYTES = 2 * Limits.MAX_TRANSACTION_BYTES;
 
@@ -71,7 +70,7 @@ public final class BorderInbox {
         return chunk.getSerializedSize() <= MAX_CHUNK_BYTES
                 && chunk.getMutationsList().stream()
                         .allMatch(record -> record.getKey().size() <= Limits.MAX_KEY_BYTES
-                                && record.getValue().size() <= MAX_RECORD_BYTES);
+                                && record.getValue().size() <= RecordFragments.MAX_RECORD_BYTES);
     }
 
     private final class BorderTask extends RoutedTask {
@@ -82,6 +81,11 @@ public final class BorderInbox {
             super(Border.getDigest(relayed.getMessage()), relayed.getMinSequence(), false);
             message = relayed.getMessage();
             hopCount = relayed.getHopCount();
+        }
+
+        @Override
+        protected void tryReads(RecordStore store) {
+            RecordFragments.joinRecords(message.getChunk(), key -> store.getRecord(Border.getDigest(message), key));
         }
 
         @Override
@@ -104,7 +108,13 @@ public final class BorderInbox {
                         .setMessage(message)
                         .setHopCount(hopCount + 1)
                         .setMinSequence(header.getSequence());
-                leader.sendBulk(PeerMessage.newBuilder().setRelayedBorderMessage(relayed));
+                PeerMessage.Builder envelope = PeerMessage.newBuilder().setRelayedBorderMessage(relayed);
+                if (Border.selectLane(message) != BorderLane.BULK) {
+                    leader.send(envelope);
+                } else if (leader.peer().getBacklogMillis() == 0) {
+                    // On a slow link, repeats would pile up. The source reaches the leader with one of its next tries.
+                    leader.sendBulk(envelope);
+                }
             }
             return true;
         }

@@ -1,5 +1,7 @@
 package io.domicile.core.move;
 
+import io.domicile.core.runtime.ReplyTimer;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.MoveChunk;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,13 +29,13 @@ final class ChunkWindow {
     }
 
     private final List<Entry> entries = new ArrayList<>();
+    private final ReplyTimer replyTimer = new ReplyTimer();
     private int capacity = 1;
 
     /** The number of leading entries that were sent since the last timeout. */
     private int sentCount;
 
     private int timeoutCount;
-    private long timeoutMillis;
     private long minLatencyMillis = Long.MAX_VALUE;
     private long byteCount;
 
@@ -50,6 +52,13 @@ final class ChunkWindow {
         return byteCount;
     }
 
+    /** Returns whether a slow link still carries the oldest chunk. Once each region has had it, a repeat is no progress. */
+    boolean isInTransit(long nowMillis, long backlogMillis) {
+        return sentCount > 0
+                && timeoutCount < Topology.REGION_COUNT
+                && replyTimer.isSuspended(nowMillis, backlogMillis);
+    }
+
     void addChunk(MoveChunk chunk) {
         entries.add(new Entry(chunk));
         byteCount += chunk.getSerializedSize();
@@ -63,7 +72,7 @@ final class ChunkWindow {
             byteCount -= entry.chunk.getSerializedSize();
             sentCount = Math.max(0, sentCount - 1);
             timeoutCount = 0;
-            timeoutMillis = nowMillis + Border.getRetryMillis(1);
+            replyTimer.start(nowMillis, Border.getRetryMillis(1));
             // The acknowledgement of a repeated chunk can answer any of its copies, so it has no latency.
             if (entry.sendCount == 1) {
                 adjustCapacity(nowMillis - entry.sentMillis);
@@ -75,16 +84,17 @@ final class ChunkWindow {
     /**
      * Passes each chunk that is due to {@code sender}, with the number of timeouts since the last acknowledgement.
      *
+     * @param backlogMillis see {@link ReplyTimer#isExpired}
      * @return the number of those chunks that had been sent before
      */
-    int sendDueChunks(long nowMillis, ObjIntConsumer<MoveChunk> sender) {
-        if (sentCount > 0 && nowMillis >= timeoutMillis) {
+    int sendDueChunks(long nowMillis, long backlogMillis, ObjIntConsumer<MoveChunk> sender) {
+        if (sentCount > 0 && replyTimer.isExpired(nowMillis, backlogMillis)) {
             timeoutCount++;
             capacity = Math.max(1, capacity / 2);
             sentCount = 0;
         }
         if (sentCount == 0) {
-            timeoutMillis = nowMillis + Border.getRetryMillis(timeoutCount + 1);
+            replyTimer.start(nowMillis, Border.getRetryMillis(timeoutCount + 1));
         }
         int repeatCount = 0;
         while (sentCount < Math.min(capacity, entries.size())) {

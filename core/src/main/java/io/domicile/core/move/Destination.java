@@ -16,6 +16,8 @@ import io.domicile.protocol.wire.MoveDecision;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Residence;
+import io.domicile.protocol.wire.StoredRecord;
+import java.util.List;
 
 /**
  * The receiving side of a move. It never decides: it stages chunks and obeys the source, and answers only with what it
@@ -63,8 +65,13 @@ final class Destination {
 
     private void stage(OwnedCustomer customer, BorderMessage message) {
         MoveChunk chunk = message.getChunk();
+        List<StoredRecord> mutations = RecordFragments.joinRecords(chunk, customer::getAppliedRecord);
+        if (mutations == null) {
+            context.count(Counter.MOVE_CHUNKS_REFUSED);
+            return;
+        }
         Change.Builder change =
-                customer.createChange().setClear(chunk.getIndex() == 0).addAllMutations(chunk.getMutationsList());
+                customer.createChange().setClear(chunk.getIndex() == 0).addAllMutations(mutations);
         change.getHeaderBuilder()
                 .setGeneration(message.getAttempt())
                 .setVersion(chunk.getFinalState().getVersion())

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A holder's side of erasure. Once it has applied a move's decision, it purges its files, waits until every residence
- * confirmation that it gave has expired, and signs a statement. It keeps no durable state: after a restart the leader
+ * confirmation that it gave has expired and no slow link holds an earlier message, and signs a statement. It keeps no durable state: after a restart the leader
  * asks again. A purge removes only what tombstones cover, so a late request cannot harm a customer who has come back.
  */
 final class Eraser {
@@ -102,7 +102,8 @@ final class Eraser {
     void tick() {
         long nowMillis = context.getNowMillis();
         awaitingDecision.removeIf(job -> tryStart(job, nowMillis));
-        while (isDue(purging.peek(), nowMillis)) {
+        while (isDue(purging.peek(), nowMillis)
+                && !context.hasPendingMessages(purging.element().deadlineMillis - WAIT_MILLIS)) {
             signStatement(purging.remove());
         }
         while (isDue(finished.peek(), nowMillis)) {

@@ -11,6 +11,7 @@ import io.domicile.protocol.wire.FinalState;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveChunk;
 import io.domicile.protocol.wire.MoveState;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * It commits only on the acknowledgement of a final chunk that was read during the freeze still in force.
  */
 final class Transfer {
-    private static final long FREEZE_TIMEOUT_MILLIS = 2_000;
-    private static final long THAW_MILLIS = 1_000;
     private static final long POLL_MILLIS = 100;
     private static final long LOAD_POLL_MILLIS = 1;
 
@@ -43,20 +42,22 @@ final class Transfer {
     private final long stream;
     private final Export export;
     private final ChunkWindow window = new ChunkWindow();
+    private final FreezeTimer freezeTimer = new FreezeTimer();
+
+    /** The chunks of the export's last read that are not in the window yet. */
+    private final ArrayDeque<MoveChunk.Builder> splitChunks = new ArrayDeque<>();
+
     private long nextIndex;
-    private int deltaChunkCount;
+    private int roundChunkCount;
+    private long roundReadBytes;
     private long roundStartChangedBytes;
     private boolean throttlesWriter;
 
-    /** The time of the last acknowledgement or of the first chunk after it, and the size of the delta then. */
+    /** When a chunk was last acknowledged, first sent or carried by a slow link, and the size of the delta then. */
     private long progressMillis;
 
     private long progressChangedBytes;
 
-    /** When to thaw. It starts in the past, so a freeze by an earlier leader is thawed at once. */
-    private long freezeDeadlineMillis = -1;
-
-    private long nextFreezeMillis;
     private boolean finalChunkSent;
 
     Transfer(ShardContext context, Border border, Move move, long stream, Export export) {
@@ -100,10 +101,18 @@ final class Transfer {
     long advance(OwnedCustomer customer, Move move, long maxWindowBytes) {
         long nowMillis = context.getNowMillis();
         boolean frozen = move.getState() == MoveState.MOVE_STATE_CUTTING_OVER;
-        if (frozen && nowMillis > freezeDeadlineMillis) {
+        long backlogMillis = window.isEmpty() ? 0 : border.getBacklogMillis(getDestination(), customer.getDigest());
+        if (window.isInTransit(nowMillis, backlogMillis)) {
+            recordProgress();
+        }
+        if (frozen && freezeTimer.isThawDue(nowMillis, progressMillis)) {
             context.count(Counter.MOVES_THAWED);
             finalChunkSent = false;
-            nextFreezeMillis = nowMillis + THAW_MILLIS;
+            freezeTimer.recordThaw(
+                    nowMillis,
+                    progressMillis,
+                    countRemainingBytes(),
+                    context.getSettings().chunkBytes());
             return proposeFrozen(customer, move, false);
         }
         if (!window.isEmpty() && !frozen && (isOutgrown(nowMillis) || hasTimedOut(nowMillis))) {
@@ -119,15 +128,16 @@ final class Transfer {
                         Moves.commit(customer.createChange(), customer.getPlacement(), move), Completion.IGNORE);
                 return MoveDriver.PROPOSED;
             }
+            recordProgress();
             if (!frozen && isFreezeDue(nowMillis)) {
-                freezeDeadlineMillis = nowMillis + FREEZE_TIMEOUT_MILLIS;
+                freezeTimer.recordFreeze(nowMillis);
                 return proposeFrozen(customer, move, true);
             }
-            recordProgress();
         }
         long delayMillis = POLL_MILLIS;
         while (hasNextChunk(frozen, nowMillis) && hasRoom(maxWindowBytes)) {
-            if (!export.isChunkLoaded(context, context.getSettings().chunkBytes())) {
+            if (splitChunks.isEmpty()
+                    && !export.isChunkLoaded(context, context.getSettings().chunkBytes())) {
                 delayMillis = LOAD_POLL_MILLIS;
                 break;
             }
@@ -135,13 +145,26 @@ final class Transfer {
         }
         context.count(
                 Counter.MOVE_CHUNKS_REPEATED,
-                window.sendDueChunks(nowMillis, (chunk, retryCount) -> border.sendChunk(customer, chunk, retryCount)));
+                window.sendDueChunks(
+                        nowMillis,
+                        backlogMillis,
+                        (chunk, retryCount) -> border.sendChunk(customer, chunk, retryCount)));
         return delayMillis;
     }
 
     /** The window drains before a freeze, so that writes wait only for the last delta. */
     private boolean hasNextChunk(boolean frozen, long nowMillis) {
-        return frozen ? !finalChunkSent : !export.isComplete() && !isFreezeDue(nowMillis);
+        return frozen ? !finalChunkSent : !isReadCompletely() && !isFreezeDue(nowMillis);
+    }
+
+    private boolean isReadCompletely() {
+        return export.isComplete() && splitChunks.isEmpty();
+    }
+
+    private long countRemainingBytes() {
+        return export.getChangedBytes()
+                + window.getByteCount()
+                + (long) splitChunks.size() * context.getSettings().chunkBytes();
     }
 
     private boolean hasRoom(long maxWindowBytes) {
@@ -165,35 +188,49 @@ final class Transfer {
     }
 
     private boolean isFreezeDue(long nowMillis) {
-        return isNearlyCopied() && nowMillis >= nextFreezeMillis;
+        return isNearlyCopied() && freezeTimer.mayFreeze(nowMillis);
     }
 
     private boolean isNearlyCopied() {
         return export.isScanned()
+                && splitChunks.isEmpty()
                 && (export.getChangedBytes() <= context.getSettings().chunkBytes() || throttlesWriter);
     }
 
-    /** Each round that does not end in throttling shrinks the delta by a fixed amount, so the rounds end. */
-    private void countDeltaChunk(long chunkBytes) {
-        if (deltaChunkCount % DELTA_ROUND_CHUNKS == 0) {
-            long shrinkageBytes = roundStartChangedBytes - export.getChangedBytes();
-            throttlesWriter |= deltaChunkCount > 0 && shrinkageBytes < DELTA_ROUND_CHUNKS * chunkBytes;
-            roundStartChangedBytes = export.getChangedBytes();
+    /** Each round that does not end in throttling shrinks the delta by a share of what it read, so the rounds end. */
+    private void readDelta(int chunkBytes) {
+        long changedBytes = export.getChangedBytes();
+        if (roundChunkCount >= DELTA_ROUND_CHUNKS) {
+            throttlesWriter |= roundStartChangedBytes - changedBytes < roundReadBytes / DELTA_CHUNK_FACTOR;
+            roundChunkCount = 0;
         }
-        deltaChunkCount++;
+        if (roundChunkCount == 0) {
+            roundStartChangedBytes = changedBytes;
+            roundReadBytes = 0;
+        }
+        readExport((long) chunkBytes * DELTA_CHUNK_FACTOR);
+        roundChunkCount += splitChunks.size();
+        roundReadBytes += changedBytes - export.getChangedBytes();
+    }
+
+    private void readExport(long maxBytes) {
+        splitChunks.addAll(RecordFragments.splitRecords(
+                export.readChunk(maxBytes), context.getSettings().chunkBytes()));
     }
 
     private MoveChunk readChunk(CustomerHeader header, boolean frozen) {
-        long chunkBytes = context.getSettings().chunkBytes();
-        if (export.isScanned()) {
-            countDeltaChunk(chunkBytes);
+        int chunkBytes = context.getSettings().chunkBytes();
+        if (splitChunks.isEmpty() && export.isScanned()) {
+            readDelta(chunkBytes);
+        } else if (splitChunks.isEmpty()) {
+            readExport(chunkBytes);
         }
-        MoveChunk.Builder chunk = MoveChunk.newBuilder()
+        MoveChunk.Builder chunk = splitChunks
+                .remove()
                 .setStream(stream)
                 .setIndex(nextIndex++)
-                .setEpoch(header.getPlacement().getEpoch())
-                .addAllMutations(export.readChunk(export.isScanned() ? chunkBytes * DELTA_CHUNK_FACTOR : chunkBytes));
-        finalChunkSent = frozen && export.isComplete();
+                .setEpoch(header.getPlacement().getEpoch());
+        finalChunkSent = frozen && isReadCompletely();
         if (finalChunkSent) {
             chunk.setFinalState(FinalState.newBuilder()
                     .setVersion(header.getVersion())

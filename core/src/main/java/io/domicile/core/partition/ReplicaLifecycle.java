@@ -38,6 +38,7 @@ public final class ReplicaLifecycle {
     private final Function<ReplicaSet, Partition> partitionFactory;
     private final Set<Integer> erasingPartitions = new HashSet<>();
     private final Set<Release> pendingReleases = new HashSet<>();
+    private long lastRemovalMillis = Integer.MIN_VALUE;
 
     public ReplicaLifecycle(
             ShardContext context,
@@ -101,6 +102,7 @@ public final class ReplicaLifecycle {
                     listReplicas(index), partition.getReplicas().getLocalId())) {
                 LOG.info("{}: erases partition {}, which has left this node", context, index);
                 context.count(Counter.REPLICAS_DROPPED);
+                lastRemovalMillis = context.getNowMillis();
                 partitions.remove(partition);
                 partition.getGroups().forEach(RaftGroup::stepDown);
                 listener.notifyRemoval(partition);
@@ -111,10 +113,12 @@ public final class ReplicaLifecycle {
         }
     }
 
-    /** Passes a signed statement to {@code onReleased} once no file holds anything of the replica, if it has left. */
+    /** Passes a signed statement to {@code onReleased} once no file or link holds anything of the replica, if it has left. */
     public void release(int index, int replicaId, int requesterNodeId, Consumer<Signed> onReleased) {
         Release release = new Release(index, replicaId, requesterNodeId);
-        if (!ReplicaSet.hasLeft(listReplicas(index), release.replicaId()) || !pendingReleases.add(release)) {
+        if (!ReplicaSet.hasLeft(listReplicas(index), release.replicaId())
+                || context.hasPendingMessages(lastRemovalMillis)
+                || !pendingReleases.add(release)) {
             return;
         }
         if (partitions.find(index) == null) {

@@ -44,6 +44,7 @@ public final class Peer {
     private long contactUntilMillis;
     private long lastReplyMillis;
     private long wallMillis;
+    private long inboundBacklogMillis;
     private boolean healthy;
     private boolean hasCapacity;
 
@@ -160,6 +161,14 @@ public final class Peer {
 
     public void recordHeartbeat(Heartbeat heartbeat) {
         wallMillis = heartbeat.getSentAtWallMillis();
+        inboundBacklogMillis = heartbeat.getBacklogMillis();
+    }
+
+    /** Returns the age of the oldest frame, to or from this peer, that a slow link has not delivered yet, or 0. */
+    public long getBacklogMillis() {
+        return isReachable()
+                ? Math.max(inboundBacklogMillis, context.getHost().network().getBacklogMillis(nodeId))
+                : 0;
     }
 
     public void recordReply(HeartbeatReply reply) {

@@ -3,6 +3,7 @@ package io.domicile.core.raft;
 import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ReplyTimer;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.wire.AppendReply;
 import io.domicile.protocol.wire.Claim;
@@ -27,6 +28,7 @@ public final class Leader {
     private final RaftGroup group;
     private final ShardContext context;
     private final List<Replicator> replicators = new ArrayList<>();
+    private final ReplyTimer commitTimer = new ReplyTimer();
     private final Succession succession;
     private final long firstIndex;
     private long lastMembershipIndex;
@@ -34,7 +36,6 @@ public final class Leader {
     private long durableIndex;
     private long syncRequestedIndex;
     private long lastSupportMillis;
-    private long lastCommitMillis;
     private long leaseUntilMillis;
     private long leaseUntilWallMillis;
     private long confirmedRound;
@@ -48,7 +49,7 @@ public final class Leader {
         succession = new Succession(group, replicators);
         firstIndex = group.log.getLastIndex() + 1;
         lastSupportMillis = context.getNowMillis();
-        lastCommitMillis = lastSupportMillis;
+        commitTimer.start(lastSupportMillis, COMMIT_TIMEOUT_MILLIS);
     }
 
     void start() {
@@ -194,15 +195,16 @@ public final class Leader {
 
     void tick() {
         long nowMillis = context.getNowMillis();
-        if (group.getCommitIndex() == group.log.getLastIndex()) {
-            lastCommitMillis = nowMillis;
+        boolean isIdle = group.getCommitIndex() == group.log.getLastIndex();
+        if (isIdle) {
+            commitTimer.start(nowMillis, COMMIT_TIMEOUT_MILLIS);
         }
         if (nowMillis - lastSupportMillis > context.getSettings().supportMillis()) {
             context.count(Counter.QUORUM_LOSSES);
             group.stepDown();
         } else if (context.getDurability().isStalled()) {
             resign(Counter.DISK_STALLS);
-        } else if (nowMillis - lastCommitMillis > COMMIT_TIMEOUT_MILLIS) {
+        } else if (!isIdle && commitTimer.isExpired(nowMillis, getBacklogMillis())) {
             resign(Counter.COMMIT_TIMEOUTS);
         } else {
             replicators.forEach(Replicator::tick);
@@ -228,6 +230,15 @@ public final class Leader {
         succession.flush();
     }
 
+    private long getBacklogMillis() {
+        long backlogMillis = 0;
+        for (Replicator replicator : replicators) {
+            backlogMillis =
+                    Math.max(backlogMillis, replicator.getReplica().peer().getBacklogMillis());
+        }
+        return backlogMillis;
+    }
+
     private void resign(Counter reason) {
         context.count(reason);
         group.stepDown();
@@ -239,7 +250,7 @@ public final class Leader {
         long quorumIndex = computeQuorumValue(durableIndex, Replicator::getQuorumIndex);
         if (quorumIndex >= firstIndex && quorumIndex > group.getCommitIndex()) {
             boolean firstCommit = group.getCommitIndex() < firstIndex;
-            lastCommitMillis = context.getNowMillis();
+            commitTimer.start(context.getNowMillis(), COMMIT_TIMEOUT_MILLIS);
             group.advanceCommitIndex(quorumIndex);
             if (firstCommit) {
                 announceCommit = true;

@@ -1,6 +1,7 @@
 package io.domicile.core.raft;
 
 import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.runtime.ReplyTimer;
 import io.domicile.protocol.wire.Append;
 import io.domicile.protocol.wire.AppendReply;
 import io.domicile.protocol.wire.ClaimReply;
@@ -39,7 +40,7 @@ final class Replicator {
     private boolean probing;
 
     /** When to send the next probe, or when streaming, when to give up waiting for an acknowledgement. */
-    private long deadlineMillis;
+    private final ReplyTimer replyTimer = new ReplyTimer();
 
     private HeartbeatReply lastSupport = HeartbeatReply.getDefaultInstance();
     private boolean caughtUp;
@@ -60,7 +61,7 @@ final class Replicator {
         nextIndex = group.log.getLastIndex() + 1;
         windowBaseIndex = nextIndex - 1;
         sampledLastIndex = nextIndex;
-        deadlineMillis = probing ? 0 : group.context.getNowMillis() + ACKNOWLEDGEMENT_TIMEOUT_MILLIS;
+        replyTimer.start(group.context.getNowMillis(), probing ? 0 : ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
     }
 
     RemoteReplica getReplica() {
@@ -129,7 +130,7 @@ final class Replicator {
                 windowBaseIndex = matchIndex;
                 nextIndex = probing ? matchIndex + 1 : Math.max(nextIndex, matchIndex + 1);
                 probing = false;
-                deadlineMillis = group.context.getNowMillis() + ACKNOWLEDGEMENT_TIMEOUT_MILLIS;
+                replyTimer.start(group.context.getNowMillis(), ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
             }
         } else if (reply.getIndex() > matchIndex && (!probing || reply.getIndex() == nextIndex - 1)) {
             probing = true;
@@ -150,7 +151,8 @@ final class Replicator {
             nextSampleMillis = nowMillis + LAG_SAMPLE_MILLIS;
             readySinceMillis = caughtUp ? readySinceMillis : NOT_READY;
         }
-        if (nowMillis >= deadlineMillis && (probing || quorumIndex < nextIndex - 1)) {
+        if ((probing || quorumIndex < nextIndex - 1)
+                && replyTimer.isExpired(nowMillis, replica.peer().getBacklogMillis())) {
             probing = true;
             sendProbe();
         }
@@ -168,7 +170,7 @@ final class Replicator {
             return;
         }
         if (windowBaseIndex == nextIndex - 1) {
-            deadlineMillis = group.context.getNowMillis() + ACKNOWLEDGEMENT_TIMEOUT_MILLIS;
+            replyTimer.start(group.context.getNowMillis(), ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
         }
         int chunkBytes = group.context.getSettings().chunkBytes();
         boolean sent = false;
@@ -188,7 +190,7 @@ final class Replicator {
     }
 
     private void sendProbe() {
-        deadlineMillis = group.context.getNowMillis() + PROBE_INTERVAL_MILLIS;
+        replyTimer.start(group.context.getNowMillis(), PROBE_INTERVAL_MILLIS);
         nextIndex = Math.max(nextIndex, group.log.getBaseIndex() + 1);
         if (mayReceive()) {
             replica.send(group.createMessage().setAppend(createAppend()));

@@ -3,6 +3,7 @@ package io.domicile.core.request;
 import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ReplyTimer;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.PeerMessage;
@@ -18,7 +19,7 @@ import java.util.function.Consumer;
 final class Relay {
     private static final long TIMEOUT_MILLIS = 1_500;
 
-    private record Call(RemoteReplica leader, long deadlineMillis, Consumer<Response.Builder> responder) {}
+    private record Call(RemoteReplica leader, ReplyTimer timer, Consumer<Response.Builder> responder) {}
 
     private record LastCall(long session, long callId) {}
 
@@ -37,7 +38,9 @@ final class Relay {
 
     void send(RemoteReplica leader, Request request, boolean admin, Consumer<Response.Builder> responder) {
         context.count(Counter.REQUESTS_RELAYED);
-        calls.put(++lastCallId, new Call(leader, context.getNowMillis() + TIMEOUT_MILLIS, responder));
+        ReplyTimer timer = new ReplyTimer();
+        timer.start(context.getNowMillis(), TIMEOUT_MILLIS);
+        calls.put(++lastCallId, new Call(leader, timer, responder));
         RelayedRequest.Builder relayed = RelayedRequest.newBuilder()
                 .setRequest(request.toBuilder().setCallId(lastCallId).setRelay(false))
                 .setAdmin(admin);
@@ -63,7 +66,9 @@ final class Relay {
 
     void tick() {
         calls.values().removeIf(call -> {
-            boolean lost = context.getNowMillis() >= call.deadlineMillis()
+            boolean lost = call.timer()
+                            .isExpired(
+                                    context.getNowMillis(), call.leader().peer().getBacklogMillis())
                     || !call.leader().isReachable();
             if (lost) {
                 call.responder()

@@ -6,7 +6,7 @@ import io.domicile.protocol.wire.RequestId;
 import java.nio.ByteBuffer;
 
 /** The keys of a customer's own bookkeeping. They start with 0xFF, so they sort after every UTF-8 key. */
-final class SystemKeys {
+public final class SystemKeys {
     private static final byte PREFIX = (byte) 0xFF;
 
     /** The lowest system key. */
@@ -15,6 +15,15 @@ final class SystemKeys {
     static final ByteString CUSTOMER_ID = ByteString.copyFrom(new byte[] {PREFIX, 'c'});
 
     private SystemKeys() {}
+
+    /** The key under which the destination of a move stages one fragment of a large value. */
+    public static ByteString forFragment(int index) {
+        return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(2 + Integer.BYTES)
+                .put(PREFIX)
+                .put((byte) 'f')
+                .putInt(index)
+                .array());
+    }
 
     static ByteString forRequestId(RequestId id) {
         if (id.getSlot() != 0) {

@@ -13,6 +13,9 @@ public final class ShardContext {
     /** Unsaved changes, as a multiple of the checkpoint size, at which the shard accepts no more. */
     private static final int BACKLOG_CHECKPOINTS = 8;
 
+    /** A message reaches the network at the end of its batch, which is at most this much later. */
+    private static final long MAX_BATCH_MILLIS = 700;
+
     private final ShardIdentity identity;
     private final ShardSettings settings;
     private final Host host;
@@ -88,6 +91,12 @@ public final class ShardContext {
     /** Returns a time from {@code delayMillis} to twice that in the future. */
     public long drawDeadline(long delayMillis) {
         return getNowMillis() + delayMillis + host.random().nextLong(delayMillis + 1);
+    }
+
+    /** Returns whether a slow link may still deliver a message that this shard sent up to {@code sentMillis}. */
+    public boolean hasPendingMessages(long sentMillis) {
+        long pendingMillis = host.network().getPendingMillis();
+        return pendingMillis > 0 && getNowMillis() - pendingMillis < sentMillis + MAX_BATCH_MILLIS;
     }
 
     public boolean hasCapacity() {

@@ -15,6 +15,7 @@ class ChunkWindowTest {
     private final ChunkWindow window = new ChunkWindow();
     private long nextIndex;
     private long nowMillis;
+    private long backlogMillis;
 
     @Test
     void doublesEachRoundTripUpToTheMaximum() {
@@ -47,6 +48,30 @@ class ChunkWindowTest {
     }
 
     @Test
+    void repeatsNothingWhileSlowLinkCarriesTheChunk() {
+        assertThat(fillAndSend(0)).containsExactly(0L);
+        for (nowMillis = 300; nowMillis <= 9_000; nowMillis += 100) {
+            backlogMillis = nowMillis;
+            assertThat(fillAndSend(0)).isEmpty();
+        }
+        backlogMillis = 0;
+        nowMillis = 9_399;
+        assertThat(fillAndSend(0)).isEmpty();
+        nowMillis = 9_400;
+        assertThat(fillAndSend(0)).containsExactly(0L);
+    }
+
+    @Test
+    void repeatsLostChunkAlthoughLaterFramesKeepTheLinkBusy() {
+        assertThat(fillAndSend(0)).containsExactly(0L);
+        backlogMillis = 1_000;
+        while (fillAndSend(0).isEmpty() && nowMillis < 10_000) {
+            nowMillis += 100;
+        }
+        assertThat(nowMillis).isEqualTo(2_700);
+    }
+
+    @Test
     void oversizedChunksCountByTheirBytes() {
         growToEightChunks();
         assertThat(fillAndSend(4 * CHUNK_BYTES)).hasSize(2);
@@ -74,7 +99,7 @@ class ChunkWindowTest {
                     .build());
         }
         List<Long> indexes = new ArrayList<>();
-        window.sendDueChunks(nowMillis, (chunk, _) -> indexes.add(chunk.getIndex()));
+        window.sendDueChunks(nowMillis, backlogMillis, (chunk, _) -> indexes.add(chunk.getIndex()));
         return indexes;
     }
 }

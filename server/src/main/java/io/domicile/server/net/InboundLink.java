@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The receiving end of an {@link OutboundLink}. It sends back only the cumulative count of received frames. */
+/**
+ * The receiving end of an {@link OutboundLink}. It sends back only the cumulative count of received frames, and repeats
+ * that count while the bytes of a large frame arrive.
+ */
 final class InboundLink implements ConnectionListener {
     /** Acknowledging every frame would double the socket writes. */
     private static final int ACKNOWLEDGEMENT_INTERVAL_TICKS = 10;
@@ -26,7 +29,7 @@ final class InboundLink implements ConnectionListener {
     private final Predicate<ByteString> receiver;
     private final LinkCounters counters;
     private long receivedCount;
-    private long acknowledgedCount;
+    private boolean hasProgress;
     private long unacknowledgedBytes;
     private int ticksSinceAcknowledgement;
     private boolean closed;
@@ -39,7 +42,7 @@ final class InboundLink implements ConnectionListener {
         connection
                 .getChannel()
                 .config()
-                .setOption(EpollChannelOption.TCP_USER_TIMEOUT, OutboundLink.DELIVERY_TIMEOUT_MILLIS);
+                .setOption(EpollChannelOption.TCP_USER_TIMEOUT, OutboundLink.PROGRESS_TIMEOUT_MILLIS);
         // The sender closes an idle link. If its machine is gone, the kernel's probes do.
         connection.getChannel().config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
     }
@@ -62,6 +65,11 @@ final class InboundLink implements ConnectionListener {
     }
 
     @Override
+    public void finishRead() {
+        hasProgress = true;
+    }
+
+    @Override
     public void handleClose(@Nullable Throwable cause) {
         closed = true;
     }
@@ -71,14 +79,14 @@ final class InboundLink implements ConnectionListener {
     }
 
     void tick() {
-        if (receivedCount > acknowledgedCount && ++ticksSinceAcknowledgement >= ACKNOWLEDGEMENT_INTERVAL_TICKS) {
+        if (hasProgress && ++ticksSinceAcknowledgement >= ACKNOWLEDGEMENT_INTERVAL_TICKS) {
             sendAcknowledgement();
         }
     }
 
     private void sendAcknowledgement() {
         if (connection.isWritable()) {
-            acknowledgedCount = receivedCount;
+            hasProgress = false;
             unacknowledgedBytes = 0;
             ticksSinceAcknowledgement = 0;
             connection.send(UInt64Value.of(receivedCount));

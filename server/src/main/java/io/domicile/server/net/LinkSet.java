@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The links of one kind between a shard and the shards of the same index on other nodes. */
 abstract sealed class LinkSet permits PeerLinks, BorderLinks {
@@ -36,6 +37,14 @@ abstract sealed class LinkSet permits PeerLinks, BorderLinks {
     private static final class Destination {
         final Map<Integer, OutboundLink> linksByLane = new HashMap<>();
         int idleTicks;
+
+        long getBacklogMillis() {
+            long backlogMillis = 0;
+            for (OutboundLink link : linksByLane.values()) {
+                backlogMillis = Math.max(backlogMillis, link.getBacklogMillis());
+            }
+            return backlogMillis;
+        }
     }
 
     LinkSet(ConnectionKind kind, LinkContext context, Topology topology, TlsContexts tls) {
@@ -48,21 +57,40 @@ abstract sealed class LinkSet permits PeerLinks, BorderLinks {
 
     /** Drops {@code frame} if the node is unknown or removed. */
     void sendFrame(int nodeId, int lane, long maxPendingBytes, ByteString frame) {
+        OutboundLink link = findLink(nodeId, lane, maxPendingBytes);
+        if (link == null) {
+            counters.droppedFrames++;
+        } else {
+            link.sendFrame(frame);
+        }
+    }
+
+    /** Returns the link, which it creates on first use, or null if the node is unknown or removed. */
+    @Nullable
+    OutboundLink findLink(int nodeId, int lane, long maxPendingBytes) {
         Destination destination = destinationsByNodeId.get(nodeId);
         if (destination == null) {
             if (!isMember(nodeId)) {
-                counters.droppedFrames++;
-                return;
+                return null;
             }
             requireMatchingKind(nodeId);
             destination = new Destination();
             destinationsByNodeId.put(nodeId, destination);
         }
         destination.idleTicks = 0;
-        destination
-                .linksByLane
-                .computeIfAbsent(lane, _ -> createLink(nodeId, lane, maxPendingBytes))
-                .sendFrame(frame);
+        return destination.linksByLane.computeIfAbsent(lane, _ -> createLink(nodeId, lane, maxPendingBytes));
+    }
+
+    long getPendingMillis() {
+        return outboundLinks.stream()
+                .mapToLong(OutboundLink::getPendingMillis)
+                .max()
+                .orElse(0);
+    }
+
+    long getBacklogMillis(int nodeId) {
+        Destination destination = destinationsByNodeId.get(nodeId);
+        return destination == null ? 0 : destination.getBacklogMillis();
     }
 
     void updateTopology(Topology update) {
@@ -84,7 +112,8 @@ abstract sealed class LinkSet permits PeerLinks, BorderLinks {
     }
 
     void tick() {
-        closeDestinations((_, destination) -> ++destination.idleTicks >= MAX_IDLE_TICKS);
+        closeDestinations(
+                (_, destination) -> ++destination.idleTicks >= MAX_IDLE_TICKS && destination.getBacklogMillis() == 0);
         outboundLinks.forEach(OutboundLink::tick);
         inboundLinks.removeIf(InboundLink::isClosed);
         inboundLinks.forEach(InboundLink::tick);

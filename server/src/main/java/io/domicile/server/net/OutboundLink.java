@@ -8,6 +8,7 @@ import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
 import io.domicile.transport.Frames;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.util.concurrent.Future;
 import java.util.ArrayDeque;
@@ -20,13 +21,20 @@ import org.slf4j.LoggerFactory;
 /**
  * Sends frames to one shard of another node, over a connection that it dials whenever it has something to send.
  *
- * <p>The receiver acknowledges frames by their cumulative count (see {@link InboundLink}). TCP alone would not reveal a
- * paused process or a silent network for minutes, and would deliver the frames afterwards.
+ * <p>While bytes arrive, the receiver reports its cumulative count of whole frames (see {@link InboundLink}), and a
+ * connection without such a report is reset. TCP alone would not reveal a paused process or a silent network for
+ * minutes, and would deliver the frames afterwards.
  */
 final class OutboundLink {
-    static final int DELIVERY_TIMEOUT_MILLIS = 1_500;
+    static final int PROGRESS_TIMEOUT_MILLIS = 1_500;
 
-    /** Leaves a frame that waited for a connection enough of the delivery timeout to be acknowledged. */
+    /** How long the bytes that the network already carries may still arrive after a reset. */
+    static final int RESET_DRAIN_MILLIS = 700;
+
+    /** Longer than any round trip. If an acknowledgement leaves out a frame of this age, the link is slow. */
+    static final int BACKLOG_THRESHOLD_MILLIS = 200;
+
+    /** Leaves a frame that waited for a connection enough of the progress timeout to be acknowledged. */
     static final int QUEUE_TIMEOUT_MILLIS = 700;
 
     /** A dial that takes longer gets a second one beside it, since it may be stuck in a silent network. */
@@ -41,9 +49,9 @@ final class OutboundLink {
         Future<Connection> dial(Function<Connection, ConnectionListener> listenerFactory);
     }
 
-    private record QueuedFrame(ByteString bytes, long deadlineNanos) {}
+    private record QueuedFrame(ByteString bytes, long submittedNanos) {}
 
-    private record SentFrame(int byteCount, long deadlineNanos) {}
+    private record SentFrame(int byteCount, long submittedNanos) {}
 
     private final String name;
     private final long maxPendingBytes;
@@ -54,6 +62,13 @@ final class OutboundLink {
     private final ArrayDeque<SentFrame> unacknowledgedFrames = new ArrayDeque<>();
     private @Nullable Connection connection;
     private long acknowledgedCount;
+    private long lastProgressNanos;
+    private boolean isSlow;
+
+    /** The oldest frame that a reset has discarded, while its bytes may still arrive. */
+    private @Nullable SentFrame discardedFrame;
+
+    private long resetNanos;
     private long pendingBytes;
     private long nextDialNanos;
     private int backoffMillis = MIN_BACKOFF_MILLIS;
@@ -68,6 +83,7 @@ final class OutboundLink {
         this.clock = clock;
         this.counters = counters;
         this.nextDialNanos = clock.getMonotonicNanos();
+        this.lastProgressNanos = nextDialNanos;
     }
 
     /** Sends {@code frame} at the next {@link #flush}, or drops it if too many bytes are unacknowledged. */
@@ -77,12 +93,19 @@ final class OutboundLink {
             return;
         }
         pendingBytes += frame.size();
-        long deadlineNanos = getNanosAfter(DELIVERY_TIMEOUT_MILLIS);
+        long nowNanos = clock.getMonotonicNanos();
         if (connection == null) {
-            queuedFrames.add(new QueuedFrame(frame, deadlineNanos));
+            queuedFrames.add(new QueuedFrame(frame, nowNanos));
             dialIfDue();
         } else {
-            writeFrame(connection, frame, deadlineNanos);
+            writeFrame(connection, frame, nowNanos);
+        }
+    }
+
+    /** Dials, so that a later frame does not wait for the handshake. */
+    void ensureConnected() {
+        if (connection == null) {
+            dialIfDue();
         }
     }
 
@@ -95,9 +118,14 @@ final class OutboundLink {
 
     void tick() {
         SentFrame oldest = unacknowledgedFrames.peek();
-        if (oldest != null && clock.getMonotonicNanos() - oldest.deadlineNanos() >= 0) {
+        if (oldest != null
+                && Math.min(getMillisSince(oldest.submittedNanos()), getMillisSince(lastProgressNanos))
+                        >= PROGRESS_TIMEOUT_MILLIS) {
             counters.deliveryTimeouts++;
-            disconnect("no acknowledgement within " + DELIVERY_TIMEOUT_MILLIS + " ms");
+            disconnect("no acknowledgement within " + PROGRESS_TIMEOUT_MILLIS + " ms");
+        }
+        if (discardedFrame != null && getMillisSince(resetNanos) >= RESET_DRAIN_MILLIS) {
+            discardedFrame = null;
         }
         dropExpiredFrames();
         if (!queuedFrames.isEmpty()) {
@@ -107,6 +135,22 @@ final class OutboundLink {
 
     boolean isConnected() {
         return connection != null;
+    }
+
+    /** Returns the age of the oldest frame that may still be delivered, or 0. */
+    long getPendingMillis() {
+        SentFrame oldest = discardedFrame != null ? discardedFrame : unacknowledgedFrames.peek();
+        if (oldest != null) {
+            return getMillisSince(oldest.submittedNanos());
+        }
+        return queuedFrames.isEmpty()
+                ? 0
+                : getMillisSince(queuedFrames.element().submittedNanos());
+    }
+
+    /** Returns the age of the oldest unacknowledged frame if the last acknowledgement showed a slow link, or else 0. */
+    long getBacklogMillis() {
+        return isSlow ? getMillisSince(unacknowledgedFrames.element().submittedNanos()) : 0;
     }
 
     /** Discards the unsent frames. The link must not be used afterwards. */
@@ -119,8 +163,8 @@ final class OutboundLink {
         }
     }
 
-    private void writeFrame(Connection target, ByteString frame, long deadlineNanos) {
-        unacknowledgedFrames.add(new SentFrame(frame.size(), deadlineNanos));
+    private void writeFrame(Connection target, ByteString frame, long submittedNanos) {
+        unacknowledgedFrames.add(new SentFrame(frame.size(), submittedNanos));
         counters.sentFrames++;
         counters.sentBytes += frame.size();
         needsFlush = true;
@@ -128,8 +172,8 @@ final class OutboundLink {
     }
 
     private void dropExpiredFrames() {
-        long minDeadlineNanos = getNanosAfter(DELIVERY_TIMEOUT_MILLIS - QUEUE_TIMEOUT_MILLIS);
-        while (!queuedFrames.isEmpty() && queuedFrames.element().deadlineNanos() - minDeadlineNanos <= 0) {
+        while (!queuedFrames.isEmpty()
+                && getMillisSince(queuedFrames.element().submittedNanos()) >= QUEUE_TIMEOUT_MILLIS) {
             pendingBytes -= queuedFrames.remove().bytes().size();
             counters.droppedFrames++;
         }
@@ -163,13 +207,15 @@ final class OutboundLink {
             return;
         }
         // The kernel enforces the timeout too, so that it holds while this process is paused.
-        opened.getChannel().config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, DELIVERY_TIMEOUT_MILLIS);
+        opened.getChannel().config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, PROGRESS_TIMEOUT_MILLIS);
+        // If this process ends, the kernel discards the unsent bytes. A successor would not know that they are pending.
+        opened.getChannel().config().setOption(ChannelOption.SO_LINGER, 0);
         connection = opened;
         acknowledgedCount = 0;
         dropExpiredFrames();
         while (!queuedFrames.isEmpty()) {
             QueuedFrame frame = queuedFrames.remove();
-            writeFrame(opened, frame.bytes(), frame.deadlineNanos());
+            writeFrame(opened, frame.bytes(), frame.submittedNanos());
         }
         flush();
     }
@@ -178,7 +224,12 @@ final class OutboundLink {
         Connection closing = connection;
         if (closing != null) {
             connection = null;
+            if (!unacknowledgedFrames.isEmpty()) {
+                discardedFrame = discardedFrame != null ? discardedFrame : unacknowledgedFrames.element();
+                resetNanos = clock.getMonotonicNanos();
+            }
             unacknowledgedFrames.clear();
+            isSlow = false;
             pendingBytes = 0;
             closing.close();
             reportDown(reason);
@@ -206,11 +257,18 @@ final class OutboundLink {
         for (; acknowledgedCount < frameCount; acknowledgedCount++) {
             pendingBytes -= unacknowledgedFrames.remove().byteCount();
         }
+        lastProgressNanos = clock.getMonotonicNanos();
+        SentFrame oldest = unacknowledgedFrames.peek();
+        isSlow = oldest != null && getMillisSince(oldest.submittedNanos()) >= BACKLOG_THRESHOLD_MILLIS;
         backoffMillis = MIN_BACKOFF_MILLIS;
         if (reportedDown) {
             reportedDown = false;
             LOG.info("The {} is up", name);
         }
+    }
+
+    private long getMillisSince(long nanos) {
+        return TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - nanos);
     }
 
     private long getNanosAfter(int millis) {

@@ -44,8 +44,18 @@ public final class ShardConnections implements Network {
     }
 
     @Override
-    public void sendBorderFrame(int nodeId, ByteString frame) {
-        getBorder().sendBorderFrame(nodeId, frame);
+    public void sendBorderFrame(int nodeId, BorderLane lane, ByteString frame) {
+        getBorder().sendBorderFrame(nodeId, lane, frame);
+    }
+
+    @Override
+    public long getPendingMillis() {
+        return Math.max(peers.getPendingMillis(), border == null ? 0 : border.getPendingMillis());
+    }
+
+    @Override
+    public long getBacklogMillis(int nodeId) {
+        return Math.max(peers.getBacklogMillis(nodeId), border == null ? 0 : border.getBacklogMillis(nodeId));
     }
 
     /** Accepts a connection to the port of the own jurisdiction. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.host.Network.BorderLane;
 import io.domicile.core.host.Network.Lane;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.Topology;
@@ -59,7 +60,8 @@ class LinkTest implements Clock {
 
         Topology borderTopology = cluster.createTopologyWithPort("eu-1-0", receiver.bindPort(true));
         try (TestNode foreign = new TestNode(borderTopology, cluster.createTls("us-1-0"))) {
-            foreign.runOnLoop(() -> foreign.connections.sendBorderFrame(0, ByteString.copyFromUtf8("b")));
+            foreign.runOnLoop(
+                    () -> foreign.connections.sendBorderFrame(0, BorderLane.CONTROL, ByteString.copyFromUtf8("b")));
             assertThat(receiver.takeFrame()).isEqualTo("border 3 b");
         }
     }
@@ -68,7 +70,7 @@ class LinkTest implements Clock {
     void refusesADestinationOfTheOtherKind() {
         assertThatThrownBy(() -> sender.connections.sendPeerFrame(3, Lane.REPLICATION, ByteString.EMPTY))
                 .hasMessage("a peer frame must not be sent to node us-1-0");
-        assertThatThrownBy(() -> sender.connections.sendBorderFrame(0, ByteString.EMPTY))
+        assertThatThrownBy(() -> sender.connections.sendBorderFrame(0, BorderLane.CONTROL, ByteString.EMPTY))
                 .hasMessage("a border frame must not be sent to node eu-1-0");
     }
 
@@ -136,7 +138,7 @@ class LinkTest implements Clock {
     void resetsAnUnacknowledgedConnectionAndRedials() throws InterruptedException {
         sendFrame("a");
         assertThat(receiver.takeFrame()).isEqualTo("peer 1 a");
-        advanceMillis(OutboundLink.DELIVERY_TIMEOUT_MILLIS - 1);
+        advanceMillis(OutboundLink.PROGRESS_TIMEOUT_MILLIS - 1);
         assertThat(dials.getFirst().getNow().getChannel().isActive()).isTrue();
 
         advanceMillis(1);

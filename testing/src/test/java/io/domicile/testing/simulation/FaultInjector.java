@@ -18,7 +18,7 @@ final class FaultInjector implements PlacementTracker.MoveListener {
     private static final int MAX_WALL_STEP_MILLIS = 600_000;
     private static final int MAX_TIME_JUMP_MILLIS = 2 * (int) Limits.REQUEST_ID_RETENTION_MILLIS;
 
-    /** Border noise matters only while a move runs, so it lasts longer than other faults. */
+    /** A fault of the borders matters only while a move runs, so it lasts longer than other faults. */
     private static final int BORDER_NOISE_FACTOR = 4;
 
     private static final int PERMANENT_MILLIS = 3_600_000;
@@ -152,6 +152,8 @@ final class FaultInjector implements PlacementTracker.MoveListener {
             }
             case BORDER_PARTITION -> links.cutBorder(jurisdiction, millis);
             case BORDER_NOISE -> links.addBorderNoise(BORDER_NOISE_FACTOR * millis);
+            case SLOW_BORDER -> links.slowBorders(BORDER_NOISE_FACTOR * millis);
+            case SLOW_LINKS -> links.slowLinks(machine, millis);
             case NETWORK_NOISE -> links.addNoise(jurisdiction, millis);
             case WALL_CLOCK_STEP -> stepWallClock(drawElement(random, cluster.listMachines(jurisdiction)), millis);
             case TIME_JUMP -> {

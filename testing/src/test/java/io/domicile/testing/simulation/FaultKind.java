@@ -29,6 +29,10 @@ enum FaultKind {
     NETWORK_NOISE,
     /** The same on all borders only, so that the messages of a move overtake each other while both ends are healthy. */
     BORDER_NOISE,
+    /** All borders have little bandwidth, so a chunk can arrive long after its move was decided. */
+    SLOW_BORDER,
+    /** Links between the nodes of one jurisdiction have little bandwidth. */
+    SLOW_LINKS,
     WALL_CLOCK_STEP,
     /** All wall clocks advance by minutes, so that request ids expire. */
     TIME_JUMP,

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 
-/** Cuts links and disturbs frames, each for a given time. */
+/** Cuts and slows links and disturbs frames, each for a given time. */
 final class NetworkFaultInjector {
     private final Cluster cluster;
     private final ActiveFaults active;
@@ -44,6 +44,44 @@ final class NetworkFaultInjector {
                 noise + " in " + Scenario.JURISDICTIONS.get(jurisdiction),
                 millis,
                 () -> cluster.network.removeNoise(jurisdiction, noise));
+    }
+
+    /** Customers are small here, so the rates are low enough for one chunk to take seconds. */
+    void slowBorders(int millis) {
+        limitBandwidth(
+                ActiveFaults.NO_JURISDICTION,
+                "all borders",
+                drawLogUniform(random, 100, 50_000),
+                millis,
+                (from, to) -> from.jurisdiction != to.jurisdiction);
+    }
+
+    /** Slows the links of one node or all links of its jurisdiction. At the lowest rates, heartbeats queue too. */
+    void slowLinks(Machine machine, int millis) {
+        boolean slowsAll = random.nextBoolean();
+        limitBandwidth(
+                machine.jurisdiction,
+                "the links of " + (slowsAll ? Scenario.JURISDICTIONS.get(machine.jurisdiction) : machine),
+                drawLogUniform(random, 4_000, 100_000),
+                millis,
+                (from, to) -> from.jurisdiction == machine.jurisdiction
+                        && to.jurisdiction == machine.jurisdiction
+                        && (slowsAll || from == machine || to == machine));
+    }
+
+    private void limitBandwidth(
+            int jurisdiction,
+            String linkNames,
+            int bytesPerSecond,
+            int millis,
+            BiPredicate<Machine, Machine> selector) {
+        SimulatedNetwork.BandwidthLimit limit = new SimulatedNetwork.BandwidthLimit(bytesPerSecond, selector);
+        cluster.network.addBandwidthLimit(limit);
+        active.addFault(
+                jurisdiction,
+                "limit of " + bytesPerSecond + " bytes/s on " + linkNames,
+                millis,
+                () -> cluster.network.removeBandwidthLimit(limit));
     }
 
     void cutBorder(int jurisdiction, int millis) {

@@ -133,8 +133,18 @@ class ShardFuzzTest {
             }
 
             @Override
-            public void sendBorderFrame(int target, ByteString frame) {
+            public void sendBorderFrame(int target, BorderLane lane, ByteString frame) {
                 assertThat(target).isGreaterThanOrEqualTo(FOREIGN_NODE_ID);
+            }
+
+            @Override
+            public long getPendingMillis() {
+                return 0;
+            }
+
+            @Override
+            public long getBacklogMillis(int target) {
+                return 0;
             }
         };
         Host host = new Host(

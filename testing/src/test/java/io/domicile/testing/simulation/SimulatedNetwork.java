@@ -6,17 +6,21 @@ import static io.domicile.testing.simulation.EventQueue.NANOS_PER_MILLI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
 
 /** The directed links between all machines, with their latencies and faults. */
 final class SimulatedNetwork {
-    /** The host discards a frame between nodes that it could not deliver within this time. */
-    private static final long MAX_FRAME_DELAY_NANOS = 1_500 * NANOS_PER_MILLI;
+    /** The host discards a transmitted frame between nodes that has not arrived within this time. */
+    static final long MAX_FRAME_DELAY_NANOS = 1_500 * NANOS_PER_MILLI;
 
-    /** The heartbeat, replication and bulk lanes. Border and client links use the first. */
+    /** The heartbeat, replication and bulk lanes, or the three of a border. Client links use the first. */
     private static final int LANE_COUNT = 3;
 
     /** What a fault adds to every frame of a jurisdiction. */
     record Noise(double lossProbability, double repeatProbability, double delayProbability, int maxDelayMillis) {}
+
+    /** Limits each direction of the selected links between nodes. {@link SendQueues} enforces it. */
+    record BandwidthLimit(double bytesPerSecond, BiPredicate<Machine, Machine> selector) {}
 
     private static final class Link {
         final long latencyNanos;
@@ -34,6 +38,7 @@ final class SimulatedNetwork {
     private final Scenario scenario;
     private final SplittableRandom random;
     private final Link[][] links;
+    private final List<BandwidthLimit> bandwidthLimits = new ArrayList<>();
     private final List<Noise> borderNoises = new ArrayList<>();
     private final List<List<Noise>> noisesByJurisdiction = new ArrayList<>();
 
@@ -106,6 +111,29 @@ final class SimulatedNetwork {
             link.connectionRetransmissions.forEach(Runnable::run);
             link.connectionRetransmissions.clear();
         }
+    }
+
+    boolean isConnected(Machine from, Machine to) {
+        return links[from.id][to.id].cutCount == 0 && links[to.id][from.id].cutCount == 0;
+    }
+
+    void addBandwidthLimit(BandwidthLimit limit) {
+        bandwidthLimits.add(limit);
+    }
+
+    void removeBandwidthLimit(BandwidthLimit limit) {
+        bandwidthLimits.remove(limit);
+    }
+
+    /** Returns infinity for a link without a limit. */
+    double getBytesPerSecond(Machine from, Machine to) {
+        double bytesPerSecond = Double.POSITIVE_INFINITY;
+        for (BandwidthLimit limit : bandwidthLimits) {
+            if (limit.selector().test(from, to)) {
+                bytesPerSecond = Math.min(bytesPerSecond, limit.bytesPerSecond());
+            }
+        }
+        return bytesPerSecond;
     }
 
     void addNoise(int jurisdiction, Noise noise) {

@@ -41,6 +41,7 @@ final class SimulatedShard implements Network {
     private final Machine machine;
     private final int index;
     private final SplittableRandom random;
+    private final SendQueues sendQueues;
     private final Shard shard;
     private final Runnable tickEvent = this::fireTimer;
     private final Set<Integer> knownNodeIds = new HashSet<>();
@@ -55,6 +56,7 @@ final class SimulatedShard implements Network {
         environment = cluster.environment;
         machine = node.machine;
         index = identity.shardIndex();
+        sendQueues = new SendQueues(cluster, machine);
         addKnownNodes(identity.topology());
         Monitor monitor = cluster.monitor;
         log = new ObservedLog(
@@ -91,6 +93,7 @@ final class SimulatedShard implements Network {
 
     void stop() {
         stopped = true;
+        sendQueues.discardFrames();
     }
 
     boolean isStopped() {
@@ -165,8 +168,18 @@ final class SimulatedShard implements Network {
     }
 
     @Override
-    public void sendBorderFrame(int nodeId, ByteString frame) {
-        sendFrame(cluster.getNode(nodeId), true, 0, frame);
+    public void sendBorderFrame(int nodeId, BorderLane lane, ByteString frame) {
+        sendFrame(cluster.getNode(nodeId), true, lane.ordinal(), frame);
+    }
+
+    @Override
+    public long getPendingMillis() {
+        return sendQueues.getPendingMillis();
+    }
+
+    @Override
+    public long getBacklogMillis(int nodeId) {
+        return sendQueues.getBacklogMillis(nodeId);
     }
 
     private void sendFrame(SimulatedNode target, boolean crossesBorder, int lane, ByteString frame) {
@@ -180,7 +193,7 @@ final class SimulatedShard implements Network {
         cluster.monitor.residency.checkMessage(machine, to, text);
         cluster.traffic.recordMessage(TrafficMeter.Kind.SHARD_FRAMES, machine, to);
         long durablePosition = log.getDurablePosition();
-        cluster.network.sendFrame(machine, to, lane, () -> {
+        sendQueues.sendFrame(target, lane, frame.size(), () -> {
             SimulatedShard receiver = target.findShard(index);
             // The host refuses the connection of a node that is not in its topology.
             if (receiver == null || !receiver.knownNodeIds.contains(node.nodeId)) {
