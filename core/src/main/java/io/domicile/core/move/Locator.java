@@ -16,29 +16,41 @@ import io.domicile.protocol.wire.PlacementResult;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
-/** Finds a customer who lives abroad by following tombstones from one jurisdiction to the next, by digest. */
+/**
+ * Finds a customer who lives abroad, by digest. It asks all other jurisdictions at once, so it needs only the one where
+ * the customer resides. Only confirmed leaders answer, and a customer has one home, so the first that has it is right.
+ */
 public final class Locator {
     private static final long TIMEOUT_MILLIS = 1_400;
 
     private static final class Query {
         final Digest digest;
-        final Failure localHint;
         final long deadlineMillis;
         final Consumer<Response.Builder> responder;
-        String jurisdiction;
+
+        /** The hint with the highest epoch so far. */
+        final Failure.Builder hint;
+
+        /** The jurisdictions that have not answered in this round. */
+        final Set<String> awaitedJurisdictions = new LinkedHashSet<>();
+
+        /** The hint when this round started. That jurisdiction knew the customer before it was asked, if any did. */
+        String roundJurisdiction = "";
+
         int sendCount;
         long resendMillis;
 
         Query(Digest digest, Failure localHint, long deadlineMillis, Consumer<Response.Builder> responder) {
             this.digest = digest;
-            this.localHint = localHint;
             this.deadlineMillis = deadlineMillis;
             this.responder = responder;
-            jurisdiction = localHint.getHintJurisdiction();
+            hint = localHint.toBuilder();
         }
     }
 
@@ -51,13 +63,13 @@ public final class Locator {
         this.border = border;
     }
 
-    /** Starts at the jurisdiction that {@code localHint}, this jurisdiction's refusal, names. */
+    /** {@code localHint} is this jurisdiction's refusal. A failure carries it, or a newer hint. */
     public void locate(Digest digest, Failure localHint, Consumer<Response.Builder> responder) {
         Query query = new Query(digest, localHint, context.getNowMillis() + TIMEOUT_MILLIS, responder);
         if (queries.size() >= context.getSettings().maxPendingRequests()) {
             fail(query, FailureCode.FAILURE_CODE_OVERLOADED, "too many searches abroad are in progress");
         } else {
-            start(query);
+            startRound(query);
         }
     }
 
@@ -67,7 +79,10 @@ public final class Locator {
             Query query = queries.get(queryId);
             if (query != null && nowMillis >= query.deadlineMillis) {
                 queries.remove(queryId);
-                fail(query, FailureCode.FAILURE_CODE_UNAVAILABLE, "jurisdiction " + query.jurisdiction + " is silent");
+                fail(
+                        query,
+                        FailureCode.FAILURE_CODE_UNAVAILABLE,
+                        "jurisdiction " + query.hint.getHintJurisdiction() + " is silent");
             } else if (query != null && nowMillis >= query.resendMillis) {
                 send(queryId, query);
             }
@@ -89,6 +104,7 @@ public final class Locator {
             reply.setOutcome(LocateOutcome.LOCATE_OUTCOME_ERASED);
         } else if (!placement.getHintJurisdiction().isEmpty()) {
             reply.setOutcome(LocateOutcome.LOCATE_OUTCOME_ELSEWHERE)
+                    .setEpoch(placement.getEpoch())
                     .setHintNodeId(border.findReplica(placement.getHintJurisdiction(), customer.getDigest(), 0));
         }
         border.sendReply(message, BorderMessage.newBuilder().setLocateReply(reply));
@@ -96,49 +112,75 @@ public final class Locator {
 
     void receiveReply(BorderMessage message) {
         LocateReply reply = message.getLocateReply();
-        Query query = queries.remove(reply.getQueryId());
-        if (query == null) {
+        Query query = queries.get(reply.getQueryId());
+        String jurisdiction = border.getJurisdiction(message.getOriginNodeId());
+        if (query == null || !query.awaitedJurisdictions.remove(jurisdiction)) {
             return;
         }
         border.recordReply(message);
-        if (reply.getOutcome() == LocateOutcome.LOCATE_OUTCOME_RESIDENT) {
+        LocateOutcome outcome = reply.getOutcome();
+        if (outcome == LocateOutcome.LOCATE_OUTCOME_ELSEWHERE && reply.getEpoch() > query.hint.getHintEpoch()) {
+            if (!border.isForeign(reply.getHintNodeId())) {
+                queries.remove(reply.getQueryId());
+                failAsMoving(query);
+                return;
+            }
+            query.hint
+                    .setHintJurisdiction(border.getJurisdiction(reply.getHintNodeId()))
+                    .setHintEpoch(reply.getEpoch());
+        }
+        String hinted = query.hint.getHintJurisdiction();
+        boolean isHintAwaited = query.awaitedJurisdictions.contains(hinted);
+        if (outcome == LocateOutcome.LOCATE_OUTCOME_RESIDENT) {
             query.responder.accept(Response.newBuilder()
                     .setPlacement(PlacementResult.newBuilder()
-                            .setJurisdiction(query.jurisdiction)
+                            .setJurisdiction(jurisdiction)
                             .setHome(reply.getHome())
                             .setEpoch(reply.getEpoch())
                             .setPinned(reply.getPinned())));
-        } else if (reply.getOutcome() == LocateOutcome.LOCATE_OUTCOME_UNKNOWN_CUSTOMER
-                || reply.getOutcome() == LocateOutcome.LOCATE_OUTCOME_ERASED) {
+        } else if (outcome == LocateOutcome.LOCATE_OUTCOME_ERASED
+                || (outcome == LocateOutcome.LOCATE_OUTCOME_UNKNOWN_CUSTOMER
+                        && jurisdiction.equals(query.roundJurisdiction))) {
             query.responder.accept(Response.newBuilder()
                     .setFailure(Requests.createFailure(
                             FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND, "the customer does not exist")));
-        } else if (reply.getOutcome() == LocateOutcome.LOCATE_OUTCOME_ELSEWHERE
-                && border.isForeign(reply.getHintNodeId())) {
-            query.jurisdiction = border.getJurisdiction(reply.getHintNodeId());
-            start(query);
+        } else if (isHintAwaited) {
+            return;
+        } else if (!hinted.equals(query.roundJurisdiction)) {
+            // Its answer may be older than the customer's arrival there.
+            startRound(query);
         } else {
-            fail(query, FailureCode.FAILURE_CODE_MOVING, "the customer is moving between jurisdictions");
+            failAsMoving(query);
         }
+        queries.remove(reply.getQueryId());
     }
 
-    /** Each hop has its own id, so that a repeated reply of an earlier hop is ignored. */
-    private void start(Query query) {
+    /** Each round has its own id, so that a repeated reply of an earlier round is ignored. */
+    private void startRound(Query query) {
         long queryId = context.getHost().random().nextLong();
         queries.put(queryId, query);
+        query.roundJurisdiction = query.hint.getHintJurisdiction();
+        context.getTopology().jurisdictions().forEach(each -> query.awaitedJurisdictions.add(each.name()));
+        query.awaitedJurisdictions.remove(context.getJurisdiction().name());
         query.sendCount = 0;
         send(queryId, query);
     }
 
     private void send(long queryId, Query query) {
-        BorderMessage.Builder message =
-                BorderMessage.newBuilder().setLocate(LocateQuery.newBuilder().setQueryId(queryId));
-        border.sendControl(query.jurisdiction, query.digest, message, query.sendCount++);
-        query.resendMillis = context.getNowMillis() + Border.getRetryMillis(query.sendCount);
+        for (String jurisdiction : query.awaitedJurisdictions) {
+            BorderMessage.Builder message = BorderMessage.newBuilder()
+                    .setLocate(LocateQuery.newBuilder().setQueryId(queryId));
+            border.sendControl(jurisdiction, query.digest, message, query.sendCount);
+        }
+        query.resendMillis = context.getNowMillis() + Border.getRetryMillis(++query.sendCount);
+    }
+
+    private static void failAsMoving(Query query) {
+        fail(query, FailureCode.FAILURE_CODE_MOVING, "the customer is moving between jurisdictions");
     }
 
     private static void fail(Query query, FailureCode code, String detail) {
-        query.responder.accept(Response.newBuilder()
-                .setFailure(query.localHint.toBuilder().setCode(code).setDetail(detail)));
+        query.responder.accept(
+                Response.newBuilder().setFailure(query.hint.setCode(code).setDetail(detail)));
     }
 }
