@@ -182,6 +182,11 @@ public final class DomicileServer implements AutoCloseable {
         if (directory.isUntrusted()) {
             LOG.warn("The disk is new or may be an old copy: the node recovers from both peers before it serves");
         }
+        if (!setup.volume.getOverwritesInPlace()) {
+            LOG.warn(
+                    "File system {} may keep erased contents, so receipts say that the bytes were not overwritten",
+                    setup.volume.getFileSystem());
+        }
         RequestAuditor auditor = new RequestAuditor(auditLog, holder);
         List<CompletableFuture<ShardRunner>> opening = new ArrayList<>();
         for (int index = 0; index < setup.topology.shardCount(); index++) {

@@ -6,9 +6,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Finds out from the kernel's mount table whether a write to a directory's files replaces the previous bytes. */
 public final class VolumeInspector {
@@ -19,16 +23,14 @@ public final class VolumeInspector {
     /** Ext4 also writes file contents to its journal; XFS on a zoned device always writes out of place. */
     private static final Pattern OUT_OF_PLACE_OPTION = Pattern.compile("data=journal|max_open_zones=\\d+");
 
-    private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-7]{3})");
     private static final int DEVICE_FIELD = 2;
-    private static final int MOUNT_POINT_FIELD = 4;
 
-    /** What a file system does with the previous contents of an overwritten block. */
+    /** What a file system does with the previous contents of an overwritten block, from best to worst. */
     public enum Overwrite {
         IN_PLACE,
-        OUT_OF_PLACE,
         /** It depends on storage that the mount table does not show, as with overlay, FUSE and NFS. */
-        UNKNOWN
+        UNKNOWN,
+        OUT_OF_PLACE
     }
 
     /** {@code fileSystem} is the type, with the mount option if that decides. */
@@ -44,45 +46,63 @@ public final class VolumeInspector {
 
     private VolumeInspector() {}
 
-    /** Inspects the volume that holds {@code directory}, or would hold it once it is created. */
-    public static Inspection inspectVolume(Path directory) throws IOException {
-        Path existing = directory.toAbsolutePath();
+    /** Inspects the volumes of a data directory, or the one that would hold it. The worst one counts. */
+    public static Inspection inspectVolume(Path dataDirectory) throws IOException {
+        Path existing = dataDirectory.toAbsolutePath();
         while (!Files.exists(existing)) {
             existing = existing.resolve("..").normalize();
         }
-        return inspectVolume(existing.toRealPath(), Path.of("/"));
+        List<Path> directories = new ArrayList<>(List.of(existing));
+        for (int index = 0; Files.isDirectory(dataDirectory.resolve("shard-" + index)); index++) {
+            Stream.of("log", "store")
+                    .map(dataDirectory.resolve("shard-" + index)::resolve)
+                    .filter(Files::exists)
+                    .forEach(directories::add);
+        }
+        List<Inspection> inspections = new ArrayList<>();
+        for (Path directory : directories) {
+            inspections.add(inspectDirectory(directory));
+        }
+        return Collections.max(inspections, Comparator.comparing(Inspection::overwrite));
     }
 
-    /** {@code systemRoot} holds the directories {@code proc} and {@code sys}. */
-    static Inspection inspectVolume(Path realPath, Path systemRoot) throws IOException {
-        List<String> mount = List.of();
-        String mountPoint = "";
-        String table =
-                new String(Files.readAllBytes(systemRoot.resolve("proc/self/mountinfo")), StandardCharsets.UTF_8);
-        for (String line : table.lines().toList()) {
+    private static Inspection inspectDirectory(Path directory) throws IOException {
+        // The encoding of makedev(3).
+        long device = (Long) Files.getAttribute(directory, "unix:dev");
+        long major = (device >>> 8 & 0xFFF) | (device >>> 32 & 0xFFFF_F000L);
+        long minor = (device & 0xFF) | (device >>> 12 & 0xFFFF_FF00L);
+        Optional<Inspection> inspection = inspectDevice(major + ":" + minor, Path.of("/"));
+        if (inspection.isPresent()) {
+            return inspection.get();
+        }
+        // A btrfs subvolume has a device number of its own, which no mount has.
+        try {
+            return classifyOtherType(Files.getFileStore(directory).type());
+        } catch (IOException mountPointOutsideChroot) {
+            return new Inspection("unknown", Overwrite.UNKNOWN);
+        }
+    }
+
+    /** {@code device} is {@code MAJOR:MINOR}, and {@code systemRoot} holds {@code proc} and {@code sys}. */
+    static Optional<Inspection> inspectDevice(String device, Path systemRoot) throws IOException {
+        for (String line : Files.readAllLines(systemRoot.resolve("proc/self/mountinfo"), StandardCharsets.ISO_8859_1)) {
             List<String> fields = List.of(line.split(" ", -1));
-            String candidate = OCTAL_ESCAPE
-                    .matcher(fields.get(MOUNT_POINT_FIELD))
-                    .replaceAll(escape -> "\\" + (char) Integer.parseInt(escape.group(1), 8));
-            // Of two mounts at one point, the later one is visible.
-            if (isBelow(realPath, candidate) && candidate.length() >= mountPoint.length()) {
-                mount = fields;
-                mountPoint = candidate;
+            if (fields.get(DEVICE_FIELD).equals(device)) {
+                return Optional.of(classifyMount(fields, systemRoot));
             }
         }
-        return mount.isEmpty() ? new Inspection("unknown", Overwrite.UNKNOWN) : classifyMount(mount, systemRoot);
+        return Optional.empty();
     }
 
-    /** Compares text, since an unrelated mount point need not be a valid {@link Path} in this locale. */
-    private static boolean isBelow(Path path, String mountPoint) {
-        return mountPoint.equals("/") || (path + "/").startsWith(mountPoint + "/");
+    private static Inspection classifyOtherType(String type) {
+        return new Inspection(type, OUT_OF_PLACE_TYPES.contains(type) ? Overwrite.OUT_OF_PLACE : Overwrite.UNKNOWN);
     }
 
     /** The fields after the separator are the type, the source and the file system's options. */
     private static Inspection classifyMount(List<String> fields, Path systemRoot) throws IOException {
         String type = fields.get(fields.indexOf("-") + 1);
         if (!IN_PLACE_TYPES.contains(type)) {
-            return new Inspection(type, OUT_OF_PLACE_TYPES.contains(type) ? Overwrite.OUT_OF_PLACE : Overwrite.UNKNOWN);
+            return classifyOtherType(type);
         }
         List<String> options = new ArrayList<>(List.of(fields.getLast().split(",", -1)));
         // The mount table omits an option that tune2fs has made the default. The driver's own list has all.

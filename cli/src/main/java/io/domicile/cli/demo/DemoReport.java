@@ -8,6 +8,7 @@ import java.util.Locale;
  * What the demonstration measured and checked. A stall is the latency of the slowest payment during a step.
  *
  * @param passed every check holds; no time is judged, because the machine may be small or busy
+ * @param overwritten whether the receipt says that the file system overwrote the erased bytes
  */
 record DemoReport(
         boolean passed,
@@ -19,6 +20,7 @@ record DemoReport(
         long regionLossStallMillis,
         long moveStallMillis,
         long moveDoneMillis,
+        boolean overwritten,
         List<Check> checks) {
     /** One expected fact. */
     record Check(String description, boolean passed) {}
@@ -34,6 +36,10 @@ record DemoReport(
         figures.addRow("  move, from request to erased", moveDoneMillis + " ms");
         Table results = new Table("Checked", "");
         checks.forEach(check -> results.addRow(check.passed() ? "  ok" : "  FAILED", check.description()));
-        return "\n" + figures + "\n\n" + results;
+        String volumeNote = overwritten
+                ? ""
+                : "\n\nThe receipt says that the bytes were not overwritten: the file system of the temporary"
+                        + " directory may keep old blocks.\nUse XFS or ext4 for real data.";
+        return "\n" + figures + "\n\n" + results + volumeNote;
     }
 }

@@ -16,6 +16,7 @@ import io.domicile.client.Move;
 import io.domicile.protocol.Role;
 import io.domicile.server.pki.InvalidReceiptException;
 import io.domicile.server.pki.PemFiles;
+import io.domicile.server.pki.ReceiptJson;
 import io.domicile.server.pki.Receipts;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,6 +39,7 @@ final class DemoScenario {
     private final int cpuCount = Runtime.getRuntime().availableProcessors();
     private final String marker = UUID.randomUUID().toString();
     private final List<DemoReport.Check> checks = new ArrayList<>();
+    private boolean isOverwritten = true;
 
     DemoScenario(LocalCluster cluster, Consumer<String> progress) {
         this.cluster = cluster;
@@ -71,6 +73,7 @@ final class DemoScenario {
                         regionLossStallMillis,
                         moveStallMillis,
                         moveDoneMillis,
+                        isOverwritten,
                         checks);
             }
         }
@@ -146,9 +149,13 @@ final class DemoScenario {
             return false;
         }
         try {
+            ReceiptJson receipt = Receipts.convertToJson(move.receipt().get());
             Receipts.verifyReceipt(
-                    Receipts.convertToJson(move.receipt().get()),
-                    PemFiles.readCertificate(cluster.getDirectory().getAuthorityCertificateFile("eu")));
+                    receipt, PemFiles.readCertificate(cluster.getDirectory().getAuthorityCertificateFile("eu")));
+            receipt.describeRemainingBytes().ifPresent(problem -> {
+                isOverwritten = false;
+                reportDetail(problem);
+            });
             return true;
         } catch (InvalidReceiptException e) {
             reportDetail("the receipt is invalid: " + e.getMessage());

@@ -26,6 +26,9 @@ import java.util.Locale;
  * </pre>
  */
 public record ClusterDirectory(Path root, Topology topology) {
+    /** Only {@code local start} writes this file. */
+    public static final String LOCAL_SETTINGS_FILE = "local.json";
+
     static final String TOPOLOGY_FILE = "cluster.json";
     static final String AUTHORITIES = "authorities";
     static final String CREDENTIALS = "credentials";
@@ -37,6 +40,11 @@ public record ClusterDirectory(Path root, Topology topology) {
 
     public static boolean exists(Path root) {
         return Files.exists(root.resolve(TOPOLOGY_FILE));
+    }
+
+    /** Returns whether {@code root} holds a cluster whose nodes all run on this machine, under {@code local}. */
+    public static boolean isLocal(Path root) {
+        return Files.exists(root.resolve(LOCAL_SETTINGS_FILE));
     }
 
     public static ClusterDirectory open(Path root) {

@@ -29,6 +29,7 @@ public final class ServerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        VolumeCheck.requireErasableVolume(configFile);
         new FirstStart(configFile).prepareDataDirectory(bootstrap, restored);
         DomicileServer.start(NodeConfig.read(configFile), restored).awaitTermination();
         return ExitCode.OK;

@@ -33,7 +33,6 @@ import java.util.function.Supplier;
  * are {@link CommandException}s.
  */
 public final class LocalCluster {
-    private static final String SETTINGS_FILE = "local.json";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(15);
@@ -59,7 +58,7 @@ public final class LocalCluster {
         for (Topology.Node node : topology.listNodes()) {
             new FirstStart(directory.getConfigFile(node)).prepareDataDirectory(true, false);
         }
-        CommandFiles.writeJson(root.resolve(SETTINGS_FILE), settings);
+        CommandFiles.writeJson(root.resolve(ClusterDirectory.LOCAL_SETTINGS_FILE), settings);
         return new LocalCluster(directory, settings, progress);
     }
 
@@ -69,11 +68,13 @@ public final class LocalCluster {
         CommandException.requireArgument(
                 exists(root), "directory " + root + " holds a cluster that 'local start' did not create");
         return new LocalCluster(
-                directory, CommandFiles.readJson(root.resolve(SETTINGS_FILE), LocalSettings.class), progress);
+                directory,
+                CommandFiles.readJson(root.resolve(ClusterDirectory.LOCAL_SETTINGS_FILE), LocalSettings.class),
+                progress);
     }
 
     public static boolean exists(Path root) {
-        return Files.exists(root.resolve(SETTINGS_FILE));
+        return ClusterDirectory.isLocal(root);
     }
 
     /** Returns the directory with the newest maps that any of its nodes has stored. */

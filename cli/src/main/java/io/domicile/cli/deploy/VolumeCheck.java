@@ -1,0 +1,42 @@
+package io.domicile.cli.deploy;
+
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.CommandFiles;
+import io.domicile.protocol.Topology;
+import io.domicile.server.NodeConfig;
+import io.domicile.server.VolumeInspector;
+import io.domicile.server.VolumeInspector.Inspection;
+import io.domicile.storage.DataDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Keeps {@code server} from creating a data directory on a volume where erasure would leave the previous blocks. */
+final class VolumeCheck {
+    private VolumeCheck() {}
+
+    /** Accepts any volume for an existing data directory and for a local cluster. Their receipts state the volume. */
+    static void requireErasableVolume(Path configFile) throws IOException {
+        NodeConfig config = NodeConfig.read(configFile);
+        Path clusterRoot = configFile.toAbsolutePath().resolve("../../..").normalize();
+        if (ClusterDirectory.isLocal(clusterRoot)
+                || DataDirectory.readDiskId(config.dataDirectory()).isPresent()) {
+            return;
+        }
+        Inspection inspection = VolumeInspector.inspectVolume(config.dataDirectory());
+        String problem = switch (inspection.overwrite()) {
+            case IN_PLACE -> null;
+            case OUT_OF_PLACE -> "does not overwrite in place";
+            // A cluster on loopback is a test, which often runs on the overlay of a container.
+            case UNKNOWN ->
+                TopologyRules.isLoopbackOnly(CommandFiles.readJson(config.topologyFile(), Topology.class))
+                        ? null
+                        : "is not known to overwrite in place";
+        };
+        if (problem != null) {
+            throw CommandException.createInvalidArgument(
+                    "data_directory " + config.dataDirectory() + " is on file system " + inspection.fileSystem()
+                            + ", which " + problem + ", so erased contents could stay on the volume; use XFS, or ext4"
+                            + " without data=journal");
+        }
+    }
+}
