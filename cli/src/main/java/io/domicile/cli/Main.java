@@ -31,7 +31,6 @@ import java.io.FileOutputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -53,8 +52,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
         sortOptions = false,
         usageHelpWidth = 100)
 public final class Main {
-    private static final char REPLACEMENT_CHARACTER = 0xFFFD;
-
     static final class VersionProvider implements CommandLine.IVersionProvider {
         @Override
         public String[] getVersion() {
@@ -80,18 +77,15 @@ public final class Main {
         CompletableFuture<Void> preloading = Preloader.preloadLibraries(arguments);
         CommandLine commandLine = new CommandLine(new Main()).addMixin("console", console);
         selectCommands(createCommands(console), arguments).forEach(commandLine::addSubcommand);
-        int exitCode = commandLine
-                // A value may start with '@'.
-                .setExpandAtFiles(false)
-                .setCaseInsensitiveEnumValuesAllowed(true)
+        int exitCode = ArgumentRules.configureParser(commandLine)
                 .setOut(new PrintWriter(console.getOutput(), true, StandardCharsets.UTF_8))
                 .setErr(new PrintWriter(console.getErrorOutput(), true, StandardCharsets.UTF_8))
                 .setExecutionStrategy(parseResult -> {
-                    requireDecoded(parseResult.commandSpec().commandLine(), arguments);
+                    ArgumentRules.checkArguments(parseResult);
                     preloading.join();
                     return new CommandLine.RunLast().execute(parseResult);
                 })
-                .setParameterExceptionHandler((error, _) -> reportSyntaxError(console, error))
+                .setParameterExceptionHandler((error, _) -> reportSyntaxError(console, error, arguments))
                 .setExecutionExceptionHandler((error, _, _) -> reportFailure(console, error))
                 .execute(arguments);
         // An exit during the extraction of a native library would leave its temporary file.
@@ -140,17 +134,10 @@ public final class Main {
                 new BenchCommand(console));
     }
 
-    /** The JVM replaces bytes that it cannot decode, which would store a key or value other than the one given. */
-    private static void requireDecoded(CommandLine commandLine, String[] arguments) {
-        if (Arrays.stream(arguments).anyMatch(argument -> argument.indexOf(REPLACEMENT_CHARACTER) >= 0)) {
-            throw new ParameterException(
-                    commandLine, "an argument is not valid text in this locale; pass binary values with --file");
-        }
-    }
-
-    private static int reportSyntaxError(Console console, ParameterException error) {
+    private static int reportSyntaxError(Console console, ParameterException error, String[] arguments) {
         CommandLine command = error.getCommandLine();
-        console.printError(Problems.create(CommandException.INVALID_ARGUMENT, String.valueOf(error.getMessage())));
+        console.printError(
+                Problems.create(CommandException.INVALID_ARGUMENT, ArgumentRules.describeError(error, arguments)));
         if (!console.isJson() && !UnmatchedArgumentException.printSuggestions(error, command.getErr())) {
             if (command.getSubcommands().isEmpty()) {
                 console.printProgress("See '" + command.getCommandSpec().qualifiedName() + " --help'.");

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MainTest {
@@ -69,6 +70,52 @@ class MainTest {
         assertThat(result.exitCode()).isEqualTo(2);
         result.assertFailure("invalid_argument", "KEY");
         assertThat(CommandResult.runCommand("local").exitCode()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "put eu:1 key -hello",
+                "put eu:1 key -Value",
+                "put eu:1 key -h",
+                "put eu:1 key --version",
+                "delete eu:1 -hidden",
+                "delete eu:1 --help",
+                "get eu:1 -V",
+                "scan eu:1 -hx",
+                "customer erase eu:1 -h",
+                "-h customer erase eu:1",
+                "disk retire -host 1"
+            })
+    void refusesAValueThatResemblesAnOption(String command) {
+        CommandResult result = CommandResult.runCommand((Object[]) command.split(" "));
+
+        assertThat(result.exitCode()).isEqualTo(2);
+        assertThat(result.output()).isEmpty();
+        result.assertFailure("invalid_argument", "then '--', then the other arguments");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "customer erase eu:1 --timeout 5, needs --wait",
+        "customer move eu:1 --home us-1 --wait --timeout -1, must not be negative",
+        "move show id --timeout 5, needs --wait",
+        "audit --config node.json --dir cluster, cannot be combined",
+        "customer rehome eu:1 --home eu-1 --pinned --no-pinned, only once",
+        "status extra --help, no other argument",
+        "--help --version, no other argument"
+    })
+    void refusesAnArgumentThatWouldHaveNoEffect(String command, String expectedDetail) {
+        CommandResult result = CommandResult.runCommand((Object[]) command.split(" "));
+
+        assertThat(result.exitCode()).isEqualTo(2);
+        result.assertFailure("invalid_argument", expectedDetail);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " ", "eu:1\neu:2"})
+    void refusesAnExportArgumentThatIsNotOneCustomerId(String customerId) {
+        CommandResult.runCommand("export", customerId).assertFailure("invalid_argument", "blank or has a line break");
     }
 
     @Test

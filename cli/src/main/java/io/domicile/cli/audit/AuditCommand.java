@@ -1,5 +1,6 @@
 package io.domicile.cli.audit;
 
+import io.domicile.cli.console.CheckedOptions;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.deploy.ClusterDirectory;
@@ -9,15 +10,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 
 /** The {@code audit} command. */
 @Command(name = "audit", description = "Scan the raw bytes of stopped nodes for data that may not be there.")
-public final class AuditCommand implements Callable<Integer> {
+public final class AuditCommand implements Callable<Integer>, CheckedOptions {
     private final Console console;
 
     @Option(names = "--config", paramLabel = "FILE", description = "The node.json of the node to audit.")
@@ -38,6 +41,13 @@ public final class AuditCommand implements Callable<Integer> {
 
     public AuditCommand(Console console) {
         this.console = console;
+    }
+
+    @Override
+    public Optional<String> findConflict(ParseResult arguments) {
+        return configFile != null && arguments.hasMatchedOption("--dir")
+                ? Optional.of("--config cannot be combined with --dir; --data-dir names another data directory")
+                : Optional.empty();
     }
 
     @Override

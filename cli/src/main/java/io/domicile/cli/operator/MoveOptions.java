@@ -1,5 +1,6 @@
 package io.domicile.cli.operator;
 
+import io.domicile.cli.console.CheckedOptions;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.CommandFiles;
 import io.domicile.cli.console.Console;
@@ -12,9 +13,10 @@ import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 
 /** The options of every command whose result is one move. A picocli mixin. */
-public final class MoveOptions {
+public final class MoveOptions implements CheckedOptions {
     @Option(names = "--wait", description = "Return only once the move is done or aborted.")
     private boolean shouldWait;
 
@@ -22,7 +24,7 @@ public final class MoveOptions {
             names = "--timeout",
             paramLabel = "SECONDS",
             defaultValue = "600",
-            description = "Stop waiting after this time; the move goes on. Default: ${DEFAULT-VALUE}.")
+            description = "With --wait: stop waiting after this time; the move goes on. Default: ${DEFAULT-VALUE}.")
     private int timeoutSeconds;
 
     @Option(
@@ -30,6 +32,13 @@ public final class MoveOptions {
             paramLabel = "FILE",
             description = "Write the erasure receipt to this file. Implies --wait.")
     private @Nullable Path receiptFile;
+
+    @Override
+    public Optional<String> findConflict(ParseResult arguments) {
+        return arguments.hasMatchedOption("--timeout") && (timeoutSeconds < 0 || (!shouldWait && receiptFile == null))
+                ? Optional.of("--timeout must not be negative, and needs --wait or --receipt")
+                : Optional.empty();
+    }
 
     /** Like {@link #printMove}, and fails if the move has been aborted. */
     public void printStartedMove(Console console, BlockingClient source, Move move) {

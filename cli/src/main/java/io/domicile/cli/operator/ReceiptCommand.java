@@ -6,15 +6,20 @@ import io.domicile.cli.console.Table;
 import io.domicile.cli.deploy.ClusterDirectory;
 import io.domicile.cli.operator.ReceiptFiles.VerifiedReceipt;
 import io.domicile.server.pki.ReceiptJson;
+import io.domicile.transport.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.Spec;
 
 /** The {@code receipt} commands. */
 @Command(name = "receipt", description = "Check erasure receipts offline.")
@@ -48,14 +53,32 @@ public final class ReceiptCommand {
                 names = "--dir",
                 paramLabel = "DIR",
                 defaultValue = "${env:DOMICILE_DIR}",
-                description = "Without --ca: a cluster directory that holds the certificate. [DOMICILE_DIR]")
+                description = "Instead of --ca: a cluster directory that holds the certificate. [DOMICILE_DIR]")
         @Nullable
         Path root;
 
+        @Spec(Spec.Target.MIXEE)
+        CommandSpec command;
+
+        /** An option overrides the environment variable of the other. If both options are given, they must agree. */
         Path getCertificateFile(String jurisdiction) {
-            if (caFile != null) {
+            ParseResult arguments = command.commandLine().getParseResult();
+            if (caFile != null && !arguments.hasMatchedOption("--dir")) {
                 return caFile;
             }
+            Path directoryFile = getDirectoryFile(jurisdiction);
+            if (caFile == null || !arguments.hasMatchedOption("--ca")) {
+                return directoryFile;
+            }
+            if (Collections.disjoint(
+                    Credentials.readCertificates(caFile), Credentials.readCertificates(directoryFile))) {
+                throw new CommandException(
+                        ReceiptFiles.INVALID_RECEIPT, "--ca is not the authority of " + jurisdiction + " in --dir");
+            }
+            return caFile;
+        }
+
+        private Path getDirectoryFile(String jurisdiction) {
             if (root == null) {
                 throw CommandException.createInvalidArgument(
                         "name the authority to trust, with --ca FILE or --dir DIR");

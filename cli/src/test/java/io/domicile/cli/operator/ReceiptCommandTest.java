@@ -146,6 +146,24 @@ class ReceiptCommandTest {
                 .assertFailure("invalid_receipt", "a holder is missing");
     }
 
+    @Test
+    void refusesAnAuthorityThatContradictsTheDirectory() throws IOException {
+        Path topologyFile = Files.writeString(directory.resolve("topology.json"), """
+                {"jurisdictions": [{"name": "eu", "regions": [
+                  {"name": "eu-1", "nodes": [{"name": "eu-1-0", "host": "127.0.0.1", "port": 7100}]},
+                  {"name": "eu-2", "nodes": [{"name": "eu-2-0", "host": "127.0.0.1", "port": 7200}]},
+                  {"name": "eu-3", "nodes": [{"name": "eu-3-0", "host": "127.0.0.1", "port": 7300}]}]}]}
+                """);
+        Path root = directory.resolve("cluster");
+        CommandResult.runCommand("init", "--topology", topologyFile, "--dir", root)
+                .assertSuccess();
+        Path file = Files.write(
+                directory.resolve("move.json"), StrictJson.encode(MoveJson.of(createMove(createReceipt(XFS)))));
+
+        CommandResult.runCommand("receipt", "verify", file, "--ca", caFile, "--dir", root)
+                .assertFailure("invalid_receipt", "--ca is not the authority of eu in --dir");
+    }
+
     /** Release 0.1.0 wrote the two files. */
     @Test
     void verifiesVersion1AndNamesWhatItDoesNotCover() throws IOException, URISyntaxException {
