@@ -31,7 +31,7 @@ public final class ConnectionOptions {
             order = FIRST_ORDER,
             paramLabel = "DIR",
             defaultValue = "${env:DOMICILE_DIR}",
-            description = "A cluster directory. Requests go to the customer's jurisdiction. [DOMICILE_DIR]")
+            description = "A cluster directory of 'local start' or 'init'. [DOMICILE_DIR]")
     private @Nullable Path root;
 
     @Option(
@@ -39,7 +39,8 @@ public final class ConnectionOptions {
             order = FIRST_ORDER + 1,
             paramLabel = "REGION",
             defaultValue = "${env:DOMICILE_REGION}",
-            description = "With --dir: the region where requests enter. [DOMICILE_REGION]")
+            description = "With --dir: the region where requests enter. With a directory of 'init', records stay in"
+                    + " its jurisdiction; by default in that which issued the first customer id. [DOMICILE_REGION]")
     private @Nullable String region;
 
     @Option(
@@ -74,13 +75,23 @@ public final class ConnectionOptions {
             description = "With --endpoints: its private key. [DOMICILE_KEY]")
     private @Nullable Path keyFile;
 
-    /** Returns a router. {@code role} selects the credentials in a cluster directory. */
+    /** Returns a router for requests without contents. {@code role} selects the credentials in a cluster directory. */
     public Router connect(Role role) {
         return connect(role, UnaryOperator.identity());
     }
 
-    /** Like {@link #connect(Role)}, with further settings for each client. */
-    public Router connect(Role role, UnaryOperator<ClientBuilder> configure) {
+    /**
+     * Returns a router for a command that sends or receives contents, with further settings for each client. Only with
+     * a local cluster, whose jurisdictions all share this machine anyway, does it use more than one jurisdiction.
+     */
+    public Router connectForContents(UnaryOperator<ClientBuilder> configure) {
+        Router router = connect(Role.APP, configure);
+        return findDirectory().filter(ClusterDirectory::isLocal).isPresent()
+                ? router
+                : router.confineToOneJurisdiction();
+    }
+
+    private Router connect(Role role, UnaryOperator<ClientBuilder> configure) {
         Path directory = findDirectory().orElse(null);
         if (directory != null) {
             requireAbsent(List.of("--endpoints", "--ca", "--cert", "--key"), "--dir");

@@ -11,6 +11,7 @@ import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -25,10 +26,14 @@ public final class Router implements AutoCloseable {
     private static final int MAX_HINT_COUNT = 8;
 
     private final Topology topology;
-    private final List<String> jurisdictions;
     private final @Nullable String entryJurisdiction;
     private final Function<String, DomicileClient> clientFactory;
     private final Map<String, DomicileClient> clients = new ConcurrentHashMap<>();
+
+    /** Whether the first jurisdiction that is used becomes the only one. */
+    private boolean isConfined;
+
+    private volatile List<String> jurisdictions;
 
     private Router(
             Topology topology,
@@ -74,6 +79,32 @@ public final class Router implements AutoCloseable {
         return router;
     }
 
+    /** Limits the router to the entry region's jurisdiction, or else to the first that it uses. It follows no hint. */
+    Router confineToOneJurisdiction() {
+        isConfined = true;
+        if (entryJurisdiction != null) {
+            selectJurisdiction(entryJurisdiction);
+        }
+        return this;
+    }
+
+    /** Makes {@code name} the only jurisdiction, if the router is confined and has not selected one yet. */
+    public void selectJurisdiction(String name) {
+        if (isConfined && jurisdictions.size() > 1) {
+            synchronized (this) {
+                if (jurisdictions.contains(name)) {
+                    jurisdictions = List.of(name);
+                }
+            }
+        }
+    }
+
+    /** Returns the jurisdiction, once there is only one that the router can use. */
+    public Optional<String> findOnlyJurisdiction() {
+        List<String> names = jurisdictions;
+        return names.size() == 1 ? Optional.of(names.getFirst()) : Optional.empty();
+    }
+
     /** Returns the newest maps that the open clients know. */
     public Topology getTopology() {
         Topology merged = topology;
@@ -107,10 +138,11 @@ public final class Router implements AutoCloseable {
 
     /** Returns the client of {@code jurisdiction}, or fails with {@code wrong_jurisdiction} if there is none. */
     public DomicileClient getClient(String jurisdiction) {
+        selectJurisdiction(jurisdiction);
         if (!jurisdictions.contains(jurisdiction)) {
             throw new DomicileException(
                     ErrorCode.WRONG_JURISDICTION,
-                    "the request belongs in jurisdiction %s, and the credentials are for %s"
+                    "the request belongs in jurisdiction %s, and this command stays in %s"
                             .formatted(jurisdiction, String.join(", ", jurisdictions)));
         }
         return clients.computeIfAbsent(jurisdiction, clientFactory);
@@ -128,14 +160,16 @@ public final class Router implements AutoCloseable {
 
     /** Like {@link #route}, but starts in {@code firstJurisdiction} if there are credentials for it. */
     public <T> T routeFrom(String firstJurisdiction, String customerId, Function<DomicileClient, T> request) {
+        selectJurisdiction(firstJurisdiction);
         // Any client refuses a malformed id or an unknown issuer with the right error.
         String jurisdiction = jurisdictions.contains(firstJurisdiction) ? firstJurisdiction : jurisdictions.getFirst();
         for (int hintCount = 0; ; hintCount++) {
             try {
-                return request.apply(getClient(jurisdiction));
+                return request.apply(clients.computeIfAbsent(jurisdiction, clientFactory));
             } catch (DomicileException e) {
                 String hint = e.getHintJurisdiction().orElse(getIssuer(customerId));
                 if (e.getCode() != ErrorCode.WRONG_JURISDICTION
+                        || isConfined
                         || hintCount == MAX_HINT_COUNT
                         || hint.equals(jurisdiction)
                         || !jurisdictions.contains(hint)) {

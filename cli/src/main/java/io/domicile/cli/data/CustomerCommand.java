@@ -51,7 +51,9 @@ public final class CustomerCommand {
 
     @Command(name = "show", description = "Show a customer's jurisdiction, home and epoch.")
     void showCustomer(@Mixin CustomerOptions customer) {
-        printPlacement(customer.sendRequest(client -> client.locate(customer.id)));
+        try (Router router = customer.connection.connect(Role.APP)) {
+            printPlacement(router.route(customer.id, client -> client.locate(customer.id)));
+        }
     }
 
     @Command(name = "rehome", description = "Make another region of the jurisdiction the home. No data is copied.")

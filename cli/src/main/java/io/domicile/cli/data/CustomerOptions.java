@@ -3,8 +3,8 @@ package io.domicile.cli.data;
 import io.domicile.cli.connection.ConnectionOptions;
 import io.domicile.cli.connection.Router;
 import io.domicile.client.BlockingClient;
-import io.domicile.protocol.Role;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
@@ -16,9 +16,9 @@ final class CustomerOptions {
     @Mixin
     ConnectionOptions connection;
 
-    /** Connects with role app, and sends one request to the customer's jurisdiction. */
+    /** Connects with role app, and sends one request that carries contents. */
     <T> T sendRequest(Function<BlockingClient, T> request) {
-        try (Router router = connection.connect(Role.APP)) {
+        try (Router router = connection.connectForContents(UnaryOperator.identity())) {
             return router.route(id, request);
         }
     }

@@ -1,6 +1,7 @@
 package io.domicile.cli.transfer;
 
 import io.domicile.cli.connection.Router;
+import io.domicile.cli.console.CommandException;
 import io.domicile.cli.transfer.ImportWindow.Batch;
 import io.domicile.client.BlockingClient;
 import io.domicile.client.DomicileClient;
@@ -21,6 +22,17 @@ final class BatchWriter {
         this.router = router;
     }
 
+    /** Offers the batch's jurisdiction to the router. Call it in the order of the lines, which writes do not keep. */
+    void selectJurisdiction(Batch batch) {
+        String home = batch.target().home();
+        try {
+            router.selectJurisdiction(
+                    home == null ? Router.getIssuer(batch.target().customerId()) : getJurisdictionOfRegion(home));
+        } catch (CommandException unknownRegion) {
+            // The line selects nothing, and writeBatch reports it.
+        }
+    }
+
     /** Throws the {@link DomicileException} of a batch that failed. */
     void writeBatch(Batch batch) {
         String customerId = batch.target().customerId();
@@ -29,11 +41,12 @@ final class BatchWriter {
             router.routeClient(customerId, client -> createAndWrite(client, batch, client.getRegion()));
         } else {
             // No hint is followed: the line says in which jurisdiction its contents belong.
-            createAndWrite(
-                    router.getClient(jurisdictionsByRegion.computeIfAbsent(home, router::getJurisdictionOfRegion)),
-                    batch,
-                    home);
+            createAndWrite(router.getClient(getJurisdictionOfRegion(home)), batch, home);
         }
+    }
+
+    private String getJurisdictionOfRegion(String region) {
+        return jurisdictionsByRegion.computeIfAbsent(region, router::getJurisdictionOfRegion);
     }
 
     /** Most imported customers are new, so it tries the creation first. */

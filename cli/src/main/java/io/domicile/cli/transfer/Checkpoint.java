@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far an import or export has come. Its counts include earlier runs.
  *
+ * @param jurisdiction the only one that the command uses; null if it may use several, or has used none
  * @param lineCount the input lines that are finished
  * @param inputChecksum of those lines
  * @param rejectedCount the finished lines that were reported as errors
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 record Checkpoint(
         int formatVersion,
         String clusterId,
+        @Nullable String jurisdiction,
         long lineCount,
         long inputChecksum,
         long recordCount,
@@ -28,7 +30,7 @@ record Checkpoint(
     /** Returns the checkpoint in {@code file}, or an empty one, and advances {@code input} to it. */
     static Checkpoint resume(@Nullable Path file, String clusterId, LineReader input) throws IOException {
         if (file == null || !Files.exists(file)) {
-            return new Checkpoint(FORMAT_VERSION, clusterId, 0, 0, 0, 0, 0);
+            return new Checkpoint(FORMAT_VERSION, clusterId, null, 0, 0, 0, 0, 0);
         }
         Checkpoint saved = CommandFiles.readJson(file, Checkpoint.class);
         input.skipLines(saved.lineCount);
@@ -42,10 +44,17 @@ record Checkpoint(
     }
 
     /** Returns this checkpoint at a later input position, with the counts of the lines between added. */
-    Checkpoint advance(long newLineCount, long newChecksum, long records, long rejections, long bytes) {
+    Checkpoint advance(
+            @Nullable String newJurisdiction,
+            long newLineCount,
+            long newChecksum,
+            long records,
+            long rejections,
+            long bytes) {
         return new Checkpoint(
                 formatVersion,
                 clusterId,
+                newJurisdiction,
                 newLineCount,
                 newChecksum,
                 recordCount + records,

@@ -5,7 +5,6 @@ import static io.domicile.cli.console.CommandException.requireArgument;
 import io.domicile.cli.connection.ConnectionOptions;
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.Console;
-import io.domicile.protocol.Role;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -71,17 +70,19 @@ public final class ExportCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         requireArgument(
                 customerIds.isEmpty() != (customersFile == null), "give either customer ids or --customers-from");
+        requireArgument(
+                customerIds.stream().noneMatch(id -> id.isBlank() || id.contains("\n") || id.endsWith("\r")),
+                "a customer id is blank or has a line break; give each id as an argument of its own");
         requireArgument(checkpointFile == null || outputFile != null, "--checkpoint needs --file");
         boolean resuming = checkpointFile != null && Files.exists(checkpointFile);
         requireArgument(
                 outputFile == null || resuming || !Files.exists(outputFile),
                 outputFile + " already exists and is never overwritten");
         try (InputStream stream = openCustomerIds();
-                Router router = connection.connect(Role.APP, TransferProgress::configureClient);
+                Router router = connection.connectForContents(TransferProgress::configureClient);
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             LineReader input = new LineReader(stream, MAX_LINE_BYTES);
-            TransferProgress progress = new TransferProgress(
-                    console, "exported", checkpointFile, router.getTopology().clusterId(), input);
+            TransferProgress progress = new TransferProgress(console, "exported", checkpointFile, router, input);
             try (OutputStream output = new BufferedOutputStream(openOutput(progress), BUFFER_BYTES)) {
                 new Exporter(router, executor, output, progress).exportCustomers(input);
             }

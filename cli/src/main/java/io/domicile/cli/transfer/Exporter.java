@@ -83,6 +83,10 @@ final class Exporter {
             if (line == null) {
                 break;
             }
+            if (line.bytes() != null) {
+                // In the order of the lines, which the concurrent requests do not keep.
+                router.selectJurisdiction(Router.getIssuer(new String(line.bytes(), StandardCharsets.UTF_8)));
+            }
             customers.add(new PendingCustomer(
                     line.number(), CompletableFuture.supplyAsync(() -> fetchFirstPage(line), executor)));
         }

@@ -3,7 +3,6 @@ package io.domicile.cli.transfer;
 import io.domicile.cli.connection.ConnectionOptions;
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.Console;
-import io.domicile.protocol.Role;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -52,12 +51,11 @@ public final class ImportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (InputStream stream = console.openInput(inputFile);
-                Router router = connection.connect(Role.APP, TransferProgress::configureClient);
+                Router router = connection.connectForContents(TransferProgress::configureClient);
                 ExecutorService executor = Executors.newFixedThreadPool(
                         CONCURRENT_BATCHES, Thread.ofVirtual().factory())) {
             LineReader input = new LineReader(stream, ImportWindow.MAX_LINE_BYTES);
-            TransferProgress progress = new TransferProgress(
-                    console, "imported", checkpointFile, router.getTopology().clusterId(), input);
+            TransferProgress progress = new TransferProgress(console, "imported", checkpointFile, router, input);
             new Importer(new BatchWriter(router), executor, progress).importLines(input);
             console.printResult(progress.getSummary(), progress::formatSummary);
             progress.requireNoRejection();

@@ -67,6 +67,7 @@ final class Importer {
     private PendingWindow startWindow(ImportWindow window) {
         PendingWindow pending = new PendingWindow(window, new ArrayList<>(), new HashMap<>());
         for (Batch batch : window.batches()) {
+            writer.selectJurisdiction(batch);
             String customerId = batch.target().customerId();
             CompletableFuture<Optional<ProblemJson>> error =
                     getEarlierWrites(customerId).thenApplyAsync(_ -> writeBatch(batch), executor);

@@ -1,5 +1,6 @@
 package io.domicile.cli.transfer;
 
+import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.CommandFiles;
 import io.domicile.cli.console.Console;
@@ -20,6 +21,7 @@ final class TransferProgress {
 
     private final Console console;
     private final String verb;
+    private final Router router;
     private final @Nullable Path checkpointFile;
     private final ProgressThrottle throttle;
     private final long resumedRecordCount;
@@ -30,13 +32,15 @@ final class TransferProgress {
     record Summary(long lineCount, long recordCount, long rejectedCount, double seconds, long recordsPerSecond) {}
 
     /** Advances {@code input} to the saved checkpoint, if there is one. */
-    TransferProgress(Console console, String verb, @Nullable Path checkpointFile, String clusterId, LineReader input)
+    TransferProgress(Console console, String verb, @Nullable Path checkpointFile, Router router, LineReader input)
             throws IOException {
         this.console = console;
         this.verb = verb;
+        this.router = router;
         this.checkpointFile = checkpointFile;
         this.throttle = new ProgressThrottle(console::printProgress);
-        this.checkpoint = Checkpoint.resume(checkpointFile, clusterId, input);
+        this.checkpoint = Checkpoint.resume(checkpointFile, router.getTopology().clusterId(), input);
+        resumeInJurisdiction(checkpoint.jurisdiction());
         this.resumedRecordCount = checkpoint.recordCount();
         if (checkpoint.lineCount() > 0) {
             console.printProgress("resuming after line " + checkpoint.lineCount());
@@ -56,7 +60,13 @@ final class TransferProgress {
     /** Records that all lines up to {@code lineCount} are finished. The other counts are those since the last call. */
     void finishLines(long lineCount, long checksum, long recordCount, List<Rejection> rejections, long outputBytes) {
         rejections.forEach(rejection -> rejection.print(console));
-        checkpoint = checkpoint.advance(lineCount, checksum, recordCount, rejections.size(), outputBytes);
+        checkpoint = checkpoint.advance(
+                router.findOnlyJurisdiction().orElse(null),
+                lineCount,
+                checksum,
+                recordCount,
+                rejections.size(),
+                outputBytes);
         saveCheckpoint();
         reportProgress(0);
     }
@@ -109,6 +119,17 @@ final class TransferProgress {
             throw new CommandException(
                     Rejection.LINES_REJECTED,
                     "%d of %d lines were rejected".formatted(checkpoint.rejectedCount(), checkpoint.lineCount()));
+        }
+    }
+
+    /** A resumed command stays where its first run was, or one file could get the contents of two jurisdictions. */
+    private void resumeInJurisdiction(@Nullable String saved) {
+        if (saved != null) {
+            router.selectJurisdiction(saved);
+            CommandException.requireArgument(
+                    router.listJurisdictions().contains(saved),
+                    "checkpoint %s belongs to jurisdiction %s; resume there, or delete it to start from the beginning"
+                            .formatted(checkpointFile, saved));
         }
     }
 

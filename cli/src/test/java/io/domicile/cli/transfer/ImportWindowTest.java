@@ -108,7 +108,7 @@ class ImportWindowTest {
         LineReader firstRun = createReader("first\nsecond\nthird");
         Checkpoint empty = Checkpoint.resume(file, "cluster", firstRun);
         firstRun.skipLines(2);
-        CommandFiles.writeJson(file, empty.advance(firstRun.getLineCount(), firstRun.getChecksum(), 2, 0, 0));
+        CommandFiles.writeJson(file, empty.advance(null, firstRun.getLineCount(), firstRun.getChecksum(), 2, 0, 0));
 
         LineReader secondRun = createReader("first\nsecond\nthird");
         assertThat(Checkpoint.resume(file, "cluster", secondRun).recordCount()).isEqualTo(2);

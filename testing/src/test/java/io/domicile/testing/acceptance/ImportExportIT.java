@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.testing.harness.Marker;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -86,6 +88,83 @@ class ImportExportIT {
                         line -> assertThat(line).contains("br-1", "accepted"),
                         line -> assertThat(line).contains("br-1", "followed"),
                         line -> assertThat(line).isEqualTo("{\"customer\":\"us:empty\",\"home\":\"us-3\"}"));
+    }
+
+    @Test
+    void staysInOneJurisdictionWithADirectoryOfInit() throws IOException {
+        for (String customerId : List.of("eu:confined", "us:confined", "us:confined-moved")) {
+            CLUSTER.runCommand("customer", "create", customerId).requireSuccess();
+            CLUSTER.runCommand("put", customerId, "key", "value of " + customerId)
+                    .requireSuccess();
+        }
+        new Curl(CLUSTER, "us-1", "admin").moveCustomer("us:confined-moved", "eu-1");
+        // Such a directory differs from that of a local cluster by the launcher's settings.
+        for (String name : List.of("cluster.json", "credentials")) {
+            Files.createSymbolicLink(
+                    directory.resolve(name), CLUSTER.getDirectory().resolve(name));
+        }
+
+        CommandResult export = runWithInitDirectory("export", "eu:confined", "us:confined", "us:confined-moved");
+        assertThat(export.exitCode()).isOne();
+        assertThat(export.stderr()).contains("wrong_jurisdiction: line 2", "1 of 3 lines were rejected");
+        assertThat(export.stdout().lines())
+                .satisfiesExactly(
+                        line -> assertThat(line).contains("value of eu:confined"),
+                        line -> assertThat(line).contains("value of us:confined-moved"));
+
+        String transaction = "{\"operations\": [{\"op\": \"get\", \"key\": \"key\"}]}";
+        for (String[] command : List.of(
+                new String[] {"get", "us:confined-moved", "key"},
+                new String[] {"put", "us:confined-moved", "key", "changed"},
+                new String[] {"delete", "us:confined-moved", "key"},
+                new String[] {"scan", "us:confined-moved"},
+                new String[] {"txn", "us:confined-moved", transaction},
+                new String[] {"get", "us:confined", "key", "--region", "eu-1"})) {
+            assertThat(runWithInitDirectory(command).stderr()).startsWith("error: wrong_jurisdiction");
+        }
+        assertThat(runWithInitDirectory("get", "us:confined-moved", "key", "--region", "eu-2")
+                        .stdout())
+                .isEqualTo("value of us:confined-moved");
+        assertThat(runWithInitDirectory("customer", "show", "us:confined-moved").stdout())
+                .contains("home eu-1");
+
+        Path input = Files.write(
+                directory.resolve("input.jsonl"), List.of(formatLine("us:confined", "us-1", "key", "imported")));
+        String[] importCommand = {"import", input.toString(), "--checkpoint", directory + "/checkpoint"};
+        runWithInitDirectory(importCommand).requireSuccess();
+        Files.writeString(input, formatLine("eu:confined", "eu-1", "key", "imported"), StandardOpenOption.APPEND);
+        assertThat(runWithInitDirectory(importCommand).stderr()).contains("wrong_jurisdiction: line 2");
+        assertThat(CLUSTER.runCommand("export", "eu:confined", "us:confined")
+                        .requireSuccess()
+                        .stdout()
+                        .lines())
+                .satisfiesExactly(
+                        line -> assertThat(line).contains("value of eu:confined"),
+                        line -> assertThat(line).contains("imported"));
+    }
+
+    @Test
+    void storesArgumentsExactlyAsTyped() {
+        String root = CLUSTER.getDirectory().toString();
+        CLUSTER.runCommand("customer", "create", "us:arguments").requireSuccess();
+
+        for (String text : List.of(
+                "-hello", "--help", "--", "@" + root + "/cluster.json", "${sys:user.home}", "$$", "\"quoted\"")) {
+            CommandResult.runInProcess("put", "--dir", root, "--", "us:arguments", text, text)
+                    .requireSuccess();
+            assertThat(CommandResult.runInProcess("get", "--dir", root, "--", "us:arguments", text)
+                            .stdout())
+                    .isEqualTo(text);
+            assertThat(new Curl(CLUSTER, "us-1", "app")
+                            .getRecord("us:arguments", URLEncoder.encode(text, StandardCharsets.UTF_8)))
+                    .isEqualTo(text);
+        }
+    }
+
+    private CommandResult runWithInitDirectory(String... arguments) {
+        List<String> command = new ArrayList<>(List.of(arguments));
+        command.addAll(List.of("--dir", directory.toString()));
+        return CommandResult.runInProcess(command.toArray(String[]::new));
     }
 
     private static String formatLine(String customerId, String home, String key, String value) {
