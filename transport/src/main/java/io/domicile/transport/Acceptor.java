@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.slf4j.Logger;
@@ -35,6 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class Acceptor {
     private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
     private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
+    private static final int MAX_CLIENT_HELLO_BYTES = 16 << 10;
     private static final ObjectMapper MAPPER = Json.createMapper();
     private static final Welcome WELCOME =
             Welcome.newBuilder().setFormatVersion(Connection.FORMAT_VERSION).build();
@@ -86,6 +88,11 @@ public final class Acceptor {
 
     /** Listens on {@code address}. Handshakes run on {@code group}, so that they do not delay the shards. */
     public ChannelFuture bind(EventLoopGroup group, InetSocketAddress address) {
+        return bind(group, address, channel -> {});
+    }
+
+    /** Like {@link #bind(EventLoopGroup, InetSocketAddress)}, and passes each new channel to {@code onAccept}. */
+    public ChannelFuture bind(EventLoopGroup group, InetSocketAddress address, Consumer<Channel> onAccept) {
         return new ServerBootstrap()
                 .group(group)
                 .channel(EpollServerSocketChannel.class)
@@ -94,9 +101,29 @@ public final class Acceptor {
                     @Override
                     protected void initChannel(Channel channel) {
                         Connection.initChannel(channel, tls.getServerContext(), new HelloHandler());
+                        channel.pipeline()
+                                .get(FrameDecoder.class)
+                                .setAdmission(byteCount -> admitHello(channel, byteCount));
+                        onAccept.accept(channel);
                     }
                 })
                 .bind(address);
+    }
+
+    /** Only a node's first frame can be large, because it may hold maps. Any other would be buffered without a budget. */
+    private boolean admitHello(Channel channel, int byteCount) {
+        try {
+            require(
+                    byteCount <= MAX_CLIENT_HELLO_BYTES
+                            || tls.authenticatePeer(channel.pipeline().get(SslHandler.class))
+                                            .role()
+                                    == Role.NODE,
+                    "the first frame has " + byteCount + " bytes; the limit is " + MAX_CLIENT_HELLO_BYTES);
+            return true;
+        } catch (HandshakeException e) {
+            channel.pipeline().fireExceptionCaught(e);
+            return false;
+        }
     }
 
     private void checkProtocol(Topology topology, Identity peer, Hello hello) throws HandshakeException {

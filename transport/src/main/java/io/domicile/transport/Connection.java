@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
@@ -24,6 +25,7 @@ public final class Connection {
     private final Channel channel;
     private final Identity peer;
     private final Hello hello;
+    private @Nullable DelayHandler delayHandler;
 
     Connection(Channel channel, Identity peer, Hello hello) {
         this.channel = channel;
@@ -62,9 +64,29 @@ public final class Connection {
         return channel.isWritable();
     }
 
+    /** Returns the size of the frames that were sent and have not reached the socket yet. */
+    public long getUnsentBytes() {
+        ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
+        return (buffer == null ? 0 : buffer.totalPendingWriteBytes())
+                + (delayHandler == null ? 0 : delayHandler.getHeldBytes());
+    }
+
+    /** Calls {@link ConnectionListener#admitFrame} again for the frame that it refused. */
+    public void retryAdmission() {
+        ChannelHandlerContext context = channel.pipeline().context(FrameDecoder.class);
+        if (context != null) {
+            ((FrameDecoder) context.handler()).retryAdmission(context);
+        }
+    }
+
     /** Resets the connection. Unsent bytes are discarded, also in the kernel, so that they cannot arrive late. */
-    @SuppressWarnings("FutureReturnValueIgnored") // The listener learns of the close.
     public void close() {
+        resetChannel(channel);
+    }
+
+    /** Like {@link #close}, for any channel with a TLS handler. It must be called on the channel's event loop. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The channel's handlers learn of the close.
+    public static void resetChannel(Channel channel) {
         ChannelHandlerContext tlsContext = channel.pipeline().context(SslHandler.class);
         if (channel.isActive() && tlsContext != null) {
             channel.config().setOption(ChannelOption.SO_LINGER, 0);
@@ -77,7 +99,7 @@ public final class Connection {
     static void initChannel(Channel channel, SslContext tlsContext, SimpleChannelInboundHandler<ByteBuf> handshake) {
         channel.config().setWriteBufferWaterMark(WATER_MARK).setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-        channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()), Frames.createDecoder(), handshake);
+        channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()), new FrameDecoder(), handshake);
     }
 
     /** Ends the handshake phase: from now on, frames are delayed and delivered to a listener. */
@@ -86,9 +108,12 @@ public final class Connection {
             int roundTripMillis,
             Function<Connection, ConnectionListener> listenerFactory) {
         if (roundTripMillis > 0) {
-            channel.pipeline().addLast(new DelayHandler(roundTripMillis * 500_000L));
+            delayHandler = new DelayHandler(roundTripMillis * 500_000L);
+            channel.pipeline().addLast(delayHandler);
         }
-        channel.pipeline().addLast(new ListenerHandler(listenerFactory.apply(this)));
+        ConnectionListener listener = listenerFactory.apply(this);
+        channel.pipeline().get(FrameDecoder.class).setAdmission(listener::admitFrame);
+        channel.pipeline().addLast(new ListenerHandler(listener));
         channel.pipeline().remove(handshake);
     }
 

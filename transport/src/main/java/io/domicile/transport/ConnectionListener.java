@@ -5,6 +5,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Receives the events of one connection, on its event loop. An exception from any method closes the connection. */
 public interface ConnectionListener {
+    /**
+     * Returns whether the connection may buffer the next frame, which has {@code byteCount} bytes. After false it reads
+     * nothing until {@link Connection#retryAdmission} has succeeded and the listener has enabled auto-read again.
+     */
+    default boolean admitFrame(int byteCount) {
+        return true;
+    }
+
     /** Handles one frame, which is released when the method returns. */
     void receiveFrame(ByteBuf frame) throws Exception;
 

@@ -29,6 +29,10 @@ final class DelayHandler extends ChannelOutboundHandlerAdapter {
         this.delayNanos = delayNanos;
     }
 
+    long getHeldBytes() {
+        return heldBytes;
+    }
+
     @Override
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
         ByteBuf frame = (ByteBuf) message;

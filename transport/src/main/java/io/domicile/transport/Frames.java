@@ -8,8 +8,6 @@ import com.google.protobuf.Parser;
 import io.domicile.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.ChannelHandler;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -26,12 +24,6 @@ public final class Frames {
 
     public static ByteString copyBytes(ByteBuf frame) {
         return ByteString.copyFrom(frame.nioBuffer());
-    }
-
-    /** Returns a decoder that refuses an oversized frame as soon as it has read the length. */
-    static ChannelHandler createDecoder() {
-        return new LengthFieldBasedFrameDecoder(
-                Limits.MAX_FRAME_BYTES + HEADER_BYTES, 0, HEADER_BYTES, 0, HEADER_BYTES, true);
     }
 
     static ByteBuf encodeFrame(ByteBufAllocator allocator, MessageLite message) {
