@@ -157,7 +157,7 @@ public final class ClientCore {
         links.getConnectedLink(address).handleDisconnect(readClock());
     }
 
-    /** Reports that part of a frame arrived, so that a large response is not mistaken for silence. */
+    /** Reports each read of the socket, after its frames, so that a large response is not mistaken for silence. */
     public void handleReceivedBytes(ShardAddress address) {
         links.getConnectedLink(address).handleReceivedBytes(readClock());
     }
@@ -170,7 +170,7 @@ public final class ClientCore {
     public void receiveFrame(ShardAddress address, List<Response> responses) {
         long nowNanos = readClock();
         Link link = links.getConnectedLink(address);
-        link.handleReceivedBytes(nowNanos);
+        link.handleFrame(nowNanos);
         @Nullable Call[] answeredCalls = new Call[responses.size()];
         for (int index = 0; index < answeredCalls.length; index++) {
             answeredCalls[index] = link.findAttempt(responses.get(index).getCallId());

@@ -73,11 +73,16 @@ final class Link {
     private boolean isReachable = true;
     private boolean isDown;
     private boolean isPingPending;
+    private boolean hasFrameInRead;
 
     private long unreachableSinceNanos;
     private long quietSinceNanos;
     private long pingDeadlineNanos;
     private long uploadEndNanos;
+
+    /** Until then, a response that is still arriving counts as progress of every attempt. */
+    private long downloadEndNanos;
+
     private long reconnectNanos;
     private long reconnectDelayNanos = MIN_RECONNECT_NANOS;
     private long lastNeededNanos;
@@ -223,10 +228,21 @@ final class Link {
         state = State.CONNECTED;
         isDown = false;
         uploadEndNanos = nowNanos;
+        downloadEndNanos = nowNanos;
         markReachable(nowNanos);
     }
 
+    /** Ends one read of the socket, after {@link #handleFrame} for each frame that it completed. */
     void handleReceivedBytes(long nowNanos) {
+        if (!hasFrameInRead) {
+            downloadEndNanos = nowNanos + PING_AFTER_NANOS + PING_TIMEOUT_NANOS;
+        }
+        handleFrame(nowNanos);
+        hasFrameInRead = false;
+    }
+
+    void handleFrame(long nowNanos) {
+        hasFrameInRead = true;
         // Not reset on connect, so that a node that accepts and then closes connections is retried with backoff.
         reconnectDelayNanos = MIN_RECONNECT_NANOS;
         markReachable(nowNanos);
@@ -310,13 +326,23 @@ final class Link {
     }
 
     private void expireAttempts(long nowNanos) {
-        for (Call call;
-                (call = attempts.getOldestCall()) != null && nowNanos - call.sentNanos >= ATTEMPT_TIMEOUT_NANOS; ) {
+        for (Call call; (call = attempts.getOldestCall()) != null && isExpired(call, nowNanos); ) {
             attempts.removeCall(call.callId);
             call.abandonAttempt();
             call.markTried(this);
             rerouter.accept(call);
         }
+    }
+
+    /**
+     * The node answers pings, and every attempt in the end. One that a slow link may still carry is not repeated, because
+     * the repeat would take as long and queue behind it. The node times out a relayed attempt itself.
+     */
+    private boolean isExpired(Call call, long nowNanos) {
+        boolean mayBeInTransit = (call.isRelayed && call.needsResidence)
+                || call.getRequestBytes() >= LARGE_REQUEST_BYTES
+                || nowNanos - downloadEndNanos < 0;
+        return nowNanos - call.sentNanos >= ATTEMPT_TIMEOUT_NANOS && (call.isDone || !mayBeInTransit);
     }
 
     private void markReachable(long nowNanos) {

@@ -12,6 +12,7 @@ import io.domicile.protocol.wire.Response;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -253,6 +254,7 @@ final class Router {
             call.isTrial &= call.home == Call.NONE || call.home == redirect.getHome();
             call.home = redirect.getHome();
             call.minSequence = Math.max(call.minSequence, redirect.getSequence());
+            recordHint(call, redirect);
         }
         Group group = getGroup(call.partition, redirect.getHome());
         group.isolatedReplicas.remove(link);
@@ -280,6 +282,25 @@ final class Router {
         } else {
             retryElsewhere(call, link, false);
         }
+    }
+
+    /** Keeps the hint of the replica with the highest sequence number, for the failure if no leader is found. */
+    private static void recordHint(Call call, Redirect redirect) {
+        if (!redirect.getHintJurisdiction().isEmpty()) {
+            call.lastFailure = addHint(NO_LEADER, redirect.getHintJurisdiction(), redirect.getHintEpoch());
+        } else if (call.lastFailure != null && call.lastFailure.getDetail().startsWith(NO_LEADER.getDetail())) {
+            call.lastFailure = NO_LEADER;
+        }
+    }
+
+    private static Failure addHint(Failure failure, String jurisdiction, long epoch) {
+        return jurisdiction.isEmpty()
+                ? failure
+                : failure.toBuilder()
+                        .setDetail(failure.getDetail() + "; the customer may reside in " + jurisdiction)
+                        .setHintJurisdiction(jurisdiction)
+                        .setHintEpoch(epoch)
+                        .build();
     }
 
     /** Sends {@code call} to another replica or, if {@code relays}, asks the replica of {@code link} to forward it. */
@@ -391,12 +412,18 @@ final class Router {
             if (discardIfAbandoned(call)) {
                 continue;
             }
-            if (call.hasUnknownOutcome || nowNanos - call.startNanos < minAgeNanos) {
+            Failure last = Objects.requireNonNullElse(call.lastFailure, NO_LEADER);
+            // The customer of a call with a hint probably lives abroad, so a newer map would not help.
+            long waitNanos = last.getHintJurisdiction().isEmpty() ? minAgeNanos : FAIL_FAST_AFTER_NANOS;
+            if (call.hasUnknownOutcome || nowNanos - call.startNanos < waitNanos) {
                 group.blockedCalls.add(call);
-            } else if (call instanceof Probe) {
-                call.reject(NO_QUORUM);
+                continue;
+            }
+            Failure failure = addHint(NO_QUORUM, last.getHintJurisdiction(), last.getHintEpoch());
+            if (call instanceof Probe) {
+                call.reject(failure);
             } else {
-                calls.failCall(call, NO_QUORUM);
+                calls.failCall(call, failure);
             }
         }
     }

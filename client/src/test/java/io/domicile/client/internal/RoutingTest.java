@@ -162,6 +162,52 @@ class RoutingTest {
     }
 
     @Test
+    void passesOnTheHintOfTheNewestIsolatedReplicaWithoutADefiniteRefusal() {
+        cluster.nodeStates[2] = NodeState.REFUSING;
+        cluster.script = attempt -> {
+            Response.Builder isolated = redirect(0, null);
+            isolated.getRedirectBuilder()
+                    .setIsolated(true)
+                    .setSequence(attempt.region() == 0 ? 9 : 4)
+                    .setHintJurisdiction(attempt.region() == 0 ? "us" : "br")
+                    .setHintEpoch(attempt.region() == 0 ? 5 : 2);
+            return isolated;
+        };
+
+        RecordedCall call = cluster.runCall(createWrite(1));
+        cluster.advanceMillis(350);
+
+        assertThat(call.getFailureCode()).isEqualTo(FAILURE_CODE_UNAVAILABLE);
+        assertThat(call.response.getFailure().getHintJurisdiction()).isEqualTo("us");
+        assertThat(call.response.getFailure().getHintEpoch()).isEqualTo(5);
+    }
+
+    @Test
+    void waitsForAResponseWhoseBytesKeepArriving() {
+        cluster.answerRequests(attempt -> null);
+        RecordedCall call = cluster.runCall(createRead(1));
+        cluster.nodeStates[0] = NodeState.SILENT;
+        for (int count = 0; count < 40; count++) {
+            cluster.core.handleReceivedBytes(new ShardAddress(0, 0));
+            cluster.advanceMillis(100);
+        }
+        ScriptedCluster.Attempt first = cluster.listRequestAttempts().get(0);
+        cluster.sendResponse(first, serve(first, 0));
+
+        assertThat(call.hasSucceeded()).isTrue();
+        assertThat(cluster.listRequestAttempts()).hasSize(1);
+    }
+
+    @Test
+    void doesNotRepeatALargeRequestWhileTheNodeAnswersPings() {
+        cluster.answerRequests(attempt -> null);
+        cluster.runCall(createTransaction(1, OperationType.OPERATION_TYPE_PUT, Link.LARGE_REQUEST_BYTES));
+        cluster.advanceMillis(4_000);
+
+        assertThat(cluster.listRequestAttempts()).hasSize(1);
+    }
+
+    @Test
     void retriesAnOverloadedShardRarely() {
         cluster.answerRequests(attempt -> fail(FAILURE_CODE_OVERLOADED));
 

@@ -210,6 +210,16 @@ public final class RequestHandler {
             if (leader != null) {
                 redirect.setLeaderRegion(leader.region())
                         .setLeaderNodeId(leader.peer().getNodeId());
+            } else if (!Customers.isResident(header)
+                    && !request.getIssuer().isEmpty()
+                    && !request.hasCreateCustomer()) {
+                // Without a leader this replica may have missed an arrival, so it passes on the hint but no refusal.
+                Failure absence = Failures.describeAbsence(
+                                header,
+                                request.getIssuer(),
+                                context.getJurisdiction().name())
+                        .getFailure();
+                redirect.setHintJurisdiction(absence.getHintJurisdiction()).setHintEpoch(absence.getHintEpoch());
             }
             accept(Response.newBuilder().setRedirect(redirect));
             return true;
