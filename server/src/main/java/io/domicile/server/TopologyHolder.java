@@ -5,6 +5,7 @@ import io.domicile.protocol.Topology;
 import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.StrictJson;
 import io.domicile.storage.DataDirectory;
+import io.domicile.storage.disk.SpaceErrors;
 import io.domicile.transport.TopologySource;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -58,10 +59,28 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
         Optional<Topology> stored = readStoredTopology(dataDirectory);
         current = mergeAtStart(configured, stored.orElse(configured));
         requireNotRemoved(current, nodeId);
-        // A node with a full disk must still start.
         if (!stored.equals(Optional.of(current))) {
-            writeFile(current);
+            try {
+                writeFile(current);
+            } catch (IOException e) {
+                if (stored.isEmpty() || !SpaceErrors.isOutOfSpace(e)) {
+                    throw e;
+                }
+                LOG.warn("The disk is too full to write {}, so the node starts with the stored map versions", file);
+                current = revertNewerMaps(current, stored.get());
+            }
         }
+    }
+
+    /** Keeps changed addresses, which need not be durable. Other nodes offer the newer maps again. */
+    private static Topology revertNewerMaps(Topology merged, Topology stored) {
+        List<Topology.Jurisdiction> maps = merged.jurisdictions().stream()
+                .map(map -> stored.findJurisdiction(map.name())
+                        .filter(storedMap -> storedMap.version() < map.version())
+                        .orElse(map))
+                .toList();
+        return new Topology(
+                merged.clusterId(), merged.partitionCount(), merged.shardCount(), maps, merged.emulatedDelays());
     }
 
     static void requireNotRemoved(Topology topology, int nodeId) {

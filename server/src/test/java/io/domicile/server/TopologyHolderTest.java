@@ -84,6 +84,22 @@ class TopologyHolderTest {
     }
 
     @Test
+    void startsOnAFullDiskWithEditedAddressesButWithoutANewerMap() throws IOException {
+        openHolder(initial);
+        Path temporaryFile = Files.createSymbolicLink(directory.resolve("topology.json.tmp"), Path.of("/dev/full"));
+        Topology readdressed =
+                Addresses.applyOverrides(initial, Map.of("us-1-0", new AddressOverride("localhost", 7, 8, 9)));
+
+        try (TopologyHolder holder = openHolder(readdressed.withJurisdiction(grownMap))) {
+            assertThat(holder.getTopology()).isEqualTo(readdressed);
+
+            Files.delete(temporaryFile);
+            holder.installMap(grownMap).join();
+        }
+        assertThat(TopologyHolder.readStoredTopology(directory)).contains(readdressed.withJurisdiction(grownMap));
+    }
+
+    @Test
     void refusesAnotherFormatVersionAndADamagedFile() throws IOException {
         Files.writeString(directory.resolve("topology.json"), "{\"format_version\": 2, \"maps\": []}");
         assertThatThrownBy(() -> openHolder(initial)).hasMessageContaining("has format_version 2");

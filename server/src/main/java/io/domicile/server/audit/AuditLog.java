@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.domicile.server.json.StrictJson;
+import io.domicile.storage.disk.SpaceErrors;
 import io.domicile.transport.Identity;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -80,13 +81,20 @@ public final class AuditLog implements AutoCloseable {
     private final ExecutorService writer = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("audit").daemon().factory());
     private final AtomicLong failureCount = new AtomicLong();
+    private boolean hasCreatedDirectory;
     private boolean isFailing;
 
-    /** Creates {@code directory} if it is missing. */
+    /** Creates {@code directory} if it is missing. On a full volume, the first line that finds space creates it. */
     public AuditLog(Path directory, String nodeName) throws IOException {
-        this.directory = Files.createDirectories(directory);
+        this.directory = directory;
         this.nodeName = nodeName;
-        syncDirectory(directory.resolve(".."));
+        try {
+            createDirectory();
+        } catch (IOException e) {
+            if (!SpaceErrors.isOutOfSpace(e)) {
+                throw e;
+            }
+        }
     }
 
     /** The future fails if the order is not durable. The caller must then refuse it. */
@@ -157,6 +165,9 @@ public final class AuditLog implements AutoCloseable {
 
     /** Opens the file for each batch, so that an operator can move it away at any time. */
     private void appendDurably(Path file, byte[] text) throws IOException {
+        if (!hasCreatedDirectory) {
+            createDirectory();
+        }
         try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
             long size = channel.size();
             ByteBuffer lastByte = ByteBuffer.allocate(1);
@@ -174,6 +185,11 @@ public final class AuditLog implements AutoCloseable {
                 syncDirectory(directory);
             }
         }
+    }
+
+    private void createDirectory() throws IOException {
+        syncDirectory(Files.createDirectories(directory).resolve(".."));
+        hasCreatedDirectory = true;
     }
 
     private static void syncDirectory(Path path) throws IOException {
