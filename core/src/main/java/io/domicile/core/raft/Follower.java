@@ -121,7 +121,7 @@ public final class Follower {
             reject(from, append, index > log.getLastIndex() ? log.getLastIndex() : group.getCommitIndex());
             return;
         }
-        boolean acceptsContents = group.context.hasCapacity() && !group.context.isBacklogged();
+        boolean acceptsContents = FreeSpace.acceptsContents(group, from) && !group.context.isBacklogged();
         for (LogEntry entry : entries) {
             if (index >= log.getBaseIndex() && !log.contains(index + 1, entry.getTerm())) {
                 if (!acceptsContents && entry.getContentOwner() != null) {

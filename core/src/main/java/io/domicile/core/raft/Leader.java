@@ -196,7 +196,8 @@ public final class Leader {
     void tick() {
         long nowMillis = context.getNowMillis();
         boolean isIdle = group.getCommitIndex() == group.log.getLastIndex();
-        if (isIdle) {
+        // A successor could not commit without space either, and would not even serve reads.
+        if (isIdle || FreeSpace.blocksCommit(group)) {
             commitTimer.start(nowMillis, COMMIT_TIMEOUT_MILLIS);
         }
         if (nowMillis - lastSupportMillis > context.getSettings().supportMillis()) {

@@ -7,6 +7,9 @@ final class DiskSpace {
     /** Kept free for the cleaner and for the checkpoints of erasures, which release space. */
     private static final int RESERVED_SEGMENT_COUNT = 3;
 
+    /** The store has no clock. Heartbeats alone make this many calls within about two seconds. */
+    private static final int CALLS_PER_MEASUREMENT = 128;
+
     private final Disk disk;
     private final SegmentFiles files;
     private final long segmentBytes;
@@ -14,6 +17,8 @@ final class DiskSpace {
     private volatile long spareBytes;
     /** The argument of the last {@link #hasRoomFor} that measured. */
     private long measuredByteCount;
+
+    private int callCount;
 
     DiskSpace(Disk disk, SegmentFiles files, int segmentBytes) {
         this.disk = disk;
@@ -31,7 +36,9 @@ final class DiskSpace {
     boolean hasRoomFor(long byteCount) {
         long requiredBytes = byteCount + RESERVED_SEGMENT_COUNT * segmentBytes - spareBytes;
         // Other writers may fill the disk while changes accumulate and no step runs.
-        if (usableBytes < requiredBytes || Math.abs(byteCount - measuredByteCount) > segmentBytes / 4) {
+        if (usableBytes < requiredBytes
+                || ++callCount % CALLS_PER_MEASUREMENT == 0
+                || Math.abs(byteCount - measuredByteCount) > segmentBytes / 4) {
             usableBytes = disk.getUsableBytes();
             measuredByteCount = byteCount;
         }
