@@ -32,6 +32,13 @@ public final class SimulatedDisk {
         public static final Settings DEFAULT = new Settings(64, 100_000, 2_000_000);
     }
 
+    /** A write of zeros over other bytes, through the page cache. */
+    public enum Overwrite {
+        ANY_RANGE,
+        /** It leaves nothing but zeros in the file. */
+        WHOLE_FILE
+    }
+
     /** An immutable copy of the device. */
     public static final class Snapshot {
         private final SimulatedFileSystem fileSystem;
@@ -68,6 +75,7 @@ public final class SimulatedDisk {
     private long mutationCount;
     private boolean stalled;
     private long syncsUntilFailure = -1;
+    private @Nullable Overwrite failingOverwrite;
     private boolean inBackgroundTask;
     private @Nullable CrashPoint crashPoint;
     private long mutationsUntilCrash;
@@ -145,6 +153,15 @@ public final class SimulatedDisk {
      */
     public void failSyncAfter(long allowedSyncCount) {
         syncsUntilFailure = allowedSyncCount;
+    }
+
+    /** Makes the next sync of such an overwrite fail, in addition to that of {@link #failSyncAfter}. Null cancels it. */
+    public void setFailingOverwrite(@Nullable Overwrite overwrite) {
+        failingOverwrite = overwrite;
+    }
+
+    public boolean hasPendingSyncFailure() {
+        return syncsUntilFailure >= 0 || failingOverwrite != null;
     }
 
     public void evictCleanPages() {
@@ -293,7 +310,14 @@ public final class SimulatedDisk {
 
     void syncFile(SimulatedFile file, boolean direct) {
         beginMutation();
-        if (isSyncFailureDue()) {
+        boolean failsOverwrite = failingOverwrite != null
+                && !direct
+                && file.hasUnsyncedErasure()
+                && (failingOverwrite == Overwrite.ANY_RANGE || file.isZero());
+        if (failsOverwrite) {
+            failingOverwrite = null;
+        }
+        if (failsOverwrite || isSyncFailureDue()) {
             // A direct write is not in the page cache. It either stays in the device's volatile cache, or is lost.
             if (!direct || random.nextBoolean()) {
                 file.failSync(random, settings.sectorBytes, drawKeepProbability());

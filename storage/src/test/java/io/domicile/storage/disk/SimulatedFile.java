@@ -90,6 +90,14 @@ final class SimulatedFile {
         unsyncedWrites.clear();
     }
 
+    boolean hasUnsyncedErasure() {
+        return unsyncedWrites.stream().anyMatch(write -> {
+            byte[] zeros = new byte[write.oldBytes.length];
+            return !Arrays.equals(write.oldBytes, zeros)
+                    && Arrays.equals(bytes, write.offset, write.offset + zeros.length, zeros, 0, zeros.length);
+        });
+    }
+
     /** Drops the clean pages, so that reads see the device again. */
     void evictCleanPages() {
         if (!staleSectors.isEmpty()) {
@@ -151,7 +159,11 @@ final class SimulatedFile {
     }
 
     boolean isDurablyZero() {
-        return unsyncedWrites.isEmpty() && staleSectors.isEmpty() && Arrays.equals(bytes, new byte[bytes.length]);
+        return unsyncedWrites.isEmpty() && staleSectors.isEmpty() && isZero();
+    }
+
+    boolean isZero() {
+        return Arrays.equals(bytes, new byte[bytes.length]);
     }
 
     SimulatedFile copyFile() {

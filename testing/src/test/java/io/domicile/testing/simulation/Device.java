@@ -33,6 +33,7 @@ final class Device {
 
     boolean corrupted;
     boolean syncFailurePending;
+    boolean hasFailedSync;
 
     Device(Machine machine, long diskId, SimulatedDisk disk, Topology topology) {
         this.topology = topology;

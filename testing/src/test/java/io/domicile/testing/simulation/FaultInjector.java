@@ -30,6 +30,7 @@ final class FaultInjector implements PlacementTracker.MoveListener {
     private final ActiveFaults active;
     private final NetworkFaultInjector links;
     private final DiskLossInjector diskLosses;
+    private final SyncFailureInjector syncFailures;
     private final double moveTriggerProbability;
 
     FaultInjector(Cluster cluster) {
@@ -40,6 +41,7 @@ final class FaultInjector implements PlacementTracker.MoveListener {
         active = new ActiveFaults(cluster.environment);
         links = new NetworkFaultInjector(cluster, active);
         diskLosses = new DiskLossInjector(cluster, active, links);
+        syncFailures = new SyncFailureInjector(cluster.environment, active);
         moveTriggerProbability = drawElement(random, List.of(0.0, 0.1, 0.4));
     }
 
@@ -166,10 +168,7 @@ final class FaultInjector implements PlacementTracker.MoveListener {
                 active.addFault(
                         jurisdiction, "full " + device, millis, () -> device.disk.setCapacityBytes(Long.MAX_VALUE));
             }
-            case SYNC_FAILURE -> {
-                device.syncFailurePending = true;
-                device.disk.failNextSync();
-            }
+            case SYNC_FAILURE -> syncFailures.failSync(device);
             case DISK_CORRUPTION -> diskLosses.corruptDisk(node, millis);
             case DISK_REPLACEMENT -> diskLosses.replaceDisk(node, millis);
             case FLAGGED_RESTORE, UNFLAGGED_RESTORE ->

@@ -18,8 +18,11 @@ import javax.tools.ToolProvider;
 
 /** Compiles a class with a planted bug, and loads a separate copy of the simulator that uses it. */
 final class MutatedProduct extends ClassLoader {
-    private static final List<String> RELOADED_PACKAGES =
-            List.of("io.domicile.core.", "io.domicile.client.", "io.domicile.testing.simulation.");
+    private static final List<String> RELOADED_PACKAGES = List.of(
+            "io.domicile.core.",
+            "io.domicile.client.",
+            "io.domicile.storage.segment.",
+            "io.domicile.testing.simulation.");
 
     /** Runs a seed, and returns the violated invariant's name, another failure's description, or an empty string. */
     static final class SeedRunner implements LongFunction<String> {

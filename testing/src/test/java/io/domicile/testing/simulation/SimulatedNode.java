@@ -138,7 +138,8 @@ final class SimulatedNode {
     /** Stops the process if an injected fault explains {@code error}, and otherwise fails the run. */
     void handleFatalError(Throwable error) {
         if (error instanceof UncheckedIOException && device.syncFailurePending) {
-            device.syncFailurePending = false;
+            device.syncFailurePending = device.disk.hasPendingSyncFailure();
+            device.hasFailedSync = true;
             environment.addCount("stops_after_sync_failure", 1);
         } else if (error instanceof CorruptDataException && device.corrupted) {
             environment.addCount("stops_after_corrupt_read", 1);

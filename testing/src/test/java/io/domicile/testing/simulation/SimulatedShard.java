@@ -67,9 +67,10 @@ final class SimulatedShard implements Network {
                     cluster.membershipChecker.checkLogRecord(machine, record);
                 });
         store = new ObservedStore(
-                SegmentStore.open(openDirectory("store-" + index), cluster.scenario.storeSettings()),
+                SegmentStore.open(openDirectory(getStoreDirectory(index)), cluster.scenario.storeSettings()),
                 (digest, header) -> monitor.observeHeader(machine, digest, header),
                 monitor::hasAcceptedDataLoss);
+        DeviceChecker.checkRecoveredState(cluster, node.getDevice(), index, log, store);
         Host host = new Host(
                 machine.clock,
                 random.split(),
@@ -84,6 +85,10 @@ final class SimulatedShard implements Network {
 
     static String getLogDirectory(int shardIndex) {
         return "log-" + shardIndex;
+    }
+
+    static String getStoreDirectory(int shardIndex) {
+        return "store-" + shardIndex;
     }
 
     void start(Runnable onStartDurable, Runnable onOldDisk) {

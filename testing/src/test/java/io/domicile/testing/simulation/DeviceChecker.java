@@ -1,0 +1,49 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.Environment.require;
+
+import io.domicile.protocol.Digest;
+import io.domicile.storage.RecordStore;
+import io.domicile.storage.WriteAheadLog;
+import io.domicile.storage.disk.Disk;
+import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.storage.segment.SegmentStore;
+import io.domicile.storage.wal.LogSettings;
+import io.domicile.storage.wal.SegmentedLog;
+import io.domicile.testing.simulation.InvariantViolation.Invariant;
+import java.util.List;
+
+/** Checks that a process has recovered only what is on the device, whatever the page cache showed it. */
+final class DeviceChecker {
+    private DeviceChecker() {}
+
+    /** Compares a shard that has just been opened with a recovery from what is certain to survive a power loss. */
+    static void checkRecoveredState(
+            Cluster cluster, Device device, int shardIndex, WriteAheadLog recoveredLog, RecordStore recoveredStore) {
+        // A store may notice more latent damage at a second recovery.
+        if (!device.hasFailedSync || device.corrupted) {
+            return;
+        }
+        SimulatedDisk copy = device.disk.copyDurableState((_, _) -> {});
+        try (SegmentedLog log = SegmentedLog.open(
+                        openDirectory(copy, SimulatedShard.getLogDirectory(shardIndex)), LogSettings.SIMULATION);
+                SegmentStore store = SegmentStore.open(
+                        openDirectory(copy, SimulatedShard.getStoreDirectory(shardIndex)),
+                        cluster.scenario.storeSettings())) {
+            require(
+                    log.getDurablePosition() == recoveredLog.getDurablePosition()
+                            && listCustomers(store).equals(listCustomers(recoveredStore)),
+                    Invariant.DURABILITY,
+                    () -> "shard " + shardIndex + " recovered a state that is not on " + device);
+        }
+        cluster.environment.addCount("recoveries_verified_on_device", 1);
+    }
+
+    private static List<RecordStore.IndexEntry> listCustomers(RecordStore store) {
+        return store.listCustomers(Digest.MIN, Digest.MAX, Integer.MAX_VALUE);
+    }
+
+    private static Disk openDirectory(SimulatedDisk disk, String name) {
+        return disk.openDirectory(name, Runnable::run, _ -> {});
+    }
+}
