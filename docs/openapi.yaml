@@ -31,6 +31,7 @@ paths:
       responses:
         "201": {$ref: "#/components/responses/Placement"}
         "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
         "409": {$ref: "#/components/responses/Error409"}
         "413": {$ref: "#/components/responses/Error413"}
         "422": {$ref: "#/components/responses/Error422"}
@@ -46,6 +47,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Placement"}
         "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
         "404": {$ref: "#/components/responses/Error404"}
         "413": {$ref: "#/components/responses/Error413"}
         "429": {$ref: "#/components/responses/Error429"}
@@ -83,6 +85,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/ScanPage"}
         "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
         "404": {$ref: "#/components/responses/Error404"}
         "413": {$ref: "#/components/responses/Error413"}
         "421": {$ref: "#/components/responses/Error421"}
@@ -109,6 +112,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Version"}
         "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
         "404": {$ref: "#/components/responses/Error404"}
         "412": {$ref: "#/components/responses/Error412"}
         "413": {$ref: "#/components/responses/Error413"}
@@ -128,6 +132,7 @@ paths:
         "200": {$ref: "#/components/responses/Value"}
         "304": {$ref: "#/components/responses/NotModified"}
         "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
         "404": {$ref: "#/components/responses/Error404"}
         "412": {$ref: "#/components/responses/Error412"}
         "413": {$ref: "#/components/responses/Error413"}
@@ -145,6 +150,7 @@ paths:
       responses:
         "204": {$ref: "#/components/responses/Deleted"}
         "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
         "404": {$ref: "#/components/responses/Error404"}
         "412": {$ref: "#/components/responses/Error412"}
         "413": {$ref: "#/components/responses/Error413"}
@@ -170,6 +176,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/TransactionResult"}
         "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
         "404": {$ref: "#/components/responses/Error404"}
         "412": {$ref: "#/components/responses/Error412"}
         "413": {$ref: "#/components/responses/Error413"}
@@ -194,6 +201,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Placement"}
         "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
         "404": {$ref: "#/components/responses/Error404"}
         "409": {$ref: "#/components/responses/Error409"}
         "413": {$ref: "#/components/responses/Error413"}
@@ -267,6 +275,7 @@ paths:
     get:
       operationId: get_health
       summary: Check that every shard responds
+      x-role: monitor
       responses:
         "200": {$ref: "#/components/responses/Probe"}
         "503": {$ref: "#/components/responses/Error503"}
@@ -274,6 +283,7 @@ paths:
     get:
       operationId: get_readiness
       summary: Check that the node is caught up and leads its home groups
+      x-role: monitor
       responses:
         "200": {$ref: "#/components/responses/Probe"}
         "503": {$ref: "#/components/responses/Error503"}
@@ -281,6 +291,7 @@ paths:
     get:
       operationId: get_metrics
       summary: Read the metrics of the node
+      x-role: monitor
       responses:
         "200": {$ref: "#/components/responses/Metrics"}
   /console/{resource}:
@@ -302,7 +313,7 @@ components:
   securitySchemes:
     certificate:
       type: mutualTLS
-      description: A certificate of the node's jurisdiction. Operations with x-role admin refuse role app.
+      description: A certificate of the node's jurisdiction. An operation needs at least its x-role (monitor, app, admin), by default app.
   parameters:
     CustomerId:
       name: id
@@ -448,7 +459,7 @@ components:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
     Error403:
-      description: The request needs role admin.
+      description: The certificate's role does not allow the request.
       x-codes: [permission_denied]
       content:
         application/problem+json:

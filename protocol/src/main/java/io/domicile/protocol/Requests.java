@@ -35,10 +35,13 @@ public final class Requests {
                 || (!request.getIdempotencyKey().isEmpty() && !request.hasCreateCustomer());
     }
 
-    public static boolean needsAdmin(Request request) {
+    /** A command that is not listed here is for operators. */
+    public static Permission getRequiredPermission(Request request) {
         return switch (request.getCommandCase()) {
-            case START_MOVE, GET_MOVE, ABORT_MOVE, GET_SHARD_STATUS, RETIRE_DISK, FORCE_REBUILD -> true;
-            default -> getDigest(request).isCatalog();
+            // A request without a known command is then refused as invalid.
+            case TRANSACTION, SCAN, PROBE, CREATE_CUSTOMER, LOCATE, REHOME, GET_TOPOLOGY, COMMAND_NOT_SET ->
+                getDigest(request).isCatalog() ? Permission.OPERATE : Permission.ACCESS_DATA;
+            default -> Permission.OPERATE;
         };
     }
 

@@ -1,11 +1,46 @@
 package io.domicile.protocol;
 
-/** What the holder of a certificate may do, within the certificate's jurisdiction. */
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** What the holder of a certificate may do, within the certificate's jurisdiction. Whatever is not listed is refused. */
 public enum Role {
-    /** Reads, writes, creates and re-homes. */
-    APP,
-    /** Also moves, erases and operates. */
-    ADMIN,
-    /** Replicates, and makes requests for HTTP callers after checking their role. */
-    NODE
+    APP(Permission.MONITOR, Permission.CONNECT, Permission.ACCESS_DATA),
+    ADMIN(Permission.MONITOR, Permission.CONNECT, Permission.ACCESS_DATA, Permission.OPERATE),
+    /** Also replicates, and makes requests for HTTP callers after checking their role. */
+    NODE(Permission.MONITOR, Permission.CONNECT, Permission.ACCESS_DATA, Permission.OPERATE),
+    MONITOR(Permission.MONITOR);
+
+    @SuppressWarnings("ImmutableEnumChecker") // Never changed after the constructor.
+    private final Set<Permission> permissions;
+
+    Role(Permission first, Permission... others) {
+        permissions = EnumSet.of(first, others);
+    }
+
+    /** Returns the roles of applications, operators and tools: all but {@link #NODE}. */
+    public static List<Role> listUserRoles() {
+        return Arrays.stream(values()).filter(role -> role != NODE).toList();
+    }
+
+    public boolean hasPermission(Permission permission) {
+        return permissions.contains(permission);
+    }
+
+    /** Returns the name in certificates, file names and options, such as {@code app}. */
+    public String getRoleName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns the message for {@code action}, which needs a {@code permission} that this role lacks. */
+    public String describeRefusal(String action, Permission permission) {
+        List<String> names = listUserRoles().stream()
+                .filter(role -> role.hasPermission(permission))
+                .map(Role::getRoleName)
+                .toList();
+        return action + " needs role " + String.join(" or ", names) + ", not " + getRoleName();
+    }
 }

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 
 /** Runs the nodes of a {@link TestCluster} in this process, on free loopback ports. */
 final class RunningCluster {
@@ -179,20 +180,27 @@ final class RunningCluster {
         }
     }
 
+    /** The context's later connections to a port resume the session of its first. */
+    SSLContext createSslContext(String user) throws IOException {
+        JdkSslContext tls = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(cluster.getFile(user.substring(0, 2) + "-ca.pem").toFile())
+                .keyManager(
+                        cluster.getFile(user + ".pem").toFile(),
+                        cluster.getFile(user + ".key").toFile())
+                .build();
+        return tls.context();
+    }
+
     /** {@code target} is {@code user@node}, or a user alone for the first node of its jurisdiction. */
     HttpResponse<String> sendRequest(String target, String method, String path, String body, String... headers)
             throws IOException, InterruptedException {
         String user = target.split("@")[0];
         String jurisdiction = user.substring(0, 2);
         if (!clients.containsKey(user)) {
-            JdkSslContext tls = (JdkSslContext) SslContextBuilder.forClient()
-                    .sslProvider(SslProvider.JDK)
-                    .trustManager(cluster.getFile(jurisdiction + "-ca.pem").toFile())
-                    .keyManager(
-                            cluster.getFile(user + ".pem").toFile(),
-                            cluster.getFile(user + ".key").toFile())
-                    .build();
-            clients.put(user, HttpClient.newBuilder().sslContext(tls.context()).build());
+            clients.put(
+                    user,
+                    HttpClient.newBuilder().sslContext(createSslContext(user)).build());
         }
         int port = addresses
                 .get(target.contains("@") ? target.split("@")[1] : jurisdiction + "-1-0")

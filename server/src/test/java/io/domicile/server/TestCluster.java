@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** The files of a cluster with jurisdictions eu (node ids 0 to 2) and us (3 to 5), and an app and an admin in each. */
+/** The files of a cluster with jurisdictions eu (node ids 0 to 2) and us (3 to 5), and a user per role in each. */
 public final class TestCluster {
     private final Path directory;
     private final Topology topology;
@@ -31,12 +31,9 @@ public final class TestCluster {
             CertificateAuthority authority = CertificateAuthority.create("test", name);
             authorities.put(name, authority);
             authority.write(getFile(name + "-ca.pem"), getFile(name + "-ca.key"));
-            authority
-                    .issueUserCredential(name + "-1", Role.APP, "app", CertificateAuthority.DEFAULT_VALIDITY)
-                    .write(getFile(name + "-app.pem"), getFile(name + "-app.key"));
-            authority
-                    .issueUserCredential(name + "-1", Role.ADMIN, "admin", CertificateAuthority.DEFAULT_VALIDITY)
-                    .write(getFile(name + "-admin.pem"), getFile(name + "-admin.key"));
+            for (Role role : Role.listUserRoles()) {
+                issueUserCertificate(name, role, role.getRoleName(), CertificateAuthority.DEFAULT_VALIDITY);
+            }
             List<Topology.Region> regions = new ArrayList<>();
             for (int index = 1; index <= Topology.REGION_COUNT; index++) {
                 String region = name + "-" + index;
@@ -63,6 +60,15 @@ public final class TestCluster {
                 .get(node.substring(0, 2))
                 .issueNodeCredential(node.substring(0, 4), node, List.of("127.0.0.1"), validity)
                 .write(getFile(node + ".pem"), getFile(node + ".key"));
+    }
+
+    /** Writes the key and certificate of user {@code <jurisdiction>-<name>}. */
+    public void issueUserCertificate(String jurisdiction, Role role, String name, Duration validity)
+            throws IOException {
+        authorities
+                .get(jurisdiction)
+                .issueUserCredential(jurisdiction + "-1", role, name, validity)
+                .write(getFile(jurisdiction + "-" + name + ".pem"), getFile(jurisdiction + "-" + name + ".key"));
     }
 
     /** Returns the next version of the map of {@code node}'s jurisdiction, in which the node is added or replaced. */

@@ -3,6 +3,7 @@ package io.domicile.transport;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Json;
+import io.domicile.protocol.Permission;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ConnectionKind;
@@ -226,6 +227,9 @@ public final class Acceptor {
             Identity peer;
             try {
                 peer = tls.authenticatePeer(channel.pipeline().get(SslHandler.class));
+                if (!peer.role().hasPermission(Permission.CONNECT)) {
+                    throw new HandshakeException(peer.role().describeRefusal("this port", Permission.CONNECT));
+                }
                 checkProtocol(topology, peer, hello);
                 if (hello.hasMaps()) {
                     sendLastFrame(channel, exchangeMaps(topology, peer, hello));
@@ -271,6 +275,10 @@ public final class Acceptor {
             try {
                 connection.activate(this, roundTripMillis, listenerFactory);
                 context.flush();
+                // The nodes' certificates expire together, and closing their links would stop the jurisdiction.
+                if (connection.getPeer().role() != Role.NODE) {
+                    ExpiryTimer.closeAtExpiry(channel);
+                }
             } catch (RuntimeException e) {
                 LOG.warn(
                         "Cannot accept the connection of {}",

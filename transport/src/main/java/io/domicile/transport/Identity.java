@@ -3,6 +3,7 @@ package io.domicile.transport;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import java.util.List;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
@@ -22,12 +23,12 @@ public record Identity(String clusterId, String jurisdiction, String region, Rol
         } catch (InvalidNameException e) {
             throw new IllegalArgumentException("the certificate's subject is malformed", e);
         }
-        Role role = switch (getAttribute(subject, "OU")) {
-            case "app" -> Role.APP;
-            case "admin" -> Role.ADMIN;
-            case "node" -> Role.NODE;
-            default -> throw new IllegalArgumentException("the certificate's OU must be app, admin or node");
-        };
+        String roleName = getAttribute(subject, "OU");
+        Role role = Arrays.stream(Role.values())
+                .filter(each -> each.getRoleName().equals(roleName))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("the certificate's OU must be one of "
+                        + Arrays.stream(Role.values()).map(Role::getRoleName).toList()));
         return new Identity(
                 getAttribute(subject, "O"),
                 getAttribute(subject, "ST"),

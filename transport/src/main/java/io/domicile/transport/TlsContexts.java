@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.HashMap;
 import java.util.List;
@@ -85,15 +86,18 @@ public final class TlsContexts {
 
     /**
      * Returns the remote identity after the TLS handshake. It must be of this cluster, and its certificate must be
-     * signed directly by the authority of the jurisdiction that it names: one authority cannot speak for another.
+     * valid now and signed directly by the authority of the jurisdiction that it names:
+     * one authority cannot speak for another.
      */
     public Identity authenticatePeer(SslHandler handler) throws HandshakeException {
         X509Certificate certificate;
         Identity peer;
         try {
-            certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
+            certificate = getPeerCertificate(handler);
+            // A resumed session presents the certificate of its first handshake, without any check.
+            certificate.checkValidity();
             peer = Identity.parseCertificate(certificate);
-        } catch (SSLPeerUnverifiedException | IllegalArgumentException e) {
+        } catch (SSLPeerUnverifiedException | CertificateException | IllegalArgumentException e) {
             throw new HandshakeException("the remote certificate is not valid: " + e.getMessage());
         }
         if (!peer.clusterId().equals(identity.clusterId())) {
@@ -106,6 +110,10 @@ public final class TlsContexts {
                     + " is not signed by a trusted authority of jurisdiction " + peer.jurisdiction());
         }
         return peer;
+    }
+
+    static X509Certificate getPeerCertificate(SslHandler handler) throws SSLPeerUnverifiedException {
+        return (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
     }
 
     private static SslContext buildContext(Map<String, List<X509Certificate>> authorities, SslContextBuilder builder)

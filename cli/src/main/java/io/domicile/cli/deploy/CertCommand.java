@@ -55,7 +55,7 @@ public final class CertCommand {
     }
 
     static final class IssueOptions extends AuthorityOptions {
-        @Option(names = "--role", required = true, paramLabel = "ROLE", description = "app, admin or node.")
+        @Option(names = "--role", required = true, paramLabel = "ROLE", description = "app, admin, monitor or node.")
         Role role;
 
         @Option(
@@ -143,7 +143,7 @@ public final class CertCommand {
                 () -> table + "\n\nCopy each file to where it is used. A running node reloads its certificate.");
     }
 
-    @Command(name = "revoke", description = "Refuse all app and admin certificates of one user, for good.")
+    @Command(name = "revoke", description = "Refuse all certificates of one user, for good.")
     void revokeUser(
             @Parameters(index = "0", paramLabel = "REGION", description = "The certificate's region (L).")
                     String region,
@@ -181,7 +181,7 @@ public final class CertCommand {
         }
         requireArgument(options.hosts.isEmpty(), "--host is only for role node");
         if (options.region == null) {
-            throw CommandException.createInvalidArgument("roles app and admin need --region");
+            throw CommandException.createInvalidArgument("role " + options.role.getRoleName() + " needs --region");
         }
         return directory.locateRegion(options.region);
     }

@@ -26,7 +26,7 @@ record CertificateRenewer(ClusterDirectory directory) {
     List<Path> listCertificateFiles() {
         List<Path> files = new ArrayList<>();
         for (Topology.Location location : directory.topology().listRegions()) {
-            for (Role role : List.of(Role.APP, Role.ADMIN)) {
+            for (Role role : Role.listUserRoles()) {
                 files.add(directory
                         .getCredentialFiles(location.getRegion().name(), role)
                         .cert());

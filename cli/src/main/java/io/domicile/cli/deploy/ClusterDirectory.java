@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 
 /**
  * The directory that {@code init} and {@code local start} create.
@@ -21,7 +20,7 @@ import java.util.Locale;
  * cluster.json                  the topology as of the last change of nodes; written last, so it marks a complete directory
  * authorities/JURISDICTION/     ca.pem, ca.key
  * authorities/cluster.secret    copied to every new node
- * credentials/REGION/           ca.pem, app.pem, app.key, admin.pem, admin.key
+ * credentials/REGION/           ca.pem, and ROLE.pem and ROLE.key for each role of users
  * nodes/NODE/                   node.json and every file that it names
  * </pre>
  */
@@ -85,8 +84,7 @@ public record ClusterDirectory(Path root, Topology topology) {
     }
 
     public CredentialFiles getCredentialFiles(String region, Role role) {
-        return CredentialFiles.resolve(
-                getCredentialDirectory(region), role.name().toLowerCase(Locale.ROOT));
+        return CredentialFiles.resolve(getCredentialDirectory(region), role.getRoleName());
     }
 
     public Topology.Location locateRegion(String region) {

@@ -17,7 +17,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -88,10 +87,25 @@ public final class ClusterProvisioner {
                 directory.readAuthority(location.jurisdiction().name());
         String region = location.getRegion().name();
         if (!Files.exists(directory.getCredentialFiles(region, Role.ADMIN).key())) {
-            writeUserCredentials(region, authority);
+            writeUserCredentials(region, authority, Role.listUserRoles());
         }
         if (!Files.exists(directory.getNodeDirectory(node).resolve(ClusterDirectory.TOPOLOGY_FILE))) {
             writeNode(location, node, authority);
+        }
+    }
+
+    /** Writes the credentials of the roles that the directory's version did not have. */
+    public void provisionMissingRoles() throws IOException {
+        for (Topology.Location location : directory.topology().listRegions()) {
+            String region = location.getRegion().name();
+            List<Role> missingRoles = Role.listUserRoles().stream()
+                    .filter(role -> !Files.exists(
+                            directory.getCredentialFiles(region, role).cert()))
+                    .toList();
+            if (!missingRoles.isEmpty()) {
+                writeUserCredentials(
+                        region, directory.readAuthority(location.jurisdiction().name()), missingRoles);
+            }
         }
     }
 
@@ -109,7 +123,7 @@ public final class ClusterProvisioner {
         for (Topology.Location location : topology.listRegions()) {
             CertificateAuthority authority =
                     directory.readAuthority(location.jurisdiction().name());
-            writeUserCredentials(location.getRegion().name(), authority);
+            writeUserCredentials(location.getRegion().name(), authority, Role.listUserRoles());
             for (Topology.Node node : location.getRegion().nodes()) {
                 progress.reportProgress(() -> "writing the directory of node " + node.name());
                 writeNode(location, node, authority);
@@ -119,10 +133,11 @@ public final class ClusterProvisioner {
         CommandFiles.writeJson(directory.root().resolve(ClusterDirectory.TOPOLOGY_FILE), topology);
     }
 
-    private void writeUserCredentials(String region, CertificateAuthority authority) throws IOException {
+    private void writeUserCredentials(String region, CertificateAuthority authority, List<Role> roles)
+            throws IOException {
         Files.createDirectories(directory.getCredentialDirectory(region));
-        for (Role role : List.of(Role.APP, Role.ADMIN)) {
-            String userName = role.name().toLowerCase(Locale.ROOT) + "-" + region;
+        for (Role role : roles) {
+            String userName = role.getRoleName() + "-" + region;
             directory
                     .getCredentialFiles(region, role)
                     .write(

@@ -103,6 +103,8 @@ public final class LocalCluster {
     /** Starts the nodes that are down, resumes the paused ones, and then calls {@link #waitUntilSettled}. */
     public void start() throws IOException {
         List<NodeProcess> nodes = listMembers(listProcesses());
+        new ClusterProvisioner(getDirectory(), settings.getStoreMemoryMib(), NodeProcess.LOG_FILE)
+                .provisionMissingRoles();
         progress.accept("starting %d nodes in %s".formatted(nodes.size(), root));
         sendSignal(Signal.CONT, nodes);
         launchNodes(nodes);
@@ -206,11 +208,10 @@ public final class LocalCluster {
         Map<String, Map<String, CredentialFiles>> credentials = new LinkedHashMap<>();
         for (Topology.Location location : topology.listRegions()) {
             String region = location.getRegion().name();
-            credentials.put(
-                    region,
-                    new TreeMap<>(Map.of(
-                            "app", directory.getCredentialFiles(region, Role.APP),
-                            "admin", directory.getCredentialFiles(region, Role.ADMIN))));
+            Map<String, CredentialFiles> filesByRole = new TreeMap<>();
+            Role.listUserRoles()
+                    .forEach(role -> filesByRole.put(role.getRoleName(), directory.getCredentialFiles(region, role)));
+            credentials.put(region, filesByRole);
         }
         return new LocalStatus(
                 topology.clusterId(),

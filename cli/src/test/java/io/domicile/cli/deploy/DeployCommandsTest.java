@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.domicile.cli.CommandResult;
 import io.domicile.cli.console.CommandFiles;
+import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig;
 import io.domicile.server.pki.Credential;
@@ -65,6 +66,8 @@ class DeployCommandsTest {
         assertThat(Files.getPosixFilePermissions(movedDirectory))
                 .isEqualTo(PosixFilePermissions.fromString("rwx------"));
         assertThat(movedDirectory.resolve("ca.key")).doesNotExist();
+        CredentialFiles monitor = ClusterDirectory.open(root).getCredentialFiles("bern", Role.MONITOR);
+        assertThat(Credential.read(monitor.cert(), monitor.key()).toString()).contains("OU=monitor", "CN=monitor-bern");
     }
 
     @ParameterizedTest
@@ -193,7 +196,7 @@ class DeployCommandsTest {
         JsonNode result = CommandResult.runCommand("cert", "renew", "--dir", root, "--days", 1000, "--output", "json")
                 .parseOutput();
 
-        assertThat(result.get("certificates")).hasSize(9);
+        assertThat(result.get("certificates")).hasSize(12);
         X509Certificate renewed = PemFiles.readCertificate(file);
         renewed.verify(
                 PemFiles.readCertificate(configFile.resolveSibling("ca.pem")).getPublicKey());

@@ -14,6 +14,7 @@ import io.domicile.core.peer.Session;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Permission;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -76,8 +77,10 @@ public final class RequestHandler {
         context.count(Counter.REQUESTS);
         Digest digest = Requests.getDigest(request);
         ClientTask task = new ClientTask(digest, request, role, responder);
-        if (role == Role.APP && Requests.needsAdmin(request)) {
-            task.accept(Failures.create(FailureCode.FAILURE_CODE_PERMISSION_DENIED, "the request needs role admin"));
+        Permission permission = Requests.getRequiredPermission(request);
+        if (!role.hasPermission(permission)) {
+            task.accept(Failures.create(
+                    FailureCode.FAILURE_CODE_PERMISSION_DENIED, role.describeRefusal("the request", permission)));
             return;
         }
         if (request.hasGetShardStatus()
@@ -196,7 +199,7 @@ public final class RequestHandler {
                 Request relayed = request.toBuilder()
                         .setMinSequence(Math.max(request.getMinSequence(), header.getSequence()))
                         .build();
-                relay.send(leader, relayed, role != Role.APP, this);
+                relay.send(leader, relayed, role.hasPermission(Permission.OPERATE), this);
                 return true;
             }
             context.count(Counter.REDIRECTS);

@@ -1,8 +1,8 @@
 package io.domicile.server.audit;
 
 import io.domicile.core.host.Responder;
+import io.domicile.protocol.Permission;
 import io.domicile.protocol.Requests;
-import io.domicile.protocol.Role;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
@@ -14,9 +14,9 @@ import java.util.function.Consumer;
 
 /** Audits the orders that arrive over the client protocol. */
 public record RequestAuditor(AuditLog log, TopologySource topologySource) {
-    /** The shard refuses every order of role {@code app}, which therefore cannot fill the log. */
+    /** The shard refuses the orders of any other role, which therefore cannot fill the log. */
     public static boolean needsAudit(Request request, Identity user) {
-        return user.role() != Role.APP && Order.isOrder(request);
+        return user.role().hasPermission(Permission.OPERATE) && Order.isOrder(request);
     }
 
     /**

@@ -7,6 +7,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.Permission;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Locale;
@@ -82,12 +83,13 @@ enum Endpoint {
         return name().toLowerCase(Locale.ROOT);
     }
 
-    boolean needsAdmin() {
-        return this == ERASE_CUSTOMER
-                || this == START_MOVE
-                || this == GET_MOVE
-                || this == ABORT_MOVE
-                || this == GET_CONSOLE;
+    Permission getRequiredPermission() {
+        return switch (this) {
+            case GET_HEALTH, GET_READINESS, GET_METRICS -> Permission.MONITOR;
+            case CREATE_CUSTOMER, GET_CUSTOMER, PUT_RECORD, GET_RECORD, DELETE_RECORD, SCAN, TRANSACT, REHOME ->
+                Permission.ACCESS_DATA;
+            case ERASE_CUSTOMER, START_MOVE, GET_MOVE, ABORT_MOVE, GET_CONSOLE -> Permission.OPERATE;
+        };
     }
 
     int getMaxBodyBytes() {

@@ -6,6 +6,7 @@ import io.domicile.server.http.HttpConnection.Drain;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.server.metrics.NodeMonitor;
 import io.domicile.server.net.RevocationFilter;
+import io.domicile.transport.ExpiryTimer;
 import io.domicile.transport.HandshakeException;
 import io.domicile.transport.Identity;
 import io.domicile.transport.TlsContexts;
@@ -115,6 +116,7 @@ public final class HttpApi {
                 if (!revocations.admitChannel(context.channel(), caller)) {
                     throw new HandshakeException(caller.describeRevocation());
                 }
+                ExpiryTimer.closeAtExpiry(context.channel());
                 new HttpConnection(caller, gateway, bodyByteBudget, metrics).addToPipeline(context.pipeline());
                 context.pipeline().remove(this);
             } else if (event == Drain.CLOSE_IF_IDLE) {

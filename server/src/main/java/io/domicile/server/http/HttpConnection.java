@@ -2,7 +2,7 @@ package io.domicile.server.http;
 
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
-import io.domicile.protocol.Role;
+import io.domicile.protocol.Permission;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.transport.Identity;
 import io.netty.channel.ChannelFuture;
@@ -172,8 +172,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         try {
             RequestHead head = RequestHead.parse(request);
             exchange.label = head.getEndpoint().getLabel();
-            if (head.getEndpoint().needsAdmin() && caller.role() == Role.APP) {
-                throw new DomicileException(ErrorCode.PERMISSION_DENIED, exchange.label + " needs role admin, not app");
+            Permission permission = head.getEndpoint().getRequiredPermission();
+            if (!caller.role().hasPermission(permission)) {
+                throw new DomicileException(
+                        ErrorCode.PERMISSION_DENIED, caller.role().describeRefusal(exchange.label, permission));
             }
             exchange.body = new RequestBody(head.getEndpoint().getMaxBodyBytes(), bodyByteBudget);
             exchange.body.checkSize(contentLength);

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
-import java.util.Locale;
 import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.x500.RDN;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -105,10 +104,10 @@ public final class CertificateAuthority {
         return issueCredential(region, Role.NODE, nodeName, hosts, validity);
     }
 
-    /** Issues a client certificate with role {@code APP} or {@code ADMIN}. */
+    /** Issues a client certificate with any role but {@code NODE}. */
     public Credential issueUserCredential(String region, Role role, String userName, Duration validity) {
         if (role == Role.NODE) {
-            throw new IllegalArgumentException("role must be app or admin, not node");
+            throw new IllegalArgumentException("role must not be node");
         }
         return issueCredential(region, role, userName, List.of(), validity);
     }
@@ -155,7 +154,7 @@ public final class CertificateAuthority {
                 .addRDN(BCStyle.O, getSubjectAttribute(authority, BCStyle.O))
                 .addRDN(BCStyle.ST, getSubjectAttribute(authority, BCStyle.ST))
                 .addRDN(BCStyle.L, region)
-                .addRDN(BCStyle.OU, role.name().toLowerCase(Locale.ROOT))
+                .addRDN(BCStyle.OU, role.getRoleName())
                 .addRDN(BCStyle.CN, name)
                 .build();
         KeyPurposeId[] purposes = role == Role.NODE

@@ -10,6 +10,7 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.Move;
 import io.domicile.protocol.Json;
+import io.domicile.protocol.Permission;
 import io.domicile.server.json.MoveJson;
 import io.domicile.server.json.OperationJson;
 import io.domicile.server.json.PlacementJson;
@@ -60,8 +61,18 @@ class OpenApiTest {
                             .getEndpoint();
                     described.add(endpoint);
                     assertThat(operation.get("operationId").asText()).isEqualTo(endpoint.getLabel());
-                    assertThat(operation.has("x-role")).as(path).isEqualTo(endpoint.needsAdmin());
-                    assertThat(operation.get("responses").has("403")).as(path).isEqualTo(endpoint.needsAdmin());
+                    Permission permission = endpoint.getRequiredPermission();
+                    assertThat(operation.path("x-role").asText("app"))
+                            .as(path)
+                            .isEqualTo(
+                                    switch (permission) {
+                                        case MONITOR -> "monitor";
+                                        case CONNECT, ACCESS_DATA -> "app";
+                                        case OPERATE -> "admin";
+                                    });
+                    assertThat(operation.get("responses").has("403"))
+                            .as(path)
+                            .isEqualTo(permission != Permission.MONITOR);
                     assertThat(operation
                                     .path("parameters")
                                     .valueStream()

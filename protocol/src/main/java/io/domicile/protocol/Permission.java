@@ -1,0 +1,13 @@
+package io.domicile.protocol;
+
+/** A class of requests. Each request and endpoint needs one, and {@link Role} lists who has it. */
+public enum Permission {
+    /** Health checks and metrics. */
+    MONITOR,
+    /** A connection of the client protocol, whose handshake reveals the topology and the cluster secret. */
+    CONNECT,
+    /** Reading and writing records, and creating, locating and re-homing customers. */
+    ACCESS_DATA,
+    /** Moves, erasure, the catalog, the console and the operator's commands. */
+    OPERATE
+}
