@@ -134,6 +134,9 @@ final class RequestRunner {
                 request.noteUnknownOutcome();
             } else if (code == ErrorCode.WRONG_JURISDICTION) {
                 followHint(error);
+            } else if (code == ErrorCode.UNAVAILABLE
+                    && (hopCount > 0 || error.getHintJurisdiction().isPresent())) {
+                leaveUnavailableJurisdiction(error);
             } else if (!code.isRetryable()) {
                 addResult(new Violation(Violation.Kind.UNEXPECTED_ERROR, String.valueOf(error.getMessage())));
                 finishMissed(receivedNanos);
@@ -155,10 +158,21 @@ final class RequestRunner {
         private void followHint(DomicileException error) {
             addResult(residence.checkRefused(servingMask, RegionMap.getJurisdiction(clientRegion)));
             floorNanos += regions.computeFloorNanos(clientRegion, error.getTrace(), false);
+            enterHintedJurisdiction(error, customer.getIssuer());
+        }
+
+        /** The hint proves nothing, so it is not checked. Without one, an old hint may have led to this jurisdiction. */
+        private void leaveUnavailableJurisdiction(DomicileException error) {
+            int next = (RegionMap.getJurisdiction(clientRegion) + 1)
+                    % regions.getJurisdictionNames().size();
+            enterHintedJurisdiction(error, next);
+        }
+
+        private void enterHintedJurisdiction(DomicileException error, int defaultJurisdiction) {
             int hint = error.getHintJurisdiction()
                     .map(regions.getJurisdictionNames()::indexOf)
                     .filter(index -> index >= 0)
-                    .orElse(customer.getIssuer());
+                    .orElse(defaultJurisdiction);
             clientRegion = RegionMap.getRegion(hint, residence.getHomeIn(hint));
         }
 

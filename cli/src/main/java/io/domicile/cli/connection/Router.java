@@ -9,12 +9,16 @@ import io.domicile.client.ErrorCode;
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,24 +152,67 @@ public final class Router implements AutoCloseable {
         return clients.computeIfAbsent(jurisdiction, clientFactory);
     }
 
-    /** Sends {@code request} to the entry region or the issuer, and follows {@code wrong_jurisdiction} hints. */
+    /**
+     * Sends {@code request} to the entry region or the issuer, and follows hints. If a jurisdiction is unavailable, it
+     * tries the others, because the customer may have left that one.
+     */
     public <T> T route(String customerId, Function<BlockingClient, T> request) {
         return routeClient(customerId, client -> request.apply(client.asBlocking()));
     }
 
     /** Like {@link #route}, for a request that needs to know its client. */
     public <T> T routeClient(String customerId, Function<DomicileClient, T> request) {
-        return routeFrom(entryJurisdiction == null ? getIssuer(customerId) : entryJurisdiction, customerId, request);
+        String start = entryJurisdiction == null ? getIssuer(customerId) : entryJurisdiction;
+        Set<String> triedJurisdictions = new HashSet<>();
+        Map<String, DomicileException> outages = new HashMap<>();
+        while (true) {
+            try {
+                return followHints(start, customerId, jurisdiction -> {
+                    triedJurisdictions.add(jurisdiction);
+                    return sendUnlessUnavailable(jurisdiction, request, outages);
+                });
+            } catch (DomicileException e) {
+                if (e.getCode() != ErrorCode.UNAVAILABLE) {
+                    throw e;
+                }
+                start = Stream.concat(e.getHintJurisdiction().stream(), jurisdictions.stream())
+                        .filter(name -> jurisdictions.contains(name) && !triedJurisdictions.contains(name))
+                        .findFirst()
+                        .orElseThrow(() -> e);
+            }
+        }
     }
 
-    /** Like {@link #route}, but starts in {@code firstJurisdiction} if there are credentials for it. */
+    /** Starts in {@code firstJurisdiction} if there are credentials for it, and follows only definite hints. */
     public <T> T routeFrom(String firstJurisdiction, String customerId, Function<DomicileClient, T> request) {
+        return followHints(
+                firstJurisdiction, customerId, name -> request.apply(clients.computeIfAbsent(name, clientFactory)));
+    }
+
+    /** Waits for an unavailable jurisdiction only once, although later hints may lead back to it. */
+    private <T> T sendUnlessUnavailable(
+            String jurisdiction, Function<DomicileClient, T> request, Map<String, DomicileException> outages) {
+        DomicileException outage = outages.get(jurisdiction);
+        if (outage != null) {
+            throw outage;
+        }
+        try {
+            return request.apply(clients.computeIfAbsent(jurisdiction, clientFactory));
+        } catch (DomicileException e) {
+            if (e.getCode() == ErrorCode.UNAVAILABLE) {
+                outages.put(jurisdiction, e);
+            }
+            throw e;
+        }
+    }
+
+    private <T> T followHints(String firstJurisdiction, String customerId, Function<String, T> request) {
         selectJurisdiction(firstJurisdiction);
         // Any client refuses a malformed id or an unknown issuer with the right error.
         String jurisdiction = jurisdictions.contains(firstJurisdiction) ? firstJurisdiction : jurisdictions.getFirst();
         for (int hintCount = 0; ; hintCount++) {
             try {
-                return request.apply(clients.computeIfAbsent(jurisdiction, clientFactory));
+                return request.apply(jurisdiction);
             } catch (DomicileException e) {
                 String hint = e.getHintJurisdiction().orElse(getIssuer(customerId));
                 if (e.getCode() != ErrorCode.WRONG_JURISDICTION

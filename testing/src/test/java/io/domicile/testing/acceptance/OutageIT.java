@@ -1,10 +1,12 @@
 package io.domicile.testing.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.domicile.client.BlockingClient;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
 import io.domicile.client.Operation;
 import io.domicile.client.RequestOptions;
 import io.domicile.testing.harness.DataFiles;
@@ -148,6 +150,36 @@ class OutageIT {
         CLUSTER.runLocal("restart", "eu-1");
         assertThat(survivor.getRecord("eu:stranded", "key")).isEqualTo("original");
         survivor.putRecord("eu:stranded", "key", "recovered");
+    }
+
+    @Test
+    void reachesCustomerWhoPassedThroughAJurisdictionThatIsDown() {
+        String customerId = "eu:traveller";
+        Curl issuer = new Curl(CLUSTER, "eu-1", "admin");
+        Curl survivor = new Curl(CLUSTER, "br-3", "admin");
+        issuer.createCustomer(customerId);
+        issuer.putRecord(customerId, "key", "value");
+        issuer.moveCustomer(customerId, "br-1");
+        survivor.moveCustomer(customerId, "us-2");
+        CLUSTER.runLocal("kill", "br-1");
+        CLUSTER.runLocal("kill", "br-2");
+
+        assertThat(issuer.sendOnce("GET", customerId).requireStatus(200).getField("home"))
+                .isEqualTo("us-2");
+        assertThat(survivor.sendOnce("GET", customerId + "/records/key")
+                        .requireStatus(503)
+                        .getField("jurisdiction"))
+                .isEqualTo("us");
+        try (DomicileClient client = CLUSTER.openClient("br-3")) {
+            assertThatExceptionOfType(DomicileException.class)
+                    .isThrownBy(() -> client.asBlocking().get("us:resident", "key"))
+                    .satisfies(error -> assertThat(error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE))
+                    .satisfies(error -> assertThat(error.getHintJurisdiction()).contains("us"));
+        }
+        CLUSTER.runCommand("put", customerId, "key", "with a survivor").requireSuccess();
+        CLUSTER.runLocal("kill", "br-3");
+        assertThat(CLUSTER.runCommand("get", customerId, "key").requireSuccess().stdout())
+                .contains("with a survivor");
     }
 
     /** Only us-1 and us-2 get the write. If the restored us-2 formed a quorum with us-3, it would be lost. */
