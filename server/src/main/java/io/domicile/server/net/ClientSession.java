@@ -36,6 +36,9 @@ final class ClientSession implements ConnectionListener {
     /** Five minutes. A client reconnects when it needs the shard again. */
     static final int MAX_IDLE_TICKS = 30_000;
 
+    /** While a large frame arrives, the client's ping waits behind it. It gets an answer at this interval instead. */
+    private static final int UPLOAD_PONG_TICKS = 10;
+
     private static final int SMALL_RESPONSE_BYTES = 1 << 10;
     private static final int MAX_READS_PER_POLL = 4;
     private static final Logger LOG = LoggerFactory.getLogger(ClientSession.class);
@@ -57,6 +60,7 @@ final class ClientSession implements ConnectionListener {
     private boolean isQueuedToRun;
     private boolean isQueuedToFlush;
     private boolean hasPing;
+    private boolean hasPartialFrame;
     private boolean closed;
 
     ClientSession(Connection connection, ClientSessions sessions) {
@@ -72,6 +76,7 @@ final class ClientSession implements ConnectionListener {
     @Override
     public void receiveFrame(ByteBuf bytes) throws IOException {
         idleTicks = 0;
+        hasPartialFrame = false;
         List<byte[]> requests;
         try {
             requests = RequestFrames.splitFrame(bytes);
@@ -86,6 +91,11 @@ final class ClientSession implements ConnectionListener {
             waitingRequests.addAll(requests);
             queueToRun();
         }
+    }
+
+    @Override
+    public void finishRead() {
+        hasPartialFrame |= idleTicks > 0;
     }
 
     @Override
@@ -144,6 +154,11 @@ final class ClientSession implements ConnectionListener {
     void tick() {
         if (++idleTicks == MAX_IDLE_TICKS) {
             close();
+        }
+        if (hasPartialFrame && idleTicks % UPLOAD_PONG_TICKS == 0) {
+            hasPartialFrame = false;
+            hasPing = true;
+            queueToFlush();
         }
         if (!closed && !connection.isWritable() && ++unwritableTicks == MAX_UNWRITABLE_TICKS) {
             LOG.warn(
