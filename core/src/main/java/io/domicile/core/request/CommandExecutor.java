@@ -12,7 +12,6 @@ import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.FailureCode;
-import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
@@ -28,6 +27,7 @@ final class CommandExecutor {
 
     private final ShardContext context;
     private final Locator locator;
+    private final SteadyClock clock;
     private final Deduplicator deduplicator;
     private final PlacementCommands placements;
     private final HomeAdvisor homeAdvisor;
@@ -35,7 +35,8 @@ final class CommandExecutor {
     CommandExecutor(ShardContext context, MoveDriver driver, Locator locator) {
         this.context = context;
         this.locator = locator;
-        deduplicator = new Deduplicator(context);
+        clock = new SteadyClock(context);
+        deduplicator = new Deduplicator(context, clock);
         homeAdvisor = new HomeAdvisor(context);
         placements = new PlacementCommands(context, driver);
     }
@@ -80,7 +81,8 @@ final class CommandExecutor {
         if (request.hasCreateCustomer()) {
             response = placements.create(customer, request.getCreateCustomer(), customer.createChange());
         } else if (request.hasStartMove()) {
-            response = placements.findDeparture(customer, request.getStartMove());
+            response = deduplicator.findMoveAnswer(customer, request);
+            response = response != null ? response : placements.findDeparture(customer, request);
         }
         if (response == null) {
             response = Failures.describeAbsence(
@@ -116,39 +118,46 @@ final class CommandExecutor {
             responder.accept(refusal);
             return;
         }
+        long clockReading = clock.getReading();
+        Response.Builder response = null;
         refusal = placements.checkAdmission(customer, request);
+        if (refusal == null) {
+            response = deduplicator.findAnswer(customer, request);
+            refusal = response == null ? deduplicator.checkDelay(customer, request, clockReading) : null;
+        }
         if (refusal != null) {
-            responder.accept(markResidence(refusal, customer.getAppliedHeader()));
+            responder.accept(markResidence(refusal, customer.getAppliedHeader()).setClockReading(clockReading));
             return;
         }
         Change.Builder change = customer.createChange();
-        Response.Builder response = deduplicator.findAnswer(customer, request);
         boolean evaluated = response == null;
         if (response == null) {
             response = evaluate(customer, request, change);
         }
         boolean mismatch = response.getFailure().getCode() == FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH;
-        if (response.hasFailure() && request.getAfterUnknownOutcome() && (evaluated || mismatch)) {
+        if (response.hasFailure() && evaluated && Deduplicator.isStoredUnderKey(request, response)) {
+            context.count(Counter.FAILED_CONDITIONS_STORED);
+            response.getFailureBuilder().setFenced(true);
+        } else if (response.hasFailure() && request.getAfterUnknownOutcome() && (evaluated || mismatch)) {
             // An earlier attempt may still arrive. Recording the failure makes it definite.
             context.count(Counter.FAILURES_FENCED);
             response.getFailureBuilder().setFenced(true);
         } else if (response.hasFailure() || !evaluated) {
-            Response.Builder answer = markResidence(response, customer.getAppliedHeader());
+            Response.Builder answer =
+                    markResidence(response, customer.getAppliedHeader()).setClockReading(clockReading);
             customer.awaitPending(committed -> responder.accept(
                     committed ? answer : Failures.createUnavailable("the leader changed during the request")));
             return;
         }
-        if (!change.getClear()) {
-            deduplicator.recordAnswer(customer, change, request, response.build());
-        }
-        propose(customer, change, response, responder);
+        deduplicator.recordAnswer(change, request, response.build(), clockReading);
+        propose(customer, change, response.setClockReading(clockReading), responder);
     }
 
     private Response.Builder evaluate(OwnedCustomer customer, Request request, Change.Builder change) {
         return switch (request.getCommandCase()) {
             case CREATE_CUSTOMER -> placements.create(customer, request.getCreateCustomer(), change);
-            case REHOME -> placements.rehome(customer, request.getRehome(), change);
-            case START_MOVE -> placements.startMove(customer, request.getStartMove(), change);
+            case REHOME -> placements.rehome(customer, request, change);
+            case START_MOVE -> placements.startMove(customer, request, change);
             default -> {
                 long version = customer.getLatestHeader().getVersion() + 1;
                 TransactionEvaluator evaluator = new TransactionEvaluator(customer::getLatestRecord, version);
@@ -197,8 +206,8 @@ final class CommandExecutor {
         }
         context.count(Counter.HOMES_FOLLOWED);
         Change.Builder change = customer.createChange();
-        placements.rehome(
-                customer, Rehome.newBuilder().setHome(request.getClientRegion()).build(), change);
+        placements.release(
+                customer, request.getClientRegion(), customer.getPlacement().getPinned(), change);
         customer.propose(change, Completion.IGNORE);
         return true;
     }

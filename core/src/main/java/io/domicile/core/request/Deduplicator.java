@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.domicile.core.partition.OwnedCustomer;
-import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.IdempotencyKeys;
@@ -12,9 +11,11 @@ import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.ResponseOrBuilder;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.StoredResult;
 import java.security.MessageDigest;
@@ -23,16 +24,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies each write at most once. A write's result is stored in the same change, as an expiring record of the customer
- * under the idempotency key, or else under the request id. It therefore travels with the customer. Request ids of one slot share a record, which holds the newest result and refuses the older ids.
+ * under the idempotency key, or else under the request id. It therefore travels with the customer. Request ids of one
+ * slot share a record, which holds the newest result and refuses the older ids.
+ *
+ * <p>No wall clock can expire a result. The watermark advances only by time that one shard has measured between two
+ * writes, and an attempt whose result may have expired must prove that its call is still open.
  */
 final class Deduplicator {
     private static final int FINGERPRINT_BYTES = 16;
 
     private final ShardContext context;
+    private final SteadyClock clock;
     private final MessageDigest sha256;
 
-    Deduplicator(ShardContext context) {
+    Deduplicator(ShardContext context, SteadyClock clock) {
         this.context = context;
+        this.clock = clock;
         try {
             sha256 = MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
@@ -44,11 +51,6 @@ final class Deduplicator {
     Response.@Nullable Builder findAnswer(OwnedCustomer customer, Request request) {
         CustomerHeader header = customer.getLatestHeader();
         long createdAtMillis = request.getRequestId().getCreatedAtMillis();
-        if (createdAtMillis + Limits.REQUEST_ID_RETENTION_MILLIS <= header.getWatermarkMillis()) {
-            context.count(Counter.REQUEST_IDS_EXPIRED);
-            return Failures.createInvalid("the request id is older than " + Limits.REQUEST_ID_RETENTION_MILLIS
-                    + " ms; check the client's clock");
-        }
         RequestId id = request.getRequestId();
         StoredResult result = createdAtMillis <= header.getLatestRequestMillis()
                 ? findResult(customer, SystemKeys.forRequestId(id))
@@ -66,39 +68,78 @@ final class Deduplicator {
         return result == null ? null : replay(result, request);
     }
 
-    /** Adds the record that answers every later attempt of {@code request} with {@code response}. */
-    void recordAnswer(OwnedCustomer customer, Change.Builder change, Request request, Response response) {
-        CustomerHeader.Builder header = change.getHeaderBuilder();
-        long createdAtMillis = request.getRequestId().getCreatedAtMillis();
-        long wallMillis = context.getWallMillis();
-        // A watermark ahead of real time refuses every write, so the earliest clock advances it. The client's clock is
-        // no second opinion: the HTTP gateway shares the leader's.
-        long earliestClockMillis = Math.min(wallMillis, createdAtMillis);
-        for (RemoteReplica replica : customer.getPartition().getReplicas().getListedOthers()) {
-            if (replica.isReachable()) {
-                earliestClockMillis =
-                        Math.min(earliestClockMillis, replica.peer().getWallMillis());
+    /** Returns the answer that the header keeps for the key of a move or an erasure, or null. It needs no records. */
+    Response.@Nullable Builder findMoveAnswer(OwnedCustomer customer, Request request) {
+        ByteString keyDigest = request.getIdempotencyKeyDigest();
+        for (Move move : customer.getPlacement().getMovesList().reversed()) {
+            if (!keyDigest.isEmpty() && keyDigest.equals(move.getIdempotencyKeyDigest())) {
+                return replay(decodeResult(move.getStoredResult()), request);
             }
         }
-        header.setWatermarkMillis(Math.max(header.getWatermarkMillis(), earliestClockMillis));
+        return null;
+    }
+
+    /**
+     * Refuses an attempt that has no stored result and may be older than the retention of one, or returns null. An id
+     * that is newer than every id ever stored was never applied. Any other id, and one that the wall clock contradicts,
+     * needs a recent reading of this shard's clock, which a client adds only while the call is open.
+     */
+    Response.@Nullable Builder checkDelay(OwnedCustomer customer, Request request, long clockReading) {
+        long createdAtMillis = request.getRequestId().getCreatedAtMillis();
+        if (clock.isRecent(request.getClockReading(), clockReading)
+                || (createdAtMillis > customer.getLatestHeader().getLatestRequestMillis()
+                        && Math.abs(context.getWallMillis() - createdAtMillis)
+                                <= SteadyClock.MAX_ATTEMPT_DELAY_MILLIS)) {
+            return null;
+        }
+        context.count(Counter.REQUEST_IDS_EXPIRED);
+        Response.Builder refusal = Failures.createUnavailable(
+                "the attempt may have been delayed for more than " + SteadyClock.MAX_ATTEMPT_DELAY_MILLIS + " ms");
+        refusal.getFailureBuilder().setNeedsClockReading(true);
+        return refusal;
+    }
+
+    /** Returns whether {@code response} uses up the idempotency key. Any other failure leaves the key free. */
+    static boolean isStoredUnderKey(Request request, ResponseOrBuilder response) {
+        return !request.getIdempotencyKey().isEmpty()
+                && (!response.hasFailure()
+                        || response.getFailure().getCode() == FailureCode.FAILURE_CODE_CONDITION_FAILED);
+    }
+
+    /** Adds what answers every later attempt of {@code request} with {@code response}. */
+    void recordAnswer(Change.Builder change, Request request, Response response, long clockReading) {
+        CustomerHeader.Builder header = change.getHeaderBuilder();
         StoredResult.Builder result = StoredResult.newBuilder().setResponse(response.toByteString());
         StoredRecord.Builder record = StoredRecord.newBuilder();
-        if (request.getIdempotencyKey().isEmpty() || response.hasFailure()) {
-            header.setLatestRequestMillis(Math.max(header.getLatestRequestMillis(), createdAtMillis));
-            if (request.getRequestId().getSlot() != 0) {
-                result.setCounter(request.getRequestId().getCounter());
-            }
-            record.setKey(SystemKeys.forRequestId(request.getRequestId()))
-                    .setExpiresAtMillis(createdAtMillis + Limits.REQUEST_ID_RETENTION_MILLIS);
-        } else {
-            long retentionMillis =
-                    Math.max(context.getSettings().idempotencyRetentionMillis(), Limits.REQUEST_ID_RETENTION_MILLIS);
-            long latestClockMillis = Math.max(header.getWatermarkMillis(), Math.max(wallMillis, createdAtMillis));
+        long retentionMillis = Limits.REQUEST_ID_RETENTION_MILLIS;
+        if (isStoredUnderKey(request, response)) {
+            retentionMillis = Math.max(retentionMillis, context.getSettings().idempotencyRetentionMillis());
+            // The watermark follows a monotonic clock, which may be up to 10% fast.
+            retentionMillis += retentionMillis / 10;
             result.setFingerprint(computeFingerprint(request));
-            record.setKey(SystemKeys.forIdempotencyKey(request.getIdempotencyKey()))
-                    .setExpiresAtMillis(latestClockMillis + retentionMillis);
+            record.setKey(SystemKeys.forIdempotencyKey(request.getIdempotencyKey()));
+            if (request.hasStartMove() && header.hasPlacement()) {
+                header.getPlacementBuilder()
+                        .getMovesBuilderList()
+                        .getLast()
+                        .setIdempotencyKeyDigest(request.getIdempotencyKeyDigest())
+                        .setStoredResult(result.build().toByteString());
+            }
+        } else {
+            RequestId id = request.getRequestId();
+            header.setLatestRequestMillis(Math.max(header.getLatestRequestMillis(), id.getCreatedAtMillis()));
+            if (id.getSlot() != 0) {
+                result.setCounter(id.getCounter());
+            }
+            record.setKey(SystemKeys.forRequestId(id));
         }
-        change.addMutations(record.setValue(result.build().toByteString()));
+        if (!change.getClear()) {
+            long elapsedMillis = clock.measureElapsedMillis(header.getClockReading(), clockReading);
+            header.setWatermarkMillis(header.getWatermarkMillis() + elapsedMillis)
+                    .setClockReading(clockReading);
+            change.addMutations(record.setValue(result.build().toByteString())
+                    .setExpiresAtMillis(header.getWatermarkMillis() + retentionMillis));
+        }
     }
 
     private static @Nullable StoredResult findKeyedResult(OwnedCustomer customer, ByteString idempotencyKey) {
@@ -109,8 +150,12 @@ final class Deduplicator {
 
     private static @Nullable StoredResult findResult(OwnedCustomer customer, ByteString key) {
         StoredRecord record = customer.getLatestRecord(key);
+        return record == null ? null : decodeResult(record.getValue());
+    }
+
+    private static StoredResult decodeResult(ByteString encodedResult) {
         try {
-            return record == null ? null : StoredResult.parseFrom(record.getValue());
+            return StoredResult.parseFrom(encodedResult);
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("a stored result does not decode", e);
         }

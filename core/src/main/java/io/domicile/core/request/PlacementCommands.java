@@ -26,10 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class PlacementCommands {
     private final ShardContext context;
     private final MoveDriver driver;
+    private final PlacementFence fence;
 
     PlacementCommands(ShardContext context, MoveDriver driver) {
         this.context = context;
         this.driver = driver;
+        fence = new PlacementFence(context);
     }
 
     Response.Builder describe(PlacementOrBuilder placement) {
@@ -52,26 +54,7 @@ final class PlacementCommands {
             return Failures.create(
                     FailureCode.FAILURE_CODE_OVERLOADED, "too many moves to " + destination + " are waiting");
         }
-        return checkPlacementVersion(customer, request);
-    }
-
-    /**
-     * Refuses a re-home or a move that was issued for an earlier placement. A caller repeats a request whose outcome is
-     * unknown, and the abandoned attempt may arrive after the customer has left and returned, or after an abort. Only a
-     * call that is still open retries with the version in the refusal. Returns null if the request may proceed.
-     */
-    private Response.@Nullable Builder checkPlacementVersion(OwnedCustomer customer, Request request) {
-        long version =
-                customer.getPlacement().getEpoch() + customer.getPlacement().getAttempt();
-        long expectedVersion = request.getExpectedPlacementVersion();
-        if (expectedVersion == version) {
-            return null;
-        }
-        context.count(Counter.PLACEMENT_REQUESTS_SUPERSEDED, expectedVersion == 0 ? 0 : 1);
-        Response.Builder refusal = Failures.create(
-                FailureCode.FAILURE_CODE_MOVING, "the request does not name the customer's current placement version");
-        refusal.getFailureBuilder().setPlacementVersion(version);
-        return refusal;
+        return fence.checkVersion(customer, request);
     }
 
     Response.Builder create(OwnedCustomer customer, CreateCustomer command, Change.Builder change) {
@@ -89,24 +72,42 @@ final class PlacementCommands {
         return describe(placement);
     }
 
-    /** Releases the customer to the group of the new home. No record is copied. */
-    Response.Builder rehome(OwnedCustomer customer, Rehome command, Change.Builder change) {
-        if (Moves.findUndecided(customer.getPlacement()) != null) {
+    Response.Builder rehome(OwnedCustomer customer, Request request, Change.Builder change) {
+        Rehome command = request.getRehome();
+        Placement placement = customer.getPlacement();
+        if (command.hasExpectedEpoch() && command.getExpectedEpoch() != placement.getEpoch()) {
+            return refuseEpoch(placement, command.getExpectedEpoch());
+        }
+        if (Moves.findUndecided(placement) != null) {
             return refuseDuringMove();
         }
-        Placement.Builder placement = customer.getPlacement().toBuilder();
-        if (command.getHome() != placement.getHome()) {
-            context.count(Counter.REHOMES);
-            placement.setHome(command.getHome()).setEpoch(placement.getEpoch() + 1);
+        boolean pinned = command.hasPinned() ? command.getPinned() : placement.getPinned();
+        if (command.getHome() == placement.getHome() && pinned == placement.getPinned()) {
+            change.getHeaderBuilder()
+                    .setPlacement(
+                            placement.toBuilder().setRedundantRehomeCount(placement.getRedundantRehomeCount() + 1));
+        } else {
+            Response.Builder refusal = fence.checkAge(customer, request);
+            if (refusal != null) {
+                return refusal;
+            }
+            release(customer, command.getHome(), pinned, change);
         }
-        if (command.hasPinned()) {
-            placement.setPinned(command.getPinned());
-        }
-        change.getHeaderBuilder().setPlacement(placement);
-        return describe(placement);
+        fence.recordCommand(change);
+        return describe(change.getHeader().getPlacement());
     }
 
-    Response.Builder startMove(OwnedCustomer customer, StartMove command, Change.Builder change) {
+    /** Starts the next epoch, in which the group of {@code home} owns the customer. No record is copied. */
+    void release(OwnedCustomer customer, int home, boolean pinned, Change.Builder change) {
+        Placement placement = customer.getPlacement();
+        context.count(Counter.REHOMES, home == placement.getHome() ? 0 : 1);
+        change.getHeaderBuilder()
+                .setPlacement(
+                        placement.toBuilder().setHome(home).setPinned(pinned).setEpoch(placement.getEpoch() + 1));
+    }
+
+    Response.Builder startMove(OwnedCustomer customer, Request request, Change.Builder change) {
+        StartMove command = request.getStartMove();
         String destination = command.getDestinationJurisdiction();
         if (destination.equals(context.getJurisdiction().name())) {
             return Failures.createInvalid("the customer already resides in " + destination + "; use rehome");
@@ -116,6 +117,9 @@ final class PlacementCommands {
             return Failures.createInvalid("the destination jurisdiction does not exist");
         }
         Placement placement = customer.getPlacement();
+        if (command.hasExpectedEpoch() && command.getExpectedEpoch() != placement.getEpoch()) {
+            return refuseEpoch(placement, command.getExpectedEpoch());
+        }
         Move undecided = Moves.findUndecided(placement);
         if (undecided != null) {
             return isSameMove(undecided, command) ? describeMove(customer, undecided) : refuseDuringMove();
@@ -129,6 +133,10 @@ final class PlacementCommands {
                     FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS,
                     "the customer already has " + Limits.MAX_RETAINED_MOVES + " unfinished moves");
         }
+        Response.Builder refusal = fence.checkAge(customer, request);
+        if (refusal != null) {
+            return refusal;
+        }
         context.count(Counter.MOVES_STARTED);
         Move.Builder move = Move.newBuilder()
                 .setAttempt(placement.getAttempt() + 1)
@@ -141,13 +149,22 @@ final class PlacementCommands {
             Moves.commit(change, placement, move.build());
         } else {
             Moves.putMove(change, placement.toBuilder().setAttempt(move.getAttempt()), move);
+            fence.recordCommand(change);
         }
         return describeMove(
                 customer, change.getHeader().getPlacement().getMovesList().getLast());
     }
 
-    /** Returns the move that took an absent customer away, if {@code command} asks for the same one. */
-    Response.@Nullable Builder findDeparture(OwnedCustomer customer, StartMove command) {
+    /**
+     * Returns the move that took an absent customer away, if {@code request} asks for the same one. A request with another
+     * idempotency key gets none if a repeat could end differently, since the key cannot be stored here.
+     */
+    Response.@Nullable Builder findDeparture(OwnedCustomer customer, Request request) {
+        StartMove command = request.getStartMove();
+        boolean isPlainErasure = command.getDestinationJurisdiction().isEmpty() && !command.hasExpectedEpoch();
+        if (!request.getIdempotencyKeyDigest().isEmpty() && !isPlainErasure) {
+            return null;
+        }
         Move move = Moves.find(customer.getPlacement(), customer.getPlacement().getAttempt());
         return move != null && Moves.isCommitted(move) && isSameMove(move, command)
                 ? describeMove(customer, move)
@@ -173,7 +190,10 @@ final class PlacementCommands {
         if (move == null || !Moves.isUndecided(move)) {
             return getMove(customer, attempt);
         }
-        Moves.abort(change, customer.getPlacement(), move);
+        Placement placement = customer.getPlacement();
+        Moves.abort(
+                change, placement.toBuilder().setEpoch(placement.getEpoch() + 1).build(), move);
+        fence.recordCommand(change);
         return describeMove(
                 customer, change.getHeader().getPlacement().getMovesList().getLast());
     }
@@ -185,6 +205,12 @@ final class PlacementCommands {
 
     private Response.Builder describeMove(OwnedCustomer customer, Move move) {
         return Response.newBuilder().setMove(driver.describe(customer, move));
+    }
+
+    private static Response.Builder refuseEpoch(Placement placement, long expectedEpoch) {
+        return Failures.create(
+                FailureCode.FAILURE_CODE_CONDITION_FAILED,
+                "the customer has epoch " + placement.getEpoch() + ", not " + Long.toUnsignedString(expectedEpoch));
     }
 
     private static Response.Builder refuseDuringMove() {

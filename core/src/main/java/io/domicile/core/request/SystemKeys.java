@@ -14,6 +14,9 @@ public final class SystemKeys {
 
     static final ByteString CUSTOMER_ID = ByteString.copyFrom(new byte[] {PREFIX, 'c'});
 
+    /** The value is the wall time of the last re-home, move or abort that a caller asked for, as 8 bytes. */
+    static final ByteString LAST_PLACEMENT_COMMAND = ByteString.copyFrom(new byte[] {PREFIX, 'p'});
+
     private SystemKeys() {}
 
     /** The key under which the destination of a move stages one fragment of a large value. */

@@ -1,5 +1,6 @@
 package io.domicile.testing.history;
 
+import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
@@ -41,6 +42,17 @@ public record Call(
     public boolean isErase() {
         return request.hasStartMove()
                 && request.getStartMove().getDestinationJurisdiction().isEmpty();
+    }
+
+    /** Returns whether the response is the one that every repeat with the same idempotency key must get. */
+    public boolean hasStoredResult() {
+        return Requests.isWrite(request)
+                && !request.getIdempotencyKey().isEmpty()
+                && (!response.hasFailure() || hasFailure(FailureCode.FAILURE_CODE_CONDITION_FAILED));
+    }
+
+    public boolean hasFailure(FailureCode code) {
+        return response.hasFailure() && response.getFailure().getCode() == code;
     }
 
     public Outcome getOutcome() {

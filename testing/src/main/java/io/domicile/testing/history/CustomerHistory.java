@@ -2,8 +2,11 @@ package io.domicile.testing.history;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Requests;
+import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.ScanResult;
 import io.domicile.protocol.wire.StoredRecord;
@@ -33,6 +36,8 @@ final class CustomerHistory {
     private final Set<Step> unversionedWrites = new LinkedHashSet<>();
     private final List<Violation> violations = new ArrayList<>();
     private final Map<ByteString, List<Step>> unknownWritesByKey = new HashMap<>();
+    private final Map<ByteString, Call> storedResultsByIdempotencyKey = new HashMap<>();
+    private final Set<ByteString> mismatchedKeys = new HashSet<>();
 
     CustomerHistory(List<Call> calls) {
         List<Call> creations = new ArrayList<>();
@@ -42,7 +47,12 @@ final class CustomerHistory {
             ByteString idempotencyKey = call.request().getIdempotencyKey();
             boolean isRecordAccess =
                     call.request().hasTransaction() || call.request().hasScan();
-            if (call.getOutcome() == Outcome.FAILED) {
+            if (call.hasStoredResult() && !call.request().hasCreateCustomer()) {
+                checkReplay(call);
+            } else if (call.hasFailure(FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH)) {
+                mismatchedKeys.add(idempotencyKey);
+            }
+            if (call.getOutcome() == Outcome.FAILED && !(isRecordAccess && call.hasStoredResult())) {
                 if (CustomerModel.isObservation(call)) {
                     steps.add(new Step(call, false, call.invokeNanos(), call.completeNanos()));
                 }
@@ -64,7 +74,7 @@ final class CustomerHistory {
         }
         addCreation(creations);
         addWrite(erasures);
-        callsByIdempotencyKey.values().forEach(this::addIdempotentWrites);
+        callsByIdempotencyKey.forEach(this::addIdempotentWrites);
         steps.forEach(this::addObservedVersions);
         postponeAbsentWrites();
     }
@@ -109,40 +119,70 @@ final class CustomerHistory {
         addWrite(attempts);
     }
 
-    /** Adds one write per distinct request. The model lets at most one of them take effect. */
-    private void addIdempotentWrites(List<Call> calls) {
-        List<Call> successes = listSuccesses(calls);
-        for (Call call : successes) {
-            Call first = successes.getFirst();
-            if (!call.request().getTransaction().equals(first.request().getTransaction())
-                    || !call.response().getTransaction().equals(first.response().getTransaction())) {
-                report(
-                        Kind.APPLIED_TWICE,
-                        call,
-                        "call " + first.id() + " has the same idempotency key and another request or result");
-                return;
-            }
+    /** All calls with one idempotency key that get a stored result have the same command and the same result. */
+    private void checkReplay(Call call) {
+        Call first = storedResultsByIdempotencyKey.putIfAbsent(call.request().getIdempotencyKey(), call);
+        if (first != null && !listReplayedFields(first).equals(listReplayedFields(call))) {
+            report(
+                    Kind.APPLIED_TWICE,
+                    call,
+                    "call " + first.id() + " has the same idempotency key and another request or result");
         }
+    }
+
+    private static List<Object> listReplayedFields(Call call) {
+        Request request = call.request();
+        Response response = call.response();
+        return List.of(
+                request.getTransaction(),
+                request.getRehome(),
+                request.getStartMove(),
+                response.getTransaction(),
+                response.getPlacement(),
+                // A key that is first used after the erasure is not stored, so its repeats see the erasure advance.
+                call.isErase() ? response.getMove().getMoveId() : response.getMove(),
+                response.getFailure().getCode(),
+                response.getFailure().getOperationIndex());
+    }
+
+    /** Adds the step that uses {@code idempotencyKey}, or all candidates if no call got its result. */
+    private void addIdempotentWrites(ByteString idempotencyKey, List<Call> calls) {
         Map<Object, List<Call>> callsByRequest = new LinkedHashMap<>();
         for (Call call : calls) {
             callsByRequest
                     .computeIfAbsent(call.request().getTransaction(), _ -> new ArrayList<>())
                     .add(call);
         }
-        callsByRequest.values().forEach(this::addWrite);
+        Call stored = storedResultsByIdempotencyKey.get(idempotencyKey);
+        if (stored != null) {
+            addWrite(callsByRequest.getOrDefault(stored.request().getTransaction(), List.of()));
+            return;
+        }
+        for (List<Call> repeats : callsByRequest.values()) {
+            addWrite(repeats);
+            // Only a mismatch can reveal a failed condition that no call was told of.
+            if (mismatchedKeys.contains(idempotencyKey)) {
+                steps.add(steps.getLast().createDeclinedStep());
+                unversionedWrites.add(steps.getLast());
+            }
+        }
     }
 
-    /** Adds the one effect of {@code calls}, which lies between their first invocation and their first success. */
+    /** Adds the one effect of {@code calls}, which lies between their first invocation and their first result. */
     private void addWrite(List<Call> calls) {
         if (calls.isEmpty()) {
             return;
         }
         long invokeNanos = calls.stream().mapToLong(Call::invokeNanos).min().orElseThrow();
-        Step step = listSuccesses(calls).stream()
+        Step step = calls.stream()
+                .filter(call -> call.getOutcome() != Outcome.UNKNOWN)
                 .min(Comparator.comparingLong(Call::completeNanos))
-                .map(success -> new Step(success, true, invokeNanos, success.completeNanos()))
+                .map(call -> new Step(call, call.getOutcome() == Outcome.SUCCEEDED, invokeNanos, call.completeNanos()))
                 .orElseGet(() -> new Step(calls.getFirst(), true, invokeNanos, Step.NEVER));
         steps.add(step);
+        if (!step.isWrite) {
+            return;
+        }
         if (step.isUnknown() || !step.call.request().hasTransaction()) {
             unversionedWrites.add(step);
             step.listMutations().stream()

@@ -129,24 +129,37 @@ final class CustomerModel {
         if (step.call.isErase()) {
             return changeLifecycle(Lifecycle.PRESENT, Lifecycle.ERASED);
         }
-        ByteString idempotencyKey = request.getIdempotencyKey();
         Map<ByteString, @Nullable Value> changes = new HashMap<>();
         List<OperationResult> results = new ArrayList<>();
         if (lifecycle != Lifecycle.PRESENT
-                || transactionsByIdempotencyKey.containsKey(idempotencyKey)
-                || !evaluate(request.getTransaction(), version, changes, results)
+                || transactionsByIdempotencyKey.containsKey(request.getIdempotencyKey())
+                || evaluate(request.getTransaction(), version, changes, results) == step.isDeclined
                 || !(step.isUnknown() || matchesResults(step.call, results))) {
             return false;
         }
-        changes.forEach((key, value) -> {
-            Value previous = replaceRecord(key, value);
-            undoLog.add(() -> replaceRecord(key, previous));
-        });
+        if (!step.isDeclined) {
+            changes.forEach((key, value) -> {
+                Value previous = replaceRecord(key, value);
+                undoLog.add(() -> replaceRecord(key, previous));
+            });
+        }
+        storeIdempotencyKey(request);
+        return true;
+    }
+
+    /** Uses the idempotency key of an observation, if it is a write whose condition failed. */
+    void storeFailedCondition(Call call) {
+        if (call.hasStoredResult()) {
+            storeIdempotencyKey(call.request());
+        }
+    }
+
+    private void storeIdempotencyKey(Request request) {
+        ByteString idempotencyKey = request.getIdempotencyKey();
         if (!idempotencyKey.isEmpty()) {
             transactionsByIdempotencyKey.put(idempotencyKey, request.getTransaction());
             undoLog.add(() -> transactionsByIdempotencyKey.remove(idempotencyKey));
         }
-        return true;
     }
 
     private static boolean matchesResults(Call call, List<OperationResult> results) {

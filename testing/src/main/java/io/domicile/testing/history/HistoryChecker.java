@@ -10,8 +10,8 @@ import java.util.TreeMap;
  * Checks that each customer's calls are linearizable, that every write took effect at most once, and that money is
  * conserved.
  *
- * <p>The history must contain every write and the creation of each customer, and span less than the retention time of
- * idempotency keys. An {@code if_version} must name a version that some call saw, or one that never exists. The time is
+ * <p>The history must contain every write and the creation of each customer, and repeat no idempotency key after its
+ * retention time. An {@code if_version} must name a version that some call saw, or one that never exists. The time is
  * nearly linear if each write also puts a value of its own, and the history ends with a scan of each customer.
  */
 public final class HistoryChecker {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Searches for a linearization of one customer's steps, depth first, after Wing and Gong.
  *
  * <p>Two facts remove nearly all branching. Writes with a known version go in version order. An observation changes
- * nothing, so it goes at the first state that matches it. The only choices left are the writes with an unknown outcome,
+ * no record, so it goes at the first state that matches it. The only choices left are the writes with an unknown outcome,
  * each of which needs an unused version.
  */
 final class LinearizationSearch {
@@ -138,7 +138,7 @@ final class LinearizationSearch {
             if (step.invokeNanos > deadlineNanos) {
                 break;
             }
-            boolean needsVersion = step.call.request().hasTransaction();
+            boolean needsVersion = step.needsVersion();
             if ((!needsVersion || frame.lastVersion + 1 < slot.version())
                     && linearizeWrite(step, CustomerModel.UNSEEN_VERSION, deadlineNanos)) {
                 return new Frame(undoLog.size(), frame.slotIndex, frame.lastVersion + (needsVersion ? 1 : 0));
@@ -165,8 +165,10 @@ final class LinearizationSearch {
             Step step = event.step;
             Event previous = event.previous;
             if (step != null && !step.isWrite && model.matchesObservation(step.call)) {
+                model.storeFailedCondition(step.call);
                 removeStep(step);
-                event = previous;
+                // A key that is now used can make a mismatch match that was invoked earlier.
+                event = step.call.hasStoredResult() ? sentinel : previous;
             }
             event = event.next;
         }
@@ -184,7 +186,7 @@ final class LinearizationSearch {
     private void removeStep(Step step) {
         List<Event> events = eventsByPendingStep.getOrDefault(step, List.of());
         eventsByPendingStep.remove(step);
-        long stepHash = CustomerModel.mixBits(step.call.id());
+        long stepHash = CustomerModel.mixBits(2 * step.call.id() + (step.isDeclined ? 1 : 0));
         linearizedStepsHash ^= stepHash;
         for (Event event : events) {
             event.previous.next = event.next;

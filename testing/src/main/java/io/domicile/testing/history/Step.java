@@ -13,14 +13,32 @@ final class Step {
     final Call call;
 
     final boolean isWrite;
+
+    /** The write's condition fails, so its only effect is that its idempotency key is used. */
+    final boolean isDeclined;
+
     final long completeNanos;
     long invokeNanos;
 
     Step(Call call, boolean isWrite, long invokeNanos, long completeNanos) {
+        this(call, isWrite, false, invokeNanos, completeNanos);
+    }
+
+    private Step(Call call, boolean isWrite, boolean isDeclined, long invokeNanos, long completeNanos) {
         this.call = call;
+        this.isDeclined = isDeclined;
         this.isWrite = isWrite;
         this.invokeNanos = invokeNanos;
         this.completeNanos = completeNanos;
+    }
+
+    /** Returns the other possible effect of this unknown write. */
+    Step createDeclinedStep() {
+        return new Step(call, true, true, invokeNanos, NEVER);
+    }
+
+    boolean needsVersion() {
+        return call.request().hasTransaction() && !isDeclined;
     }
 
     boolean isUnknown() {
@@ -30,7 +48,8 @@ final class Step {
     /** Returns the operations that change a record. */
     List<Operation> listMutations() {
         return call.request().getTransaction().getOperationsList().stream()
-                .filter(operation -> operation.getType() != OperationType.OPERATION_TYPE_GET
+                .filter(operation -> !isDeclined
+                        && operation.getType() != OperationType.OPERATION_TYPE_GET
                         && operation.getType() != OperationType.OPERATION_TYPE_CHECK)
                 .toList();
     }

@@ -51,6 +51,8 @@ class HistoryCheckerTest {
             Request.newBuilder().setStartMove(StartMove.getDefaultInstance()).build();
     private static final Request GET = createRequest(createOperation(OperationType.OPERATION_TYPE_GET));
     private static final Request DELETE = createRequest(createOperation(OperationType.OPERATION_TYPE_DELETE));
+    private static final Request DEBIT = createRequest(
+            createOperation(OperationType.OPERATION_TYPE_ADD).setAmount(-5).setMin(0));
     private static final Request SCAN =
             Request.newBuilder().setScan(Scan.newBuilder().setLimit(10)).build();
 
@@ -156,12 +158,10 @@ class HistoryCheckerTest {
 
     @Test
     void checksFailedConditions() {
-        Request debit = createRequest(
-                createOperation(OperationType.OPERATION_TYPE_ADD).setAmount(-5).setMin(0));
-        addCall(10, 11, debit, createFailure(FAILURE_CODE_CONDITION_FAILED));
+        addCall(10, 11, DEBIT, createFailure(FAILURE_CODE_CONDITION_FAILED));
         addCall(12, 13, createAdd(5), createResult(1, "5"));
         assertThat(findKinds()).isEmpty();
-        addCall(14, 15, debit, createFailure(FAILURE_CODE_CONDITION_FAILED));
+        addCall(14, 15, DEBIT, createFailure(FAILURE_CODE_CONDITION_FAILED));
         assertThat(findKinds()).containsExactly(Kind.NOT_LINEARIZABLE);
     }
 
@@ -184,6 +184,63 @@ class HistoryCheckerTest {
         addCall(16, 17, addKey(createAdd(6)), createFailure(FAILURE_CODE_IDEMPOTENCY_MISMATCH));
         assertThat(findKinds()).isEmpty();
         addCall(18, 19, addKey(createAdd(5)), createResult(3, "11"));
+        assertThat(findKinds()).containsExactly(Kind.APPLIED_TWICE);
+    }
+
+    @Test
+    void requiresReplayOfFailedCondition() {
+        addCall(10, 11, addKey(DEBIT), createFailure(FAILURE_CODE_CONDITION_FAILED));
+        addCall(12, 13, createAdd(5), createResult(1, "5"));
+        addCall(14, 15, addKey(DEBIT), createFailure(FAILURE_CODE_CONDITION_FAILED));
+        addCall(9, 11, addKey(createAdd(6)), createFailure(FAILURE_CODE_IDEMPOTENCY_MISMATCH));
+        assertThat(findKinds()).isEmpty();
+        addCall(18, 19, addKey(DEBIT), createResult(2, "0"));
+        assertThat(findKinds()).containsExactly(Kind.APPLIED_TWICE);
+    }
+
+    @Test
+    void acceptsReplayOnlyOfConditionThatCanHaveFailed() {
+        addCall(12, 13, createAdd(5), createResult(1, "5"));
+        addCall(14, 15, addKey(DEBIT), createFailure(FAILURE_CODE_CONDITION_FAILED));
+        assertThat(findKinds()).containsExactly(Kind.NOT_LINEARIZABLE);
+        addCall(10, 11, addKey(DEBIT), UNKNOWN);
+        assertThat(findKinds()).isEmpty();
+    }
+
+    @Test
+    void rejectsEffectOfUnknownRepeatOfFailedCondition() {
+        addCall(10, 11, addKey(DEBIT), createFailure(FAILURE_CODE_CONDITION_FAILED));
+        addCall(12, 13, createAdd(5), createResult(1, "5"));
+        addCall(14, 15, addKey(DEBIT), UNKNOWN);
+        addCall(16, 17, GET, createResult(2, "0"));
+        assertThat(findKinds()).contains(Kind.UNEXPLAINED_VERSION);
+    }
+
+    @Test
+    void acceptsMismatchAfterUnknownWriteWhoseConditionFails() {
+        addCall(10, 11, addKey(DEBIT), UNKNOWN);
+        addCall(12, 13, addKey(createAdd(6)), createFailure(FAILURE_CODE_IDEMPOTENCY_MISMATCH));
+        addCall(14, 15, createAdd(5), createResult(1, "5"));
+        assertThat(findKinds()).isEmpty();
+        addCall(16, 17, GET, createResult(2, "0"));
+        assertThat(findKinds()).containsExactly(Kind.NOT_LINEARIZABLE);
+    }
+
+    @Test
+    void rejectsSecondMoveWithOneIdempotencyKey() {
+        Request move = addKey(Request.newBuilder()
+                .setStartMove(StartMove.newBuilder().setDestinationJurisdiction("br"))
+                .build());
+        for (String moveId : List.of("1", "1", "2")) {
+            assertThat(findKinds()).isEmpty();
+            addCall(
+                    10,
+                    11,
+                    move,
+                    Response.newBuilder()
+                            .setMove(MoveStatus.newBuilder().setMoveId(moveId))
+                            .build());
+        }
         assertThat(findKinds()).containsExactly(Kind.APPLIED_TWICE);
     }
 

@@ -12,12 +12,12 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.Transaction;
 import io.domicile.testing.history.Call;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /** Draws the transactions and scans of one customer. Every key, value and idempotency key carries a marker. */
 final class RequestGenerator {
@@ -30,21 +30,37 @@ final class RequestGenerator {
     private final int maxValueBytes;
     private final IntSupplier writeNumbers;
     private final String marker;
-    private final List<Request> keyedWrites = new ArrayList<>();
+    private final KeyedRequests keyedRequests;
     private final Map<ByteString, Long> seenVersions = new HashMap<>();
 
     /** {@code writeNumbers} gives numbers that are unique in the run. */
-    RequestGenerator(Customer customer, SplittableRandom random, int maxValueBytes, IntSupplier writeNumbers) {
+    RequestGenerator(
+            Customer customer,
+            SplittableRandom random,
+            int maxValueBytes,
+            IntSupplier writeNumbers,
+            LongSupplier trueMillis) {
         this.customer = customer;
         this.random = random;
         this.maxValueBytes = maxValueBytes;
         this.writeNumbers = writeNumbers;
         marker = Markers.createContentsMarker(customer.index());
+        keyedRequests = new KeyedRequests(marker, trueMillis);
+    }
+
+    /** Returns the re-home or move {@code request} with or without a key, or a repeat of an earlier one. */
+    Request drawPlacementKey(Request request) {
+        List<Request> earlier = keyedRequests.listRetained(each -> each.getCommandCase() == request.getCommandCase());
+        if (!earlier.isEmpty() && drawChance(random, 0.2)) {
+            return drawElement(random, earlier);
+        }
+        return random.nextBoolean() ? keyedRequests.addKey(request) : request;
     }
 
     Request drawRequest() {
         int choice = random.nextInt(100);
-        if (choice < 8 && !keyedWrites.isEmpty()) {
+        List<Request> keyedWrites = choice < 8 ? keyedRequests.listRetained(Request::hasTransaction) : List.of();
+        if (!keyedWrites.isEmpty()) {
             Request earlier = drawElement(random, keyedWrites);
             return choice < 6
                     ? earlier
@@ -53,11 +69,7 @@ final class RequestGenerator {
         Request.Builder request = customer.createRequest();
         if (choice < 55) {
             request.setTransaction(drawWrite());
-            if (random.nextBoolean()) {
-                keyedWrites.add(request.setIdempotencyKey(ByteString.copyFromUtf8(marker + keyedWrites.size()))
-                        .build());
-            }
-            return request.build();
+            return random.nextBoolean() ? keyedRequests.addKey(request.build()) : request.build();
         }
         request.setQuorumRead(drawChance(random, 0.2));
         return (choice < 88 ? request.setTransaction(drawRead()) : request.setScan(drawScan())).build();
@@ -87,8 +99,8 @@ final class RequestGenerator {
     }
 
     /** Returns whether sending {@code request} again cannot apply it twice. */
-    static boolean isRepeatable(Request request) {
-        return !Requests.isWrite(request) || !request.getIdempotencyKey().isEmpty();
+    boolean isRepeatable(Request request) {
+        return !Requests.isWrite(request) || keyedRequests.isRetained(request);
     }
 
     private Transaction.Builder drawWrite() {

@@ -51,6 +51,14 @@ class RequestSlotTest {
     }
 
     private static Response sendRequest(FaultScript script, int jurisdiction, Request request) {
-        return script.await(script.askNode(script.getNode(jurisdiction, 0), request));
+        SimulatedNode node = script.getNode(jurisdiction, 0);
+        Response response = script.await(script.askNode(node, request));
+        return response.getFailure().getNeedsClockReading()
+                ? script.await(script.askNode(
+                        node,
+                        request.toBuilder()
+                                .setClockReading(response.getClockReading())
+                                .build()))
+                : response;
     }
 }

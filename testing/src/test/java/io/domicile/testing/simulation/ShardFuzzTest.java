@@ -42,6 +42,7 @@ class ShardFuzzTest {
     private static final int CUSTOMER_COUNT = 800;
 
     private final EventQueue events = new EventQueue();
+    private final SimulatedClock clientClock = new SimulatedClock(events, new SplittableRandom(1), 0);
     private final List<Shard> shards = new ArrayList<>();
     private int refusedFrameCount;
     private int unansweredCount;
@@ -99,7 +100,7 @@ class ShardFuzzTest {
     }
 
     /** Half of the requests get a valid envelope, so that their commands are executed. */
-    private static Request drawRequest(long customer, SplittableRandom random) {
+    private Request drawRequest(long customer, SplittableRandom random) {
         Request.Builder request = fillFields(Request.newBuilder(), random);
         if (random.nextBoolean()) {
             request.setDigestHigh(0)
@@ -108,8 +109,9 @@ class ShardFuzzTest {
                     .clearMinSequence()
                     .clearClientRegion();
             request.clearIdempotencyKey()
-                    .setRequestId(
-                            RequestId.newBuilder().setCounter(random.nextLong()).setCreatedAtMillis(1L << 42));
+                    .setRequestId(RequestId.newBuilder()
+                            .setCounter(random.nextLong())
+                            .setCreatedAtMillis(clientClock.getWallMillis()));
             if (random.nextInt(8) == 0) {
                 request.setCreateCustomer(CreateCustomer.newBuilder().setCustomerId("eu:name"));
             }

@@ -11,6 +11,7 @@ final class SimulatedClock implements Clock {
     private final double rate;
     private long monotonicOffsetNanos;
     private long wallOffsetMillis;
+    private long skippedMillis;
 
     SimulatedClock(EventQueue events, RandomGenerator random, double maxDrift) {
         this.events = events;
@@ -32,6 +33,18 @@ final class SimulatedClock implements Clock {
 
     void stepWallClock(long millis) {
         wallOffsetMillis += millis;
+    }
+
+    /** Lets {@code millis} pass at once. The caller does so on every machine. */
+    void skipTime(long millis) {
+        skippedMillis += millis;
+        wallOffsetMillis += (long) (millis * rate);
+        monotonicOffsetNanos += (long) (millis * rate) * EventQueue.NANOS_PER_MILLI;
+    }
+
+    /** Returns the time since the start of the run, skipped time included, without drift or steps. */
+    long getTrueMillis() {
+        return events.getNowMillis() + skippedMillis;
     }
 
     /** Sets the monotonic clock back to an earlier reading. No code may have read it since. */

@@ -7,6 +7,7 @@ import static io.domicile.testing.simulation.Draws.drawLogUniform;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.CreateCustomer;
+import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
@@ -18,6 +19,7 @@ import io.domicile.protocol.wire.StartMove;
 import io.domicile.testing.history.Call;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
@@ -46,8 +48,10 @@ final class Workload {
         load = cluster.scenario.load();
         events = cluster.environment.events;
         random = cluster.environment.createRandom("workload");
+        SimulatedClock clock = cluster.machines.getFirst().clock;
         for (Customer customer : customers) {
-            generators.add(new RequestGenerator(customer, random.split(), load.maxValueBytes(), () -> writeCount++));
+            generators.add(new RequestGenerator(
+                    customer, random.split(), load.maxValueBytes(), () -> writeCount++, clock::getTrueMillis));
         }
     }
 
@@ -112,9 +116,11 @@ final class Workload {
             Request request;
             if (drawChance(random, load.rehomeProbability())) {
                 Rehome.Builder rehome = Rehome.newBuilder().setHome(drawHome());
-                request = customer.createRequest()
-                        .setRehome(drawChance(random, 0.2) ? rehome.setPinned(random.nextBoolean()) : rehome)
-                        .build();
+                drawExpectedEpoch(customer).ifPresent(rehome::setExpectedEpoch);
+                request = getGenerator(customer)
+                        .drawPlacementKey(customer.createRequest()
+                                .setRehome(drawChance(random, 0.2) ? rehome.setPinned(random.nextBoolean()) : rehome)
+                                .build());
             } else if (drawChance(random, 0.02)) {
                 request = customer.createRequest()
                         .setLocate(Empty.getDefaultInstance())
@@ -142,12 +148,16 @@ final class Workload {
                 move.setDestinationJurisdiction(Scenario.JURISDICTIONS.get(destination))
                         .setDestinationHome(drawHome());
             }
-            Request request = customer.createRequest().setStartMove(move).build();
+            drawExpectedEpoch(customer).ifPresent(move::setExpectedEpoch);
+            Request request = getGenerator(customer)
+                    .drawPlacementKey(
+                            customer.createRequest().setStartMove(move).build());
             followHints(locations, customer, request, MAX_RETRY_COUNT, call -> {
                 if (call.response().hasMove()) {
-                    watchMove(locations[customer.index()], customer, call);
+                    watchMove(customer, call);
                     if (!call.isErase() && random.nextBoolean()) {
-                        locations[customer.index()] = Scenario.JURISDICTIONS.indexOf(move.getDestinationJurisdiction());
+                        locations[customer.index()] = Scenario.JURISDICTIONS.indexOf(
+                                request.getStartMove().getDestinationJurisdiction());
                     }
                 }
                 runMoveWorker(locations);
@@ -155,10 +165,20 @@ final class Workload {
         });
     }
 
-    private void watchMove(int source, Customer customer, Call start) {
+    /** Sometimes returns the epoch that a jurisdiction last had for the customer, which may be outdated. */
+    private OptionalLong drawExpectedEpoch(Customer customer) {
+        CustomerHeader header = cluster.monitor.getTracker(customer).getLatestHeader(drawJurisdiction());
+        return header != null && drawChance(random, 0.2)
+                ? OptionalLong.of(header.getPlacement().getEpoch())
+                : OptionalLong.empty();
+    }
+
+    private void watchMove(Customer customer, Call start) {
         MoveReference reference = MoveReference.newBuilder()
                 .setAttempt(MoveId.parse(start.response().getMove().getMoveId()).attempt())
                 .build();
+        // The replay of a key may come from another jurisdiction than the move's source.
+        int source = cluster.monitor.getTracker(customer).findMove(reference.getAttempt()).source;
         if (drawChance(random, load.abortProbability())) {
             Request abort = customer.createRequest().setAbortMove(reference).build();
             scheduleAction(drawLogUniform(random, 10, 1_500) - 10, () -> makeCall(source, customer, abort, call -> {}));
@@ -191,8 +211,10 @@ final class Workload {
                 int hint = Scenario.JURISDICTIONS.indexOf(failure.getHintJurisdiction());
                 locations[customer.index()] = hint < 0 ? customer.issuer() : hint;
             }
-            boolean mayRepeat = call.getOutcome() == Call.Outcome.UNKNOWN && RequestGenerator.isRepeatable(request);
-            if ((isElsewhere || mayRepeat) && retryCount > 0 && !stopped) {
+            boolean mayRepeat = getGenerator(customer).isRepeatable(request)
+                    ? isElsewhere || call.getOutcome() == Call.Outcome.UNKNOWN
+                    : isElsewhere && request.getIdempotencyKey().isEmpty();
+            if (mayRepeat && retryCount > 0 && !stopped) {
                 followHints(locations, customer, request, retryCount - 1, callback);
             } else {
                 callback.accept(call);

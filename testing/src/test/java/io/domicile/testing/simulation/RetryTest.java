@@ -1,0 +1,216 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.BR;
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.FaultScript.US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.MoveReference;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.MoveStatus;
+import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.Rehome;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.StartMove;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A repeated or delayed request takes effect neither twice nor after a later placement command. */
+class RetryTest {
+    private final KeyedRequests keys = new KeyedRequests(Markers.createContentsMarker(0), () -> 0);
+
+    @Test
+    void declinedDebitStaysDeclinedAfterADepositAndAMove() {
+        FaultScript.run(script -> {
+            Request debit = keys.addKey(
+                    script.createTransaction(script.createOperation(OperationType.OPERATION_TYPE_ADD, "balance")
+                            .setAmount(-5)
+                            .setMin(0)));
+            Response first = script.call(EU, debit);
+            assertFailure(first, FailureCode.FAILURE_CODE_CONDITION_FAILED);
+            script.write(EU, "balance", "10");
+
+            assertThat(script.call(EU, debit).getFailure()).isEqualTo(first.getFailure());
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            assertThat(script.call(US, debit).getFailure()).isEqualTo(first.getFailure());
+            assertThat(script.read(US, "balance")).isEqualTo("10");
+            Request other = debit.toBuilder()
+                    .setTransaction(script.createPut("balance", "0").getTransaction())
+                    .build();
+            assertFailure(script.call(US, other), FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH);
+        });
+    }
+
+    @Test
+    void refusalsLeaveTheKeyUnused() {
+        FaultScript.run(script -> {
+            Request rehome = keys.addKey(script.createRehome(1));
+            assertFailure(script.call(US, rehome), FailureCode.FAILURE_CODE_WRONG_JURISDICTION);
+            cutBorders(script);
+            int attempt = script.startMove(EU, US);
+            assertFailure(script.call(EU, rehome), FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS);
+            abortMove(script, attempt);
+
+            assertThat(script.call(EU, rehome).getPlacement().getHome()).isEqualTo(1);
+        });
+    }
+
+    @Test
+    void repeatedMoveDoesNotRestartAfterAnAbort() {
+        FaultScript.run(script -> {
+            Request move = keys.addKey(createMove(script, "br"));
+            cutBorders(script);
+            MoveStatus first = script.call(EU, move).getMove();
+            abortMove(script, 1);
+
+            assertThat(script.call(EU, move).getMove()).isEqualTo(first);
+            assertThat(getPlacement(script).getAttempt()).isEqualTo(1);
+        });
+    }
+
+    @Test
+    void repeatedMoveReturnsTheFirstResultWhereverTheCustomerIs() {
+        FaultScript.run(script -> {
+            Request move = keys.addKey(createMove(script, "br"));
+            Request other = move.toBuilder()
+                    .setStartMove(createMove(script, "us").getStartMove())
+                    .build();
+            MoveStatus first = script.call(EU, move).getMove();
+            script.waitForMove(1, MoveState.MOVE_STATE_DONE);
+
+            assertThat(script.call(EU, move).getMove()).isEqualTo(first);
+            assertThat(script.call(BR, move).getMove()).isEqualTo(first);
+            assertFailure(script.call(EU, other), FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH);
+            assertFailure(
+                    script.call(EU, keys.addKey(createMove(script, "br"))),
+                    FailureCode.FAILURE_CODE_WRONG_JURISDICTION);
+            script.waitForMove(script.startMove(BR, US), MoveState.MOVE_STATE_DONE);
+            assertThat(script.call(US, move).getMove()).isEqualTo(first);
+            script.waitForMove(script.startMove(US, EU), MoveState.MOVE_STATE_DONE);
+            assertThat(script.call(EU, move).getMove()).isEqualTo(first);
+            assertFailure(script.call(EU, other), FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH);
+            assertThat(getPlacement(script).getAttempt()).isEqualTo(3);
+        });
+    }
+
+    @Test
+    void repeatedErasureReturnsTheFirstResult() {
+        FaultScript.run(script -> {
+            Request erasure = keys.addKey(createMove(script, ""));
+            MoveStatus first = script.call(EU, erasure).getMove();
+            script.waitForMove(1, MoveState.MOVE_STATE_DONE);
+
+            assertThat(first.getState()).isEqualTo(MoveState.MOVE_STATE_ERASING);
+            assertThat(script.call(EU, erasure).getMove()).isEqualTo(first);
+        });
+    }
+
+    @Test
+    void repeatedRehomeDoesNotUndoALaterOne() {
+        FaultScript.run(script -> {
+            Request rehome = keys.addKey(script.createRehome(1));
+            Response first = script.call(EU, rehome);
+            script.call(EU, script.createRehome(2));
+
+            assertThat(script.call(EU, rehome).getPlacement()).isEqualTo(first.getPlacement());
+            assertThat(getPlacement(script).getHome()).isEqualTo(2);
+        });
+    }
+
+    @Test
+    void expectedEpochIsOutdatedByAPinAndByAnAbort() {
+        FaultScript.run(script -> {
+            Rehome.Builder pin = Rehome.newBuilder().setPinned(true).setExpectedEpoch(1);
+            Request rehome = script.customer.createRequest().setRehome(pin).build();
+            assertThat(script.call(EU, rehome).getPlacement().getEpoch()).isEqualTo(2);
+            assertFailure(script.call(EU, rehome), FailureCode.FAILURE_CODE_CONDITION_FAILED);
+
+            Request.Builder move = createMove(script, "us").toBuilder();
+            move.getStartMoveBuilder().setExpectedEpoch(2);
+            cutBorders(script);
+            assertThat(script.call(EU, move.build()).hasMove()).isTrue();
+            abortMove(script, 1);
+            assertFailure(script.call(EU, move.build()), FailureCode.FAILURE_CODE_CONDITION_FAILED);
+            move.getStartMoveBuilder().clearDestinationJurisdiction();
+            assertFailure(script.call(EU, move.build()), FailureCode.FAILURE_CODE_CONDITION_FAILED);
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    @Test
+    void commandThatWaitedBeforeItsCallDoesNotUndoALaterOne() {
+        FaultScript.run(script -> {
+            long sentMillis = script.getNowMillis();
+            script.runForMillis(1_000);
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            script.waitForMove(script.startMove(US, EU), MoveState.MOVE_STATE_DONE);
+
+            for (Request late :
+                    new Request[] {createMove(script, "us"), createMove(script, ""), script.createRehome(1)}) {
+                Response response = script.call(
+                        EU,
+                        late.toBuilder()
+                                .setAgeMillis(script.getNowMillis() - sentMillis)
+                                .build());
+                assertFailure(response, FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS);
+            }
+            Request recent =
+                    script.createRehome(1).toBuilder().setAgeMillis(1_000).build();
+            assertThat(script.call(EU, recent).getPlacement().getHome()).isEqualTo(1);
+        });
+    }
+
+    @Test
+    void openCallThatWasCutOffDoesNotUndoALaterCommand() {
+        FaultScript.run(script -> {
+            SimulatedClient cutOff = script.cluster.listClients(EU).getLast();
+            script.cutLinks((from, to) -> from == cutOff.machine);
+            CompletableFuture<Response> earlier = script.startCall(cutOff, script.createRehome(1));
+            script.runForMillis(100);
+            script.call(EU, script.createRehome(0));
+            script.runForMillis(100);
+            script.healLinks();
+
+            assertFailure(script.await(earlier), FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS);
+            assertThat(getPlacement(script).getHome()).isZero();
+        });
+    }
+
+    private static Request createMove(FaultScript script, String destination) {
+        return script.customer
+                .createRequest()
+                .setStartMove(StartMove.newBuilder().setDestinationJurisdiction(destination))
+                .build();
+    }
+
+    private static void cutBorders(FaultScript script) {
+        script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
+    }
+
+    private static void abortMove(FaultScript script, int attempt) {
+        script.call(
+                EU,
+                script.customer
+                        .createRequest()
+                        .setAbortMove(MoveReference.newBuilder().setAttempt(attempt))
+                        .build());
+        script.healLinks();
+        script.waitForMove(attempt, MoveState.MOVE_STATE_ABORTED);
+    }
+
+    private static Placement getPlacement(FaultScript script) {
+        return script.cluster
+                .monitor
+                .getTracker(script.customer)
+                .getLatestHeader(EU)
+                .getPlacement();
+    }
+
+    private static void assertFailure(Response response, FailureCode expectedCode) {
+        assertThat(response.getResultCase()).isEqualTo(Response.ResultCase.FAILURE);
+        assertThat(response.getFailure().getCode()).isEqualTo(expectedCode);
+    }
+}
