@@ -2,18 +2,21 @@ package io.domicile.cli.data;
 
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.Console;
+import io.domicile.cli.operator.MoveCommand;
 import io.domicile.cli.operator.MoveOptions;
 import io.domicile.client.BlockingClient;
-import io.domicile.client.DomicileClient;
+import io.domicile.client.Contents;
 import io.domicile.client.DomicileException;
 import io.domicile.client.Move;
 import io.domicile.client.Placement;
+import io.domicile.client.PlacementOptions;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Role;
 import io.domicile.server.json.PlacementJson;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -67,13 +70,13 @@ public final class CustomerCommand {
                             description = "Whether the home stays where it is, whatever the traffic. Default: as now.")
                     @Nullable
                     Boolean pinned,
-            @Mixin IdempotencyOption idempotency) {
+            @Mixin PlacementCommandOptions placement) {
         try (Router router = customer.connection.connect(Role.APP)) {
             printPlacement(router.routeFrom(
                     router.getJurisdictionOfRegion(home),
                     customer.id,
                     client ->
-                            client.asBlocking().rehome(customer.id, home, pinned, idempotency.createRequestOptions())));
+                            client.asBlocking().rehome(customer.id, home, pinned, placement.createPlacementOptions())));
         }
     }
 
@@ -82,20 +85,38 @@ public final class CustomerCommand {
             @Mixin CustomerOptions customer,
             @Option(names = "--home", required = true, paramLabel = "REGION", description = "The new home, abroad.")
                     String home,
+            @Mixin PlacementCommandOptions placement,
             @Mixin MoveOptions options) {
+        PlacementOptions placementOptions = placement.createPlacementOptions();
+        Function<BlockingClient, StartedMove> starter =
+                client -> new StartedMove(client, client.startMove(customer.id, home, placementOptions));
         try (Router router = customer.connection.connect(Role.ADMIN)) {
-            StartedMove started = router.listJurisdictions().size() == 1
-                    ? startMove(router.getClient(router.listJurisdictions().getFirst()), customer.id, home)
-                    : startMoveAtSource(router, customer.id, home);
+            StartedMove started;
+            if (!placementOptions.idempotencyKey().equals(Contents.EMPTY)) {
+                // The key travels with the customer, so the jurisdiction that answers need not be the source.
+                started = router.route(customer.id, starter);
+                if (options.isWaiting()) {
+                    started = new StartedMove(
+                            MoveCommand.findSource(router, started.move().moveId()), started.move());
+                }
+            } else if (router.listJurisdictions().size() == 1) {
+                started = starter.apply(
+                        router.getClient(router.listJurisdictions().getFirst()).asBlocking());
+            } else {
+                started = startMoveAtSource(router, customer.id, home, starter);
+            }
             options.printStartedMove(console, started.source(), started.move());
         }
     }
 
     @Command(name = "erase", description = "Erase a customer for good. Its id can never be used again.")
-    void eraseCustomer(@Mixin CustomerOptions customer, @Mixin MoveOptions options) {
+    void eraseCustomer(
+            @Mixin CustomerOptions customer, @Mixin PlacementCommandOptions placement, @Mixin MoveOptions options) {
         try (Router router = customer.connection.connect(Role.ADMIN)) {
-            StartedMove started =
-                    router.route(customer.id, client -> new StartedMove(client, client.eraseCustomer(customer.id)));
+            StartedMove started = router.route(
+                    customer.id,
+                    client -> new StartedMove(
+                            client, client.eraseCustomer(customer.id, placement.createPlacementOptions())));
             options.printStartedMove(console, started.source(), started.move());
         }
     }
@@ -104,22 +125,23 @@ public final class CustomerCommand {
      * Locates the customer first. A former jurisdiction would take the request for a repeat of its own old move, if
      * that had the same destination.
      */
-    private static StartedMove startMoveAtSource(Router router, String customerId, String home) {
+    private static StartedMove startMoveAtSource(
+            Router router, String customerId, String home, Function<BlockingClient, StartedMove> starter) {
         String destination = router.getJurisdictionOfRegion(home);
         String current =
                 router.route(customerId, client -> client.locate(customerId)).jurisdiction();
-        Optional<StartedMove> repeated =
-                current.equals(destination) ? findArrival(router, customerId, home) : Optional.empty();
+        Optional<StartedMove> repeated = current.equals(destination) ? findArrival(router, starter) : Optional.empty();
         return repeated.orElseGet(
-                () -> router.routeFrom(current, customerId, client -> startMove(client, customerId, home)));
+                () -> router.routeFrom(current, customerId, client -> starter.apply(client.asBlocking())));
     }
 
-    /** Returns the latest move that brought the customer to {@code home}, so that the command can be repeated. */
-    private static Optional<StartedMove> findArrival(Router router, String customerId, String home) {
+    /** Returns the latest move that brought the customer to its destination, so that the command can be repeated. */
+    private static Optional<StartedMove> findArrival(Router router, Function<BlockingClient, StartedMove> starter) {
         return router.listJurisdictions().stream()
                 .flatMap(jurisdiction -> {
                     try {
-                        return Stream.of(startMove(router.getClient(jurisdiction), customerId, home));
+                        return Stream.of(
+                                starter.apply(router.getClient(jurisdiction).asBlocking()));
                     } catch (DomicileException e) {
                         if (e.isRetryable()) {
                             throw e;
@@ -129,10 +151,6 @@ public final class CustomerCommand {
                 })
                 .max(Comparator.comparingInt(
                         started -> MoveId.parse(started.move().moveId()).attempt()));
-    }
-
-    private static StartedMove startMove(DomicileClient client, String customerId, String home) {
-        return new StartedMove(client.asBlocking(), client.asBlocking().startMove(customerId, home));
     }
 
     private void printPlacement(Placement placement) {

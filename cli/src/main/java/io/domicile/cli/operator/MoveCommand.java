@@ -82,9 +82,14 @@ public final class MoveCommand {
             @Mixin MoveOptions options,
             @Mixin ConnectionOptions connection) {
         try (Router router = connection.connect(Role.ADMIN)) {
-            BlockingClient source = findMove(router, moveId).source();
+            BlockingClient source = findSource(router, moveId);
             options.printMove(console, source, source.abortMove(moveId));
         }
+    }
+
+    /** Returns the client of the jurisdiction in which the move started. */
+    public static BlockingClient findSource(Router router, String moveId) {
+        return findMove(router, moveId).source();
     }
 
     /** A move id does not name its source, and only the source knows the move. */

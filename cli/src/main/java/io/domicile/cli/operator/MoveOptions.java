@@ -40,6 +40,10 @@ public final class MoveOptions implements CheckedOptions {
                 : Optional.empty();
     }
 
+    public boolean isWaiting() {
+        return shouldWait || receiptFile != null;
+    }
+
     /** Like {@link #printMove}, and fails if the move has been aborted. */
     public void printStartedMove(Console console, BlockingClient source, Move move) {
         if (printMove(console, source, move).state() == Move.State.ABORTED) {
@@ -49,7 +53,7 @@ public final class MoveOptions implements CheckedOptions {
 
     /** Waits if asked to, prints the move and writes its receipt. Returns the status that it printed. */
     Move printMove(Console console, BlockingClient source, Move move) {
-        Move latest = shouldWait || receiptFile != null
+        Move latest = isWaiting()
                 ? MoveWaiter.waitUntilFinished(source, move, Duration.ofSeconds(timeoutSeconds), console::printProgress)
                 : move;
         MoveJson json = MoveJson.of(latest);

@@ -82,7 +82,10 @@ final class Gateway implements RequestExecutor {
                 client.locate(customerId, head.getOptions())
                         .thenApply(placement -> createJsonResponse(OK, PlacementJson.of(placement)));
             case ERASE_CUSTOMER ->
-                runOrder(caller, Order.describeErasure(computeDigest(head)), () -> client.eraseCustomer(customerId));
+                runOrder(
+                        caller,
+                        Order.describeErasure(computeDigest(head)),
+                        () -> client.eraseCustomer(customerId, head.createPlacementOptions()));
             case PUT_RECORD -> putRecord(head, body);
             case GET_RECORD ->
                 client.get(customerId, head.getResourceName(), head.getOptions())
@@ -134,14 +137,15 @@ final class Gateway implements RequestExecutor {
 
     private CompletableFuture<FullHttpResponse> rehomeCustomer(RequestHead head, byte[] body) {
         RehomeJson rehome = StrictJson.parse(body, RehomeJson.class);
-        return client.rehome(head.getCustomerId(), rehome.home(), rehome.pinned(), head.getOptions())
+        return client.rehome(head.getCustomerId(), rehome.home(), rehome.pinned(), head.createPlacementOptions())
                 .thenApply(placement -> createJsonResponse(OK, PlacementJson.of(placement)));
     }
 
     private CompletableFuture<FullHttpResponse> startMove(Identity caller, RequestHead head, String home) {
         Order order =
                 Order.describeMove(computeDigest(head), client.getTopology().findRegion(home));
-        return runOrder(caller, order, () -> client.startMove(head.getCustomerId(), home));
+        return runOrder(
+                caller, order, () -> client.startMove(head.getCustomerId(), home, head.createPlacementOptions()));
     }
 
     /** The shard sees only this node's certificate, so the caller is recorded here. */

@@ -7,6 +7,7 @@ import io.domicile.client.Condition;
 import io.domicile.client.Contents;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
+import io.domicile.client.PlacementOptions;
 import io.domicile.client.RequestOptions;
 import io.domicile.client.ScanQuery;
 import io.domicile.protocol.IdempotencyKeys;
@@ -15,9 +16,11 @@ import io.domicile.server.json.ScanCursors;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -31,6 +34,7 @@ final class RequestHead {
     private static final Pattern EMPTY_BODY = Pattern.compile("\\s*+(\\{\\s*+}\\s*+)?");
     private static final Pattern PARAMETER_WITHOUT_VALUE = Pattern.compile("(?:^|&)[^&=]++(?:&|$)");
     private static final Pattern SCAN_LIMIT = Pattern.compile("[0-9]{1,9}");
+    private static final Pattern EPOCH = Pattern.compile("[1-9][0-9]{0,17}");
     private static final int MAX_QUERY_PARAMETERS = 64;
 
     private final Endpoint endpoint;
@@ -39,6 +43,8 @@ final class RequestHead {
     private final Map<String, List<String>> parameters;
     private final RequestOptions options;
     private final Preconditions preconditions;
+    private final OptionalLong expectedEpoch;
+    private long arrivalNanos = System.nanoTime();
 
     private RequestHead(Endpoint endpoint, Matcher path, QueryStringDecoder target, HttpHeaders headers) {
         RequestHeaders.checkOrigin(endpoint, headers);
@@ -49,6 +55,7 @@ final class RequestHead {
         this.parameters = parseParameters(endpoint, target);
         this.options = new RequestOptions(parseIdempotencyKey(endpoint, headers), parseQuorumRead());
         this.preconditions = Preconditions.parse(endpoint, headers);
+        this.expectedEpoch = parseExpectedEpoch();
     }
 
     /** Parses {@code request}, or throws a {@link RouteException} if no endpoint matches. */
@@ -86,6 +93,16 @@ final class RequestHead {
 
     RequestOptions getOptions() {
         return options;
+    }
+
+    void setArrivalNanos(long arrivalNanos) {
+        this.arrivalNanos = arrivalNanos;
+    }
+
+    /** Returns the options of a re-home, a move or an erasure, with the time since its arrival. */
+    PlacementOptions createPlacementOptions() {
+        return new PlacementOptions(
+                options.idempotencyKey(), expectedEpoch, Duration.ofNanos(System.nanoTime() - arrivalNanos));
     }
 
     Condition getCondition() {
@@ -131,6 +148,18 @@ final class RequestHead {
             case "false", "0", "" -> false;
             default -> throw reportInvalid(name + " must be true or false");
         };
+    }
+
+    /** An empty value is refused, so that an unset variable cannot turn the condition off. */
+    private OptionalLong parseExpectedEpoch() {
+        if (!parameters.containsKey("expected_epoch")) {
+            return OptionalLong.empty();
+        }
+        String epoch = getParameter("expected_epoch");
+        if (!EPOCH.matcher(epoch).matches()) {
+            throw reportInvalid("expected_epoch must be a positive integer of at most 18 digits");
+        }
+        return OptionalLong.of(Long.parseLong(epoch));
     }
 
     private boolean parseQuorumRead() {
