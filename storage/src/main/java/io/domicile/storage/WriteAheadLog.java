@@ -73,6 +73,12 @@ public interface WriteAheadLog extends AutoCloseable {
     /** Returns false while the disk is too full for more than the records of a checkpoint. */
     boolean hasCapacity();
 
+    /**
+     * Returns whether records of {@code recordBytes} fit into the space that is preallocated. If not, later calls of
+     * {@link #flush} preallocate it, as far as the disk has room.
+     */
+    boolean reserveSpace(long recordBytes);
+
     /** Releases resources without making anything durable. */
     @Override
     void close();

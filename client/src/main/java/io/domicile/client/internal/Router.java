@@ -169,7 +169,10 @@ final class Router {
             link.clockReading = response.getClockReading();
         }
         Failure failure = response.getFailure();
-        boolean isUnavailable = response.hasFailure() && isUnavailable(failure) && !failure.getNeedsClockReading();
+        boolean isUnavailable = response.hasFailure()
+                && isUnavailable(failure)
+                && !failure.getNeedsClockReading()
+                && !failure.getOutOfSpace();
         if (call.target == null) {
             residence.recordResponse(call, response);
             if (!isUnavailable) {

@@ -3,6 +3,7 @@ package io.domicile.core.partition;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.raft.PersistentState;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.raft.RaftLog;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
@@ -90,7 +91,8 @@ public final class Checkpointer {
         if (purgeRequested && !purgeRunning && context.getNowMillis() >= nextPurgeMillis) {
             startPurge();
         }
-        if (!checkpointRunning && isCheckpointDue()) {
+        // On a full disk, copies that do not fit would block the log, and so every vote and commit.
+        if (!checkpointRunning && isCheckpointDue() && log.reserveSpace(countUnappliedBytes())) {
             startCheckpoint();
         }
     }
@@ -99,6 +101,18 @@ public final class Checkpointer {
         long threshold = context.getSettings().checkpointBytes();
         boolean requested = !checkpointWaiters.isEmpty() || !log.hasCapacity() || log.getSizeBytes() >= threshold;
         return store.getDirtyBytes() >= threshold || (requested && context.getNowMillis() >= nextCheckpointMillis);
+    }
+
+    /** After a restart this is the whole log, until a leader has confirmed its entries. */
+    private long countUnappliedBytes() {
+        long byteCount = 0;
+        for (Partition partition : partitions.getAll()) {
+            for (RaftGroup group : partition.getGroups()) {
+                RaftLog entries = group.getState().getLog();
+                byteCount += entries.countBytes(partition.getAppliedIndex(group), entries.getLastIndex());
+            }
+        }
+        return byteCount;
     }
 
     private void startPurge() {

@@ -124,7 +124,8 @@ public final class Follower {
         boolean acceptsContents = FreeSpace.acceptsContents(group, from) && !group.context.isBacklogged();
         for (LogEntry entry : entries) {
             if (index >= log.getBaseIndex() && !log.contains(index + 1, entry.getTerm())) {
-                if (!acceptsContents && entry.getContentOwner() != null) {
+                if (entry.getContentOwner() != null
+                        && !(acceptsContents && group.context.getHost().log().hasCapacity())) {
                     break;
                 }
                 writeEntry(index + 1, entry);

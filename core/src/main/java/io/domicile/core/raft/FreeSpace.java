@@ -30,12 +30,10 @@ public final class FreeSpace {
         return !hasQuorum(group, true, FreeSpace::canStore);
     }
 
-    /** Returns whether a follower of {@code leader} appends contents. A full one does only if the commit needs it. */
+    /** Returns whether a follower may put contents into its log's space. A full one may only if commits need it. */
     static boolean acceptsContents(RaftGroup group, RemoteReplica leader) {
         return group.context.hasCapacity()
-                || (group.context.getHost().log().hasCapacity()
-                        && group.isVoter()
-                        && !hasQuorum(group, false, peer -> peer.equals(leader.peer()) || canStore(peer)));
+                || (group.isVoter() && !hasQuorum(group, false, peer -> peer.equals(leader.peer()) || canStore(peer)));
     }
 
     private static boolean canStore(Peer peer) {

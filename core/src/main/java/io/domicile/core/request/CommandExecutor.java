@@ -5,7 +5,7 @@ import io.domicile.core.move.MoveDriver;
 import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
-import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.raft.FreeSpace;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Requests;
@@ -177,8 +177,10 @@ final class CommandExecutor {
         boolean erase = request.hasStartMove()
                 && request.getStartMove().getDestinationJurisdiction().isEmpty();
 
-        if (!erase && !(context.hasCapacity() && hasFollowerWithCapacity(customer))) {
-            return Failures.createUnavailable("too few replicas have free disk space");
+        if (!erase && !FreeSpace.admitsContents(customer.getGroup()) && !isReplay(customer, request)) {
+            Response.Builder refusal = Failures.createUnavailable("too few replicas have free disk space");
+            refusal.getFailureBuilder().setOutOfSpace(FreeSpace.isExhausted(customer.getGroup()));
+            return markResidence(refusal, customer.getAppliedHeader());
         }
         if (customer.countGroupProposals() >= context.getSettings().maxPendingRequests()
                 || customer.getLeader().getUncommittedBytes() >= MAX_UNCOMMITTED_BYTES
@@ -188,13 +190,10 @@ final class CommandExecutor {
         return null;
     }
 
-    private static boolean hasFollowerWithCapacity(OwnedCustomer customer) {
-        for (RemoteReplica replica : customer.getPartition().getReplicas().getListedOthers()) {
-            if (replica.peer().hasCapacity()) {
-                return true;
-            }
-        }
-        return false;
+    /** A replay writes nothing, and it is how a caller learns the outcome of a write from before the disks filled. */
+    private boolean isReplay(OwnedCustomer customer, Request request) {
+        Response.Builder answer = deduplicator.findAnswer(customer, request);
+        return answer != null && answer.getFailure().getCode() != FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH;
     }
 
     /** Re-homes the customer if its traffic has moved. The request that triggers it waits, and is then redirected. */

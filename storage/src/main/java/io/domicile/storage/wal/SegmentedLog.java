@@ -30,6 +30,9 @@ public final class SegmentedLog implements WriteAheadLog {
     /** The log has no clock, and a shard flushes at least once per tick. */
     private static final int FLUSHES_PER_ALLOCATION_RETRY = 32;
 
+    /** Covers the headers and padding of reserved records, and leaves room for the records that follow them. */
+    private static final int RESERVATION_FACTOR = 2;
+
     private record Truncation(long startOffset, long startPosition, long awaitedPosition, Runnable onErased) {}
 
     private record Erasure(Map<Digest, Integer> generations, long awaitedPosition, Runnable onErased) {}
@@ -57,6 +60,10 @@ public final class SegmentedLog implements WriteAheadLog {
     private long durableOffset;
     private long durablePosition;
     private long pendingBytes;
+
+    /** The space that {@link #reserveSpace} is waiting for. */
+    private long requestedBytes;
+
     private boolean commitInProgress;
     private boolean maintenanceInProgress;
     private boolean allocationFailed;
@@ -194,7 +201,7 @@ public final class SegmentedLog implements WriteAheadLog {
                 && durablePosition >= truncation.awaitedPosition
                 && (truncationBegun || !commitBlocked)) {
             startTruncationStep(truncation);
-        } else if (getSpareBytes() < settings.reserveBytes() + settings.headroomBytes()) {
+        } else if (getSpareBytes() < requestedBytes + settings.reserveBytes() + settings.headroomBytes()) {
             if (flushesUntilAllocation == 0) {
                 startAllocation();
             } else {
@@ -311,6 +318,14 @@ public final class SegmentedLog implements WriteAheadLog {
     @Override
     public boolean hasCapacity() {
         return !allocationFailed || getSpareBytes() > settings.reserveBytes();
+    }
+
+    @Override
+    public boolean reserveSpace(long recordBytes) {
+        long requiredBytes = RESERVATION_FACTOR * recordBytes;
+        boolean fits = requiredBytes <= Math.max(0, getSpareBytes());
+        requestedBytes = fits ? 0 : requiredBytes;
+        return fits;
     }
 
     /** Returns the allocated space after the last appended record, which is negative while records wait for space. */

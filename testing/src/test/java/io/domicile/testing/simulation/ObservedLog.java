@@ -95,6 +95,11 @@ final class ObservedLog implements WriteAheadLog {
     }
 
     @Override
+    public boolean reserveSpace(long recordBytes) {
+        return delegate.reserveSpace(recordBytes);
+    }
+
+    @Override
     public boolean hasCapacity() {
         return delegate.hasCapacity();
     }
