@@ -87,6 +87,11 @@ enum PlantedBug {
             "store.purge(",
             "((java.util.concurrent.Executor) Runnable::run).execute(",
             Invariant.ERASURE),
+    OVERWRITE_SKIPPED_FOR_CACHED_ZEROS(
+            "storage.segment.SegmentFiles",
+            "!isZero(file::readFromDevice, offset, buffer, lengthBytes)",
+            "false",
+            Invariant.ERASURE),
     LOG_NOT_PURGED("core.partition.Checkpointer", "raisedGenerations.put(digest, generation);", "", Invariant.ERASURE),
     RELEASE_WITHOUT_PURGE(
             "core.partition.ReplicaLifecycle",

@@ -29,6 +29,7 @@ class PlantedBugTest {
             PlantedBug.OLD_DISK_UNDETECTED,
             PlantedBug.LATE_CHUNK_AFTER_ABORT,
             PlantedBug.DONE_BEFORE_EARLIER_MOVE,
+            PlantedBug.OVERWRITE_SKIPPED_FOR_CACHED_ZEROS,
             PlantedBug.FAILURE_FROM_UNCOMMITTED_STATE);
 
     static Stream<PlantedBug> listSelectedBugs() {
