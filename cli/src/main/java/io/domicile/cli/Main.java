@@ -64,6 +64,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        NativeLibraries.selectWorkDirectory(System.getProperties());
         // Results are UTF-8 in every locale.
         Console console = new Console(
                 System.in,
