@@ -34,7 +34,7 @@ One run of nine local nodes with emulated delays, on a shared machine. One HTTP 
 
 ## Limits and wrong guesses
 
-- A frame must cross its link within the timeout, so an 8 MiB transaction needs about 50 Mbit/s between regions.
+- A frame had to cross its link within the timeout, which stopped large values on slow links. `slow-links.md` replaces that rule.
 - Bytes that already reached a paused receiver's kernel can still be read when it resumes.
 - We assumed that Netty's HTTP codec accepts any pipeline depth. It closes the connection at 128 by default, which only a
   test with 600 pipelined requests showed.

@@ -103,3 +103,13 @@ fits the same pattern, but named a customer who had been erased 1.5 s earlier; i
 Known and not fixed: if a sole survivor lacks the cutover of a move into its jurisdiction, and no later write of that
 customer, the customer stays unavailable.
 | `node.json` was renamed into place without a sync. | After a power cut two minutes after a cluster's creation, the files were empty and no node could start. No record was affected. | The independent promise check, on a real machine | The file and its directory are synced. |
+
+## Slow links and jurisdictions that are down
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A move with a 4 MiB value never left `copying` on a slow border. | A frame that was unacknowledged after 1.5 s reset its connection, and a chunk was repeated after 400 ms. | Links time out on lack of progress, values cross in fragments, and cutovers have their own connection (`slow-links.md`). | `SlowNetworkTest.movesLargeValueAcrossSlowBorder`, `SlowLinkTest` |
+| On a slow link inside a jurisdiction, a large value was sent again and again, a rebuild never ended, and a relayed read failed. | Fixed timeouts, shorter than one transfer. | `ReplyTimer` does not run while a slow link carries the message or its reply. | `SlowLinkTest`, which needs the new simulator and fails with fixed timeouts |
+| A client on a link of 10 Mbit/s could not write 4 MiB, whatever its timeout. | Its ping waited behind the request, and attempts ended after 2.5 s. | The node answers during an upload, and such attempts are not repeated. | `SlowNetworkTest.clientWritesAndReadsLargeValueOverSlowLink` |
+| A customer moved from `eu` over `br` to `us` could not be located from `eu` while `br` was down. | The search followed the tombstones. | It asks all jurisdictions at once. | `LocateTest`, `OutageIT.reachesCustomerWhoPassedThroughAJurisdictionThatIsDown` |
+| A jurisdiction without a quorum gave no hint for customers abroad. | Only a leader read the tombstone. | Any replica adds its hint to `unavailable`. It may have missed an arrival, so it never answers `wrong_jurisdiction`. | The same |
