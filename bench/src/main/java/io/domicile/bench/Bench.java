@@ -2,9 +2,11 @@ package io.domicile.bench;
 
 import io.domicile.bench.load.BenchRun;
 import io.domicile.bench.report.BenchReport;
+import io.domicile.bench.report.LatencyBaseline;
 import io.domicile.bench.workload.Workload;
 import io.domicile.bench.workload.WorkloadReader;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,9 +49,22 @@ public final class Bench {
                     "The fault timeline is scaled by %.3f.",
                     workload.durationSeconds() / original.durationSeconds()));
         }
+        if (!workload.limits().exemptRegions().isEmpty()) {
+            notes.add(
+                    "limits.exempt_regions has no effect: a jurisdiction is exempt while the faults take its quorum.");
+        }
+        LatencyBaseline baseline = LatencyBaseline.NONE;
+        Path baselineReport = options.baselineReport();
+        if (baselineReport != null) {
+            if (!cluster.listLocalNodes().isEmpty()) {
+                throw new IllegalArgumentException("a baseline applies only to remote nodes");
+            }
+            baseline = LatencyBaseline.readBaseline(baselineReport, workload);
+            notes.add("Each latency limit is added to the same percentile of a run at 2% of the rate.");
+        }
         try (BenchRun run =
                 new BenchRun(cluster, workload, options.share(), new SecureRandom().nextLong(), coreCount, progress)) {
-            return run.execute(notes);
+            return run.execute(notes, baseline);
         }
     }
 }

@@ -1,11 +1,13 @@
 package io.domicile.bench;
 
 import io.domicile.client.DomicileClient;
+import io.domicile.client.Move;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** The running cluster under test. Several threads call it. */
 public interface BenchCluster {
@@ -21,6 +23,9 @@ public interface BenchCluster {
 
     /** Applies {@code action} to a node, a region or a jurisdiction, and returns once it has taken effect. */
     void injectFault(FaultAction action, String target) throws IOException, InterruptedException;
+
+    /** Returns why the receipt of a {@code done} move does not prove that move out of jurisdiction {@code source}. */
+    Optional<String> findReceiptError(Move move, String source) throws IOException;
 
     /** Returns the nodes that run on this machine. It is called about once a second. */
     List<LocalNode> listLocalNodes() throws IOException;

@@ -1,5 +1,6 @@
 package io.domicile.bench;
 
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param workload the name of a built-in workload, or the path of a workload file
  * @param rate operations per second
  * @param durationSeconds the measured time; windows, ramps and the fault timeline scale in proportion
+ * @param baselineReport for remote nodes: the JSON report of the same workload at 2% of the rate
  * @param share this generator's part of the customers and rates, which are those of the whole run
  */
 public record BenchOptions(
@@ -15,10 +17,11 @@ public record BenchOptions(
         @Nullable Integer customers,
         @Nullable Double rate,
         @Nullable Double durationSeconds,
+        @Nullable Path baselineReport,
         GeneratorShare share) {
     /** The options of a run with one generator. */
     public BenchOptions(
             String workload, @Nullable Integer customers, @Nullable Double rate, @Nullable Double durationSeconds) {
-        this(workload, customers, rate, durationSeconds, GeneratorShare.ALL);
+        this(workload, customers, rate, durationSeconds, null, GeneratorShare.ALL);
     }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * <p>After any number of attempts, the caller ends it with one of {@link #checkResult}, {@link #checkFailedCondition}
  * and {@link #reject}.
  */
-public sealed interface CheckedRequest<T> permits CheckedTransaction, LedgerScanRequest {
+public interface CheckedRequest<T> {
     boolean isWrite();
 
     CompletableFuture<T> sendAttempt(DomicileClient client);

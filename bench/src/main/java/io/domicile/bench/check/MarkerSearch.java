@@ -1,85 +1,35 @@
 package io.domicile.bench.check;
 
-import io.domicile.storage.wal.SectorHeaders;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.FileVisitResult;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 
-/**
- * Searches the files of one running node for the markers of all customers, in one pass. Not thread-safe.
- *
- * <p>A write-ahead log is searched as one stream without its sector headers. Otherwise a header would hide the marker that it
- * cuts, and its checksum could complete the first part to another customer's marker.
- */
+/** Searches the files of one running node for the markers of all customers, in one pass. Not thread-safe. */
 public final class MarkerSearch {
-    static final int BUFFER_BYTES = 1 << 20;
-
-    private final ContentGenerator contents;
+    private final MarkerReader reader;
     private final List<Customer> customers;
     private final int jurisdiction;
     private final ViolationLog violations;
-    private final byte[] buffer = new byte[ContentGenerator.MARKER_BYTES + BUFFER_BYTES];
     private final BitSet foundCustomers = new BitSet();
     private final BitSet foundResidents = new BitSet();
-    private long byteCount;
-
-    /** The bytes at the start of {@link #buffer} that precede the next read. */
-    private int carriedCount;
-
-    /** The log offset at which the last searched file ended, if it was a log segment. */
-    private long nextLogOffset = SectorHeaders.NOT_A_SEGMENT;
 
     /** {@code customers} is ordered by customer index, and {@code jurisdiction} is that of the node. */
     public MarkerSearch(
             ContentGenerator contents, List<Customer> customers, int jurisdiction, ViolationLog violations) {
-        this.contents = contents;
         this.customers = customers;
         this.jurisdiction = jurisdiction;
         this.violations = violations;
+        reader = new MarkerReader(contents, this::checkMarker);
     }
 
     /** Records one violation for each customer whose marker is under {@code directory} but may not be. */
     public void searchDirectory(Path directory) throws IOException {
-        List<Path> files = new ArrayList<>();
-        Files.walkFileTree(directory.toRealPath(), new SimpleFileVisitor<>() {
-            @Override
-            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-                if (attributes.isRegularFile()) {
-                    files.add(file);
-                }
-                return FileVisitResult.CONTINUE;
-            }
-
-            @Override
-            public FileVisitResult visitFileFailed(Path file, IOException exception) throws IOException {
-                // The node deletes files while the search runs.
-                if (exception instanceof NoSuchFileException) {
-                    return FileVisitResult.CONTINUE;
-                }
-                throw exception;
-            }
-        });
-        Collections.sort(files);
-        for (Path file : files) {
-            try {
-                searchFile(file);
-            } catch (NoSuchFileException _) {
-                carriedCount = 0;
-            }
-        }
+        reader.readDirectory(directory);
     }
 
     public long getByteCount() {
-        return byteCount;
+        return reader.getByteCount();
     }
 
     /** Returns the indexes of the customers that were found where they may be, which shows that the search works. */
@@ -87,41 +37,15 @@ public final class MarkerSearch {
         return (BitSet) foundResidents.clone();
     }
 
-    private void searchFile(Path file) throws IOException {
-        long logOffset = SectorHeaders.parseSegmentOffset(String.valueOf(file.getFileName()));
-        boolean isLogSegment = logOffset != SectorHeaders.NOT_A_SEGMENT;
-        if (!isLogSegment || logOffset != nextLogOffset) {
-            carriedCount = 0;
+    private void checkMarker(Path file, int index) {
+        if (index >= customers.size() || foundCustomers.get(index)) {
+            return;
         }
-        nextLogOffset = logOffset;
-        try (InputStream input = Files.newInputStream(file)) {
-            int readCount;
-            while ((readCount = input.readNBytes(buffer, carriedCount, BUFFER_BYTES)) > 0) {
-                byteCount += readCount;
-                int length = carriedCount + readCount;
-                if (isLogSegment) {
-                    length = SectorHeaders.removeHeaders(buffer, carriedCount, length, nextLogOffset);
-                    nextLogOffset += readCount;
-                }
-                searchBuffer(file, length);
-                carriedCount = Math.min(length, ContentGenerator.MARKER_BYTES - 1);
-                System.arraycopy(buffer, length - carriedCount, buffer, 0, carriedCount);
-            }
-        }
-    }
-
-    private void searchBuffer(Path file, int length) {
-        for (int offset = 0; offset <= length - ContentGenerator.MARKER_BYTES; offset++) {
-            int index = contents.parseMarker(buffer, offset);
-            if (index == ContentGenerator.INVALID || index >= customers.size() || foundCustomers.get(index)) {
-                continue;
-            }
-            foundCustomers.set(index);
-            if (customers.get(index).getResidence().canHoldCopy(jurisdiction)) {
-                foundResidents.set(index);
-            } else {
-                violations.addResult(index, new Violation(Violation.Kind.FOREIGN_COPY, "its marker is in " + file));
-            }
+        foundCustomers.set(index);
+        if (customers.get(index).getResidence().canHoldCopy(jurisdiction)) {
+            foundResidents.set(index);
+        } else {
+            violations.addResult(index, new Violation(Violation.Kind.FOREIGN_COPY, "its marker is in " + file));
         }
     }
 }

@@ -18,6 +18,8 @@ public record Violation(Kind kind, String detail) {
         UNEXPECTED_ERROR,
         UNVERIFIED_CUSTOMER,
         UNFINISHED_MOVE,
-        FOREIGN_COPY
+        INVALID_RECEIPT,
+        FOREIGN_COPY,
+        WRITE_WITHOUT_QUORUM
     }
 }

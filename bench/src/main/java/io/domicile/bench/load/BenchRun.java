@@ -7,6 +7,7 @@ import io.domicile.bench.ProgressListener;
 import io.domicile.bench.check.ContentGenerator;
 import io.domicile.bench.check.ViolationLog;
 import io.domicile.bench.report.BenchReport;
+import io.domicile.bench.report.LatencyBaseline;
 import io.domicile.bench.report.RunResult;
 import io.domicile.bench.report.StatisticsCollector;
 import io.domicile.bench.workload.Workload;
@@ -92,7 +93,8 @@ public final class BenchRun implements AutoCloseable {
     }
 
     /** Runs all phases. {@code initialNotes} start the report's notes. */
-    public BenchReport execute(List<String> initialNotes) throws IOException, InterruptedException {
+    public BenchReport execute(List<String> initialNotes, LatencyBaseline baseline)
+            throws IOException, InterruptedException {
         clients.openClients(
                 cluster,
                 workload.clientsPerRegion(),
@@ -101,7 +103,7 @@ public final class BenchRun implements AutoCloseable {
         GeneratorGroup group = new GeneratorGroup(clients.getAppClient(0), share, progress);
         group.joinRun(workload);
         RunResult result = measureShare(group, initialNotes);
-        return RunResult.createReport(exchangeResults(group, result), workload.limits());
+        return RunResult.createReport(exchangeResults(group, result, baseline), workload.limits(), baseline);
     }
 
     private RunResult measureShare(GeneratorGroup group, List<String> initialNotes)
@@ -122,25 +124,41 @@ public final class BenchRun implements AutoCloseable {
                 .toList();
         StatisticsCollector collector = new StatisticsCollector(workload, regions.getRegionNames());
         Instant origin = group.agreeOnStart().plusNanos(RunClock.toNanos(workload.warmupSeconds()));
-        RunClock clock = new RunClock(
+        RunClock clock = new RunClock.SystemClock(
                 System.nanoTime() + Duration.between(Instant.now(), origin).toNanos());
         progress.reportProgress("the measurement starts at " + origin);
-        RunContext context = new RunContext(workload, clock, regions, clients, violations);
+        RunContext context = new RunContext(workload, clock, regions, FaultHistory.createEmpty(), clients, violations);
+        MoveSampler moveSampler = new MoveSampler(
+                cluster,
+                contents,
+                context,
+                Thread.ofPlatform().name("move-check").daemon()::start);
         List<Worker> workers = assignments.stream()
-                .map(assignment -> new Worker(context, assignment, collector, random.split()))
+                .map(assignment -> new Worker(context, assignment, collector, moveSampler, random.split()))
                 .toList();
         Measurement measurement = new Measurement(cluster, context, workers, collector, progress);
         measurement.execute();
+        BenchReport.Faults faults = measurement.summarizeFaults();
 
-        FinalVerifier verifier = new FinalVerifier(context, population.getCustomers(), progress);
+        FinalVerifier verifier = new FinalVerifier(context, clients, population.getCustomers(), progress);
         verifier.verifyRecords();
         List<LocalNode> localNodes = cluster.listLocalNodes();
-        BenchReport.ByteSearch byteSearch =
-                localNodes.isEmpty() ? null : verifier.searchFiles(cluster.getTopology(), contents, localNodes);
+        BenchReport.ByteSearch byteSearch = localNodes.isEmpty() ? null : verifier.searchFiles(contents, localNodes);
 
         List<String> notes = new ArrayList<>(initialNotes);
         if (localNodes.isEmpty()) {
-            notes.add("The nodes are remote, so their files were not searched and their CPU time was not measured.");
+            notes.add(
+                    "The nodes are remote, so their files were not searched, and their CPU time, steal and device bytes were not measured.");
+        } else if (measurement.getDeviceBytes() == null) {
+            notes.add("A data directory is on no block device with statistics, so device bytes were not measured.");
+        }
+        if (!localNodes.isEmpty()
+                && cluster.getTopology()
+                                .getEmulatedRoundTripMillis(
+                                        regions.getRegionNames().get(0),
+                                        regions.getRegionNames().get(1))
+                        == 0) {
+            notes.add("The cluster emulates no delays between regions.");
         }
         if (localNodes.isEmpty() && !workload.faults().isEmpty()) {
             notes.add("The faults were external: the benchmark assumed that each step happened at its time.");
@@ -163,20 +181,24 @@ public final class BenchRun implements AutoCloseable {
                 loadSeconds,
                 measurement.getServerCpuSeconds(),
                 measurement.getGeneratorCpuSeconds(),
+                measurement.getStealCores(),
+                measurement.getDeviceBytes(),
                 measurement.collectPlacementStatistics(),
-                measurement.summarizeFaults(),
+                moveSampler.summarizeChecks(),
+                faults,
                 byteSearch,
                 collector.collectStatistics());
     }
 
     /** If the exchange fails, this generator's own report goes to the progress listener, so that it is not lost. */
-    private List<RunResult> exchangeResults(GeneratorGroup group, RunResult result)
+    private List<RunResult> exchangeResults(GeneratorGroup group, RunResult result, LatencyBaseline baseline)
             throws IOException, InterruptedException {
         try {
             return group.exchangeResults(result);
         } catch (IOException | DomicileException error) {
             progress.reportProgress("report of generator " + share.index() + " alone:\n"
-                    + RunResult.createReport(List.of(result), workload.limits()).renderText());
+                    + RunResult.createReport(List.of(result), workload.limits(), baseline)
+                            .renderText());
             throw new IOException("cannot merge the generators' results: " + error.getMessage(), error);
         }
     }

@@ -1,19 +1,25 @@
 package io.domicile.bench.load;
 
 import io.domicile.bench.BenchCluster;
+import io.domicile.bench.check.CheckedRequest;
 import io.domicile.client.DomicileClient;
+import io.domicile.client.Move;
+import io.domicile.client.Placement;
+import io.domicile.client.ShardReport;
 import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
 import io.domicile.transport.EventLoops;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /** The clients of each region. All threads share them, so that requests form large batches. */
-final class ClientPool implements AutoCloseable {
+final class ClientPool implements ClusterClients, AutoCloseable {
     private final RegionMap regions;
     private final List<List<DomicileClient>> appClients = new ArrayList<>();
     private final List<DomicileClient> adminClients = new ArrayList<>();
@@ -45,11 +51,35 @@ final class ClientPool implements AutoCloseable {
 
     /** Returns the client of {@code home}, or of the nearest live region. */
     DomicileClient getLiveAppClient(int jurisdiction, int home) {
-        return getAppClient(regions.findLiveRegion(RegionMap.getRegion(jurisdiction, home)));
+        return getAppClient(regions.findLiveRegion(jurisdiction, home));
     }
 
-    DomicileClient getLiveAdminClient(int jurisdiction, int home) {
-        return adminClients.get(regions.findLiveRegion(RegionMap.getRegion(jurisdiction, home)));
+    @Override
+    public <T> CompletableFuture<T> sendAttempt(int region, CheckedRequest<T> request) {
+        return request.sendAttempt(getAppClient(region));
+    }
+
+    @Override
+    public CompletableFuture<Placement> rehomeCustomer(int region, String customerId, String home) {
+        return getAppClient(region).rehome(customerId, home);
+    }
+
+    @Override
+    public CompletableFuture<Move> startMove(int region, String customerId, String home) {
+        return adminClients.get(region).startMove(customerId, home);
+    }
+
+    @Override
+    public CompletableFuture<Move> getMove(int region, String moveId) {
+        return adminClients.get(region).getMove(moveId);
+    }
+
+    @Override
+    public CompletableFuture<List<ShardReport>> getShardReports(int region, Topology topology) {
+        DomicileClient client = adminClients.get(region);
+        // A client learns of a removal only from a redirect, and would report the removed node as unreachable.
+        client.updateTopology(topology);
+        return client.getShardReports();
     }
 
     @Override

@@ -5,7 +5,6 @@ import io.domicile.bench.FaultAction;
 import io.domicile.bench.ProgressListener;
 import io.domicile.bench.report.BenchReport;
 import io.domicile.bench.workload.Workload;
-import io.domicile.client.DomicileClient;
 import io.domicile.client.ShardReport;
 import io.domicile.protocol.Topology;
 import java.io.IOException;
@@ -20,39 +19,44 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Plays the fault timeline on one thread. A region is down from a fault until all its nodes have caught up. */
+/** Plays the fault timeline on one thread, and records its effects on the clients, the floor and the pass rules. */
 final class FaultRunner {
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** For this long, a loss suspends the latency limits. It explains elections as long, as does a returning quorum. */
+    private static final long LOSS_GRACE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** How long a second fault waits for the counters of the running nodes. A silent node never sends its own. */
+    private static final long SNAPSHOT_TIMEOUT_MILLIS = 250;
+
+    private static final long NEVER = Long.MAX_VALUE;
 
     private final BenchCluster cluster;
     private final RunContext context;
     private final RunClock clock;
-    private final ElectionAudit elections;
+    private final FaultHistory history;
     private final ProgressListener progress;
-
-    /** The region of each node that is stopped or catching up. */
-    private final Map<String, Integer> downNodes = new HashMap<>();
+    private final ElectionAudit elections = new ElectionAudit();
 
     /** The action that brings back each paused or killed node. */
     private final Map<String, FaultAction> stoppedNodes = new LinkedHashMap<>();
 
-    private final List<Recovery> recoveries = new ArrayList<>();
+    /** The region of each node that is stopped or has not caught up. */
+    private final Map<String, Integer> laggingNodes = new HashMap<>();
+
+    /** The region of each node that has not led its groups since its fault. */
+    private final Map<String, Integer> downNodes = new HashMap<>();
+
+    /** For each jurisdiction in which a fault explains elections, the time at which that ends. */
+    private final Map<Integer, Long> electionGraceEndNanos = new HashMap<>();
+
+    /** The outstanding status query of each recovery whose nodes are not live yet. */
+    private final Map<NodeRecovery, CompletableFuture<List<ShardReport>>> recoveryQueries = new LinkedHashMap<>();
+
+    private final List<NodeRecovery> recoveries = new ArrayList<>();
     private final List<BenchReport.FaultStep> steps = new ArrayList<>();
-    private final List<BenchReport.CatchUp> catchUps = new ArrayList<>();
-
-    /** The nodes of one resume or restart, and the outstanding query of their status. */
-    private static final class Recovery {
-        private final Target target;
-        private final long startNanos;
-        private CompletableFuture<List<ShardReport>> reports;
-
-        Recovery(Target target, long startNanos, CompletableFuture<List<ShardReport>> reports) {
-            this.target = target;
-            this.startNanos = startNanos;
-            this.reports = reports;
-        }
-    }
 
     /** A node, region or jurisdiction, with the region of each of its nodes. */
     record Target(String name, int jurisdiction, Map<String, Integer> nodeRegions) {
@@ -82,42 +86,31 @@ final class FaultRunner {
         }
     }
 
-    FaultRunner(BenchCluster cluster, RunContext context, ElectionAudit elections, ProgressListener progress) {
+    FaultRunner(BenchCluster cluster, RunContext context, ProgressListener progress) {
         this.cluster = cluster;
         this.context = context;
-        this.elections = elections;
         this.progress = progress;
         clock = context.clock();
+        history = context.faults();
     }
 
     /** Plays the timeline, brings back what it left stopped, and returns once every catch-up has ended. */
     void playTimeline() throws IOException, InterruptedException {
         // The first status loads protobuf descriptors on the I/O threads for about 100 ms, which belongs in the
         // warm-up.
-        requestAllReports().forEach(CompletableFuture::join);
+        listJurisdictions().mapToObj(this::requestReports).toList().forEach(CompletableFuture::join);
         clock.sleepUntil(0);
-        List<CompletableFuture<List<ShardReport>>> reports = requestAllReports();
-        for (int jurisdiction = 0; jurisdiction < reports.size(); jurisdiction++) {
-            elections.openInterval(jurisdiction, reports.get(jurisdiction).join());
-        }
+        listJurisdictions().forEach(this::beginElectionInterval);
         for (Workload.Fault fault : context.workload().faults()) {
-            pollRecoveriesUntil(RunClock.toNanos(fault.atSeconds()));
+            pollUntil(RunClock.toNanos(fault.atSeconds()));
             applyFault(fault.action(), fault.target());
         }
-        pollRecoveriesUntil(RunClock.toNanos(context.workload().durationSeconds()));
+        pollUntil(RunClock.toNanos(context.workload().durationSeconds()));
         for (Map.Entry<String, FaultAction> node : new LinkedHashMap<>(stoppedNodes).entrySet()) {
             applyFault(node.getValue(), node.getKey());
         }
-        while (!recoveries.isEmpty()) {
-            pollRecoveriesUntil(clock.getNanos() + POLL_NANOS);
-        }
-    }
-
-    /** Ends the last fault-free interval of each jurisdiction. */
-    void closeIntervals() {
-        List<CompletableFuture<List<ShardReport>>> reports = requestAllReports();
-        for (int jurisdiction = 0; jurisdiction < reports.size(); jurisdiction++) {
-            elections.closeInterval(jurisdiction, reports.get(jurisdiction).join());
+        while (recoveryQueries.keySet().stream().anyMatch(recovery -> recovery.getResult() == null)) {
+            pollUntil(clock.getNanos() + POLL_NANOS);
         }
     }
 
@@ -129,17 +122,22 @@ final class FaultRunner {
         stoppedNodes.clear();
     }
 
-    List<BenchReport.FaultStep> getSteps() {
-        return List.copyOf(steps);
-    }
-
-    List<BenchReport.CatchUp> getCatchUps() {
-        return List.copyOf(catchUps);
+    /** Ends the count of elections. Call it after the thread has ended. */
+    BenchReport.Faults summarizeFaults() {
+        listJurisdictions().forEach(this::endElectionInterval);
+        return new BenchReport.Faults(
+                List.copyOf(steps),
+                recoveries.stream()
+                        .flatMap(recovery -> Stream.ofNullable(recovery.getResult()))
+                        .toList(),
+                elections.countElections());
     }
 
     private void applyFault(FaultAction action, String targetName) throws IOException, InterruptedException {
         Target target = Target.resolve(cluster.getTopology(), targetName);
+        int jurisdiction = target.jurisdiction();
         Set<String> nodes = target.nodeRegions().keySet();
+        boolean isReturn = action == FaultAction.RESTART || action == FaultAction.RESUME;
         if (action != FaultAction.RESUME && !stoppedNodes.keySet().containsAll(nodes)) {
             beginLoss(target);
         }
@@ -150,91 +148,157 @@ final class FaultRunner {
                     node -> stoppedNodes.merge(node, undo, (old, next) -> old == FaultAction.RESTART ? old : next));
         }
         long startNanos = clock.getNanos();
+        updatePossibleQuorumLoss(jurisdiction);
+        if (isReturn) {
+            history.certainQuorumLosses().setOpen(jurisdiction, false, startNanos);
+            // A restart of running nodes is planned, so their clients leave first. They learn of other faults
+            // afterwards.
+            publishDownRegions();
+        }
         steps.add(new BenchReport.FaultStep(startNanos / 1e9, action, targetName));
         progress.reportProgress("fault: " + action.name().toLowerCase(Locale.ROOT) + " " + targetName);
         cluster.injectFault(action, targetName);
-        if (action == FaultAction.RESTART || action == FaultAction.RESUME) {
-            stoppedNodes
-                    .entrySet()
-                    .removeIf(node -> nodes.contains(node.getKey())
-                            && (action == FaultAction.RESTART || node.getValue() == action));
-            if (nodes.stream().anyMatch(downNodes::containsKey)) {
-                recoveries.add(new Recovery(target, startNanos, requestReports(target.jurisdiction())));
-            }
+        if (isReturn) {
+            beginRecovery(action, target, startNanos);
         }
+        publishDownRegions();
+        updatePossibleQuorumLoss(jurisdiction);
+        history.certainQuorumLosses().setOpen(jurisdiction, countSilentRegions(jurisdiction) >= 2, clock.getNanos());
     }
 
     private void beginLoss(Target target) {
-        if (context.regions().isHealthySince(target.jurisdiction(), clock.getNanos())) {
-            elections.closeInterval(
-                    target.jurisdiction(), requestReports(target.jurisdiction()).join());
-        }
+        int jurisdiction = target.jurisdiction();
+        endElectionInterval(jurisdiction);
         // A catch-up that a new fault interrupts is not judged. The next one covers its nodes.
-        recoveries.removeIf(recovery -> target.nodeRegions()
+        recoveryQueries
                 .keySet()
-                .containsAll(recovery.target.nodeRegions().keySet()));
+                .removeIf(recovery -> target.nodeRegions()
+                        .keySet()
+                        .containsAll(recovery.getTarget().nodeRegions().keySet()));
+        laggingNodes.putAll(target.nodeRegions());
         downNodes.putAll(target.nodeRegions());
-        context.regions().noteLoss(target.jurisdiction(), clock.getNanos());
-        context.regions().setDownRegions(Set.copyOf(downNodes.values()));
+        long nowNanos = clock.getNanos();
+        history.regionLosses().addInterval(jurisdiction, nowNanos, nowNanos + LOSS_GRACE_NANOS);
+        history.missingHolders().setOpen(jurisdiction, true, nowNanos);
+        electionGraceEndNanos.put(jurisdiction, nowNanos + LOSS_GRACE_NANOS);
     }
 
-    private void pollRecoveriesUntil(long endNanos) throws InterruptedException {
+    private void beginRecovery(FaultAction action, Target target, long startNanos) {
+        Map<String, Integer> returnedNodes = new HashMap<>(target.nodeRegions());
+        // A resume has no effect on a node that is running or was killed.
+        returnedNodes.keySet().removeIf(node -> action == FaultAction.RESUME && stoppedNodes.get(node) != action);
+        stoppedNodes.keySet().removeAll(returnedNodes.keySet());
+        if (action == FaultAction.RESTART) {
+            elections.addRestart(Set.copyOf(returnedNodes.keySet()));
+        }
+        if (!returnedNodes.isEmpty()) {
+            NodeRecovery recovery = new NodeRecovery(
+                    new Target(target.name(), target.jurisdiction(), returnedNodes),
+                    startNanos,
+                    context.workload().limits().catchUpSeconds(),
+                    cluster.getTopology().getCatalogPartition());
+            recoveries.add(recovery);
+            recoveryQueries.put(recovery, requestReports(target.jurisdiction()));
+        }
+    }
+
+    private void updatePossibleQuorumLoss(int jurisdiction) {
+        long nowNanos = clock.getNanos();
+        boolean isLost = listStoppedRegions().stream()
+                        .filter(region -> RegionMap.getJurisdiction(region) == jurisdiction)
+                        .count()
+                >= 2;
+        if (isLost || history.possibleQuorumLosses().isOpen(jurisdiction)) {
+            electionGraceEndNanos.put(jurisdiction, isLost ? NEVER : nowNanos + LOSS_GRACE_NANOS);
+        }
+        history.possibleQuorumLosses().setOpen(jurisdiction, isLost, nowNanos);
+    }
+
+    /** Returns the number of the jurisdiction's regions in which every node is stopped. */
+    private long countSilentRegions(int jurisdiction) {
+        return cluster.getTopology().jurisdictions().get(jurisdiction).regions().stream()
+                .filter(region -> region.nodes().stream()
+                        .filter(node -> node.state() != Topology.NodeState.REMOVED)
+                        .allMatch(node -> stoppedNodes.containsKey(node.name())))
+                .count();
+    }
+
+    private Set<Integer> listStoppedRegions() {
+        return downNodes.entrySet().stream()
+                .filter(node -> stoppedNodes.containsKey(node.getKey()))
+                .map(Map.Entry::getValue)
+                .collect(Collectors.toSet());
+    }
+
+    private void publishDownRegions() {
+        context.regions().setDownRegions(downNodes.values(), listStoppedRegions());
+    }
+
+    private void pollUntil(long endNanos) throws InterruptedException {
         while (clock.getNanos() < endNanos) {
             clock.sleepUntil(Math.min(endNanos, clock.getNanos() + POLL_NANOS));
-            recoveries.removeIf(this::pollRecovery);
-        }
-    }
-
-    /** Returns whether the recovery has ended, by catching up or by exceeding its limit. */
-    private boolean pollRecovery(Recovery recovery) {
-        if (!recovery.reports.isDone()) {
-            return false;
-        }
-        Target target = recovery.target;
-        Set<String> nodes = target.nodeRegions().keySet().stream()
-                .filter(node -> !stoppedNodes.containsKey(node))
-                .collect(Collectors.toSet());
-        List<ShardReport> reports = recovery.reports.join();
-        double seconds = (clock.getNanos() - recovery.startNanos) / 1e9;
-        boolean isCaughtUp = reports.stream()
-                .filter(report -> nodes.contains(report.nodeName()))
-                .allMatch(FaultRunner::isCaughtUp);
-        if (!isCaughtUp && seconds <= context.workload().limits().catchUpSeconds()) {
-            recovery.reports = requestReports(target.jurisdiction());
-            return false;
-        }
-        catchUps.add(new BenchReport.CatchUp(target.name(), seconds, isCaughtUp));
-        progress.reportProgress(String.format(
-                Locale.ROOT, "%s has %scaught up after %.1f s", target.name(), isCaughtUp ? "" : "not ", seconds));
-        if (isCaughtUp) {
-            downNodes.keySet().removeAll(nodes);
-            context.regions().setDownRegions(Set.copyOf(downNodes.values()));
-            if (downNodes.values().stream()
-                    .noneMatch(region -> RegionMap.getJurisdiction(region) == target.jurisdiction())) {
-                context.regions().noteRecovery(target.jurisdiction(), clock.getNanos());
-                elections.openInterval(target.jurisdiction(), reports);
+            for (Map.Entry<Integer, Long> grace :
+                    Map.copyOf(electionGraceEndNanos).entrySet()) {
+                if (clock.getNanos() >= grace.getValue()) {
+                    electionGraceEndNanos.remove(grace.getKey());
+                    beginElectionInterval(grace.getKey());
+                }
             }
+            new LinkedHashMap<>(recoveryQueries).forEach(this::pollRecovery);
         }
-        return true;
     }
 
-    private static boolean isCaughtUp(ShardReport report) {
-        return report.status()
-                .filter(status -> status.getGroupsList().stream()
-                        .allMatch(group -> group.getCaughtUp() && !group.getRecovering()))
-                .isPresent();
+    private void pollRecovery(NodeRecovery recovery, CompletableFuture<List<ShardReport>> query) {
+        if (!query.isDone()) {
+            return;
+        }
+        Target target = recovery.getTarget();
+        int jurisdiction = target.jurisdiction();
+        boolean wasCaughtUp = recovery.isCaughtUp();
+        recovery.addReports(query.join(), clock.getNanos());
+        List<String> runningNodes = target.nodeRegions().keySet().stream()
+                .filter(node -> !stoppedNodes.containsKey(node))
+                .toList();
+        if (recovery.isCaughtUp() && !wasCaughtUp) {
+            progress.reportProgress(target.name() + " has caught up");
+            runningNodes.forEach(laggingNodes::remove);
+            boolean isLagging = laggingNodes.values().stream()
+                    .anyMatch(region -> RegionMap.getJurisdiction(region) == jurisdiction);
+            history.missingHolders().setOpen(jurisdiction, isLagging, clock.getNanos());
+        }
+        if (recovery.isLive()) {
+            progress.reportProgress(target.name() + " leads its groups again");
+            runningNodes.forEach(downNodes::remove);
+            publishDownRegions();
+            recoveryQueries.remove(recovery);
+        } else {
+            recoveryQueries.put(recovery, requestReports(jurisdiction));
+        }
+    }
+
+    private void endElectionInterval(int jurisdiction) {
+        CompletableFuture<List<ShardReport>> reports = requestReports(jurisdiction);
+        addSnapshot(reports, !electionGraceEndNanos.containsKey(jurisdiction));
+        if (listStoppedRegions().stream().anyMatch(region -> RegionMap.getJurisdiction(region) == jurisdiction)) {
+            reports = reports.copy().completeOnTimeout(List.of(), SNAPSHOT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        }
+        reports.join();
+    }
+
+    private void beginElectionInterval(int jurisdiction) {
+        addSnapshot(requestReports(jurisdiction), false);
+    }
+
+    private void addSnapshot(CompletableFuture<List<ShardReport>> reports, boolean isCounted) {
+        elections.addSnapshot(reports, isCounted, Set.copyOf(stoppedNodes.keySet()), Set.copyOf(laggingNodes.keySet()));
     }
 
     private CompletableFuture<List<ShardReport>> requestReports(int jurisdiction) {
-        DomicileClient client = context.clients().getLiveAdminClient(jurisdiction, 0);
-        // A client learns of a removal only from a redirect, and would report the removed node as unreachable.
-        client.updateTopology(cluster.getTopology());
-        return client.getShardReports();
+        return context.clients()
+                .getShardReports(context.regions().findLiveRegion(jurisdiction, 0), cluster.getTopology());
     }
 
-    private List<CompletableFuture<List<ShardReport>>> requestAllReports() {
-        return IntStream.range(0, context.regions().getJurisdictionNames().size())
-                .mapToObj(this::requestReports)
-                .toList();
+    private IntStream listJurisdictions() {
+        return IntStream.range(0, context.regions().getJurisdictionNames().size());
     }
 }

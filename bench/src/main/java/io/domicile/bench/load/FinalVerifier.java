@@ -14,8 +14,8 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.ScanPage;
 import io.domicile.client.ScanQuery;
 import io.domicile.protocol.Limits;
-import io.domicile.protocol.Topology;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -31,13 +31,15 @@ final class FinalVerifier {
     private static final ScanQuery ALL_RECORDS = ScanQuery.ofPrefix("").withLimit(Limits.MAX_SCAN_RECORDS);
 
     private final RunContext context;
+    private final ClientPool clients;
     private final List<Customer> customers;
     private final ProgressListener progress;
 
     /** The remaining customers of these jurisdictions count as unverified, instead of each waiting for a timeout. */
     private final Set<Integer> unavailableJurisdictions = ConcurrentHashMap.newKeySet();
 
-    FinalVerifier(RunContext context, List<Customer> customers, ProgressListener progress) {
+    FinalVerifier(RunContext context, ClientPool clients, List<Customer> customers, ProgressListener progress) {
+        this.clients = clients;
         this.context = context;
         this.customers = customers;
         this.progress = progress;
@@ -47,19 +49,19 @@ final class FinalVerifier {
         CustomerSweep.visitCustomers(customers, "verified", progress, this::verifyCustomer);
     }
 
-    BenchReport.ByteSearch searchFiles(Topology topology, ContentGenerator contents, List<LocalNode> nodes)
+    BenchReport.ByteSearch searchFiles(ContentGenerator contents, List<LocalNode> nodes)
             throws IOException, InterruptedException {
         List<MarkerSearch> searches = new ArrayList<>();
         List<Future<?>> futures = new ArrayList<>();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             for (LocalNode node : nodes) {
-                int nodeId = topology.findNode(node.name()).orElseThrow().id();
-                int jurisdiction = topology.jurisdictions()
-                        .indexOf(topology.locateNode(nodeId).jurisdiction());
+                int jurisdiction = context.regions().getJurisdictionNames().indexOf(node.jurisdiction());
                 MarkerSearch search = new MarkerSearch(contents, customers, jurisdiction, context.violations());
                 searches.add(search);
                 futures.add(executor.submit(() -> {
-                    search.searchDirectory(node.directory());
+                    for (Path directory : node.listDirectories()) {
+                        search.searchDirectory(directory);
+                    }
                     return null;
                 }));
             }
@@ -80,7 +82,7 @@ final class FinalVerifier {
             reportUnverified(customer, "its jurisdiction is unavailable");
             return;
         }
-        DomicileClient client = context.clients().getLiveAppClient(jurisdiction, residence.getHome());
+        DomicileClient client = clients.getLiveAppClient(jurisdiction, residence.getHome());
         FinalStateCheck check = new FinalStateCheck(customer, context.violations());
         try {
             for (Optional<ScanQuery> next = Optional.of(ALL_RECORDS); next.isPresent(); ) {

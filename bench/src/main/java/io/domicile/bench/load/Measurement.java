@@ -8,6 +8,7 @@ import io.domicile.bench.report.PlacementStatistics;
 import io.domicile.bench.report.StatisticsCollector;
 import io.domicile.bench.workload.Workload;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -16,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The timed part of a run: starts the workers and the fault timeline, samples CPU time, and waits for the moves. */
 final class Measurement {
@@ -30,10 +32,10 @@ final class Measurement {
     private final List<Worker> workers;
     private final StatisticsCollector collector;
     private final ProgressListener progress;
-    private final ElectionAudit elections = new ElectionAudit();
     private final FaultRunner faults;
     private final CpuMeter serverCpu = new CpuMeter();
     private final CpuMeter generatorCpu = new CpuMeter();
+    private final List<HostCounters> hostSamples = new ArrayList<>();
     private long reportedNanos;
     private long reportedAnswerCount;
 
@@ -49,7 +51,7 @@ final class Measurement {
         this.collector = collector;
         this.progress = progress;
         clock = context.clock();
-        faults = new FaultRunner(cluster, context, elections, progress);
+        faults = new FaultRunner(cluster, context, progress);
     }
 
     void execute() throws IOException, InterruptedException {
@@ -72,7 +74,6 @@ final class Measurement {
         } finally {
             faults.restoreNodes();
         }
-        faults.closeIntervals();
     }
 
     PlacementStatistics collectPlacementStatistics() {
@@ -82,7 +83,7 @@ final class Measurement {
     }
 
     BenchReport.Faults summarizeFaults() {
-        return new BenchReport.Faults(faults.getSteps(), faults.getCatchUps(), elections.getElections());
+        return faults.summarizeFaults();
     }
 
     double getServerCpuSeconds() {
@@ -93,8 +94,20 @@ final class Measurement {
         return generatorCpu.getSeconds();
     }
 
+    @Nullable
+    Double getStealCores() {
+        return hostSamples.getLast().computeStealCoresSince(hostSamples.getFirst());
+    }
+
+    @Nullable
+    Long getDeviceBytes() {
+        return hostSamples.getLast().computeDeviceBytesSince(hostSamples.getFirst());
+    }
+
     private void monitorTraffic(List<Future<?>> futures) throws IOException, InterruptedException {
         Workload workload = context.workload();
+        List<Path> dataDirectories =
+                cluster.listLocalNodes().stream().map(LocalNode::dataDirectory).toList();
         reportedNanos = clock.getNanos();
         for (long endNanos : new long[] {0, RunClock.toNanos(workload.durationSeconds())}) {
             long remainingNanos;
@@ -107,6 +120,7 @@ final class Measurement {
                 collector.mergePublishedWindows();
                 reportTraffic();
             } while (remainingNanos > SAMPLE_INTERVAL_NANOS);
+            hostSamples.add(HostCounters.readCounters(Path.of("/"), dataDirectories, clock.getNanos()));
         }
     }
 

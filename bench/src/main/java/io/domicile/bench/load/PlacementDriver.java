@@ -6,7 +6,6 @@ import io.domicile.bench.check.Residence;
 import io.domicile.bench.check.Violation;
 import io.domicile.bench.check.Violation.Kind;
 import io.domicile.bench.report.PlacementStatistics;
-import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.Move;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -41,12 +41,22 @@ final class PlacementDriver {
     private final RunContext context;
     private final TaskQueue tasks;
     private final RequestRunner runner;
+    private final MoveSampler moveSampler;
     private final RandomGenerator random;
     private final PlacementStatistics statistics = new PlacementStatistics();
     private final Set<Integer> rehomingCustomers = new HashSet<>();
     private final Map<Integer, MoveExecution> unfinishedMoves = new HashMap<>();
 
-    PlacementDriver(RunContext context, TaskQueue tasks, RequestRunner runner, RandomGenerator random) {
+    /** The customers whose former jurisdiction is being searched. A move back would look like a copy that was left. */
+    private final Set<Integer> sampledCustomers = new HashSet<>();
+
+    PlacementDriver(
+            RunContext context,
+            TaskQueue tasks,
+            RequestRunner runner,
+            MoveSampler moveSampler,
+            RandomGenerator random) {
+        this.moveSampler = moveSampler;
         this.context = context;
         this.tasks = tasks;
         this.runner = runner;
@@ -58,7 +68,7 @@ final class PlacementDriver {
     }
 
     int getUnfinishedCount() {
-        return rehomingCustomers.size() + unfinishedMoves.size();
+        return rehomingCustomers.size() + unfinishedMoves.size() + sampledCustomers.size();
     }
 
     void startRehome(Population.Slice slice) {
@@ -78,8 +88,9 @@ final class PlacementDriver {
         }
     }
 
-    /** Records a violation for each move that has not reached {@code done}. */
-    void reportUnfinishedMoves() {
+    /** Counts each unfinished re-home as failed, and records a violation for each move that is not {@code done}. */
+    void abandonChanges() {
+        rehomingCustomers.forEach(_ -> statistics.countRehome(false));
         unfinishedMoves
                 .values()
                 .forEach(move -> addViolation(move.customer, Kind.UNFINISHED_MOVE, move.formatStatus()));
@@ -92,6 +103,7 @@ final class PlacementDriver {
             if (!customer.getResidence().isChanging()
                     && !customer.getResidence().isMoving()
                     && !rehomingCustomers.contains(index)
+                    && !sampledCustomers.contains(index)
                     && !unfinishedMoves.containsKey(index)) {
                 return customer;
             }
@@ -174,7 +186,9 @@ final class PlacementDriver {
                 sendPayment();
             } else {
                 tasks.scheduleTask(
-                        context.regions().hasQuorum(destination) ? PAYMENT_GAP_NANOS : BLOCKED_PAYMENT_GAP_NANOS,
+                        context.faults().possibleQuorumLosses().isOpen(destination)
+                                ? BLOCKED_PAYMENT_GAP_NANOS
+                                : PAYMENT_GAP_NANOS,
                         this::sendPaymentUnlessQueued);
             }
         }
@@ -195,8 +209,10 @@ final class PlacementDriver {
 
         void sendAttempt() {
             int jurisdiction = residence.getJurisdiction();
-            DomicileClient client = context.clients().getLiveAppClient(jurisdiction, residence.getHome());
-            tasks.awaitResponse(client.rehome(customer.getId(), getRegionName(jurisdiction, newHome)), this);
+            int region = context.regions().findLiveRegion(jurisdiction, residence.getHome());
+            tasks.awaitResponse(
+                    context.clients().rehomeCustomer(region, customer.getId(), getRegionName(jurisdiction, newHome)),
+                    this);
         }
 
         @Override
@@ -209,23 +225,30 @@ final class PlacementDriver {
                         "a re-home to " + expectedHome + " returned home " + placement.home());
             }
             residence.setHome(newHome);
-            finishRehome(true);
+            finishRehome(!isLate(receivedNanos), receivedNanos);
         }
 
         @Override
         public void handleError(DomicileException error, long receivedNanos) {
             if (!error.isRetryable()) {
                 addViolation(customer, Kind.UNEXPECTED_ERROR, "re-home: " + error.getMessage());
-                finishRehome(false);
-            } else if (receivedNanos - probe.startNanos >= RequestRunner.REQUEST_TIMEOUT_NANOS) {
-                finishRehome(false);
+                finishRehome(false, receivedNanos);
+            } else if (isLate(receivedNanos)) {
+                finishRehome(false, receivedNanos);
             } else {
                 tasks.scheduleTask(RETRY_DELAY_NANOS, this::sendAttempt);
             }
         }
 
-        private void finishRehome(boolean isSuccess) {
-            if (probe.startNanos >= 0) {
+        private boolean isLate(long receivedNanos) {
+            return receivedNanos - probe.startNanos >= RequestRunner.REQUEST_TIMEOUT_NANOS;
+        }
+
+        private void finishRehome(boolean isSuccess, long receivedNanos) {
+            boolean isExempt = context.faults()
+                    .possibleQuorumLosses()
+                    .overlapsSpan(1L << residence.getJurisdiction(), probe.startNanos, receivedNanos);
+            if (isSuccess ? probe.startNanos >= 0 : receivedNanos >= 0 && !isExempt) {
                 statistics.countRehome(isSuccess);
             }
             probe.isChangeFinished = true;
@@ -245,6 +268,7 @@ final class PlacementDriver {
         private @Nullable StallProbe probe;
         private @Nullable Move status;
         private boolean hasUnknownOutcome;
+        private boolean hasAbortedAttempt;
 
         MoveExecution(Customer customer) {
             this.customer = customer;
@@ -290,6 +314,7 @@ final class PlacementDriver {
                 }
                 case ABORTED -> {
                     statistics.countAbortedMove();
+                    hasAbortedAttempt = true;
                     stopProbe();
                     residence.finishMove();
                     tasks.scheduleTask(MIN_POLL_NANOS, this::beginAttempt);
@@ -317,11 +342,12 @@ final class PlacementDriver {
         }
 
         private void sendRequest() {
-            DomicileClient client = context.clients().getLiveAdminClient(source, sourceHome);
+            int region = context.regions().findLiveRegion(source, sourceHome);
             tasks.awaitResponse(
                     status == null
-                            ? client.startMove(customer.getId(), getRegionName(destination, destinationHome))
-                            : client.getMove(status.moveId()),
+                            ? context.clients()
+                                    .startMove(region, customer.getId(), getRegionName(destination, destinationHome))
+                            : context.clients().getMove(region, status.moveId()),
                     this);
         }
 
@@ -350,12 +376,27 @@ final class PlacementDriver {
             residence.commitMove();
             residence.finishMove();
             unfinishedMoves.remove(customer.getIndex());
-            if (startNanos >= 0) {
-                RegionMap regions = context.regions();
-                statistics.recordDoneMove(
-                        doneNanos - startNanos,
-                        regions.isHealthySince(source, startNanos) && regions.isHealthySince(destination, startNanos));
+            if (move.receipt().isPresent()) {
+                String sourceName = context.regions().getJurisdictionNames().get(source);
+                moveSampler.offerDoneMove(customer.getIndex(), move, sourceName).ifPresent(this::awaitSample);
             }
+            if (startNanos >= 0) {
+                statistics.recordDoneMove(
+                        getRegionName(source, sourceHome), doneNanos - startNanos, areHoldersUp(doneNanos));
+            }
+        }
+
+        private void awaitSample(CompletableFuture<Void> check) {
+            sampledCustomers.add(customer.getIndex());
+            tasks.awaitCompletion(check, () -> sampledCustomers.remove(customer.getIndex()));
+        }
+
+        /** The destination needs only a quorum, unless its holders have to erase an aborted attempt. */
+        private boolean areHoldersUp(long doneNanos) {
+            FaultHistory faults = context.faults();
+            long holderMask = 1L << source | (hasAbortedAttempt ? 1L << destination : 0);
+            return !faults.missingHolders().overlapsSpan(holderMask, startNanos, doneNanos)
+                    && !faults.possibleQuorumLosses().overlapsSpan(1L << destination, startNanos, doneNanos);
         }
     }
 }

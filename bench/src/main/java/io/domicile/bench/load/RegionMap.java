@@ -3,15 +3,13 @@ package io.domicile.bench.load;
 import io.domicile.client.RequestTrace;
 import io.domicile.protocol.Topology;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,18 +17,16 @@ import org.jspecify.annotations.Nullable;
  * its home index. One thread at a time updates it, and any thread reads it without a lock.
  */
 final class RegionMap {
-    private static final long LOSS_GRACE_NANOS = TimeUnit.SECONDS.toNanos(5);
-
     private final List<String> regionNames = new ArrayList<>();
     private final List<String> jurisdictionNames;
     private final Map<String, Integer> regionIndexes = new HashMap<>();
     private final long[][] roundTripNanos;
-    private final AtomicLongArray graceStartNanos;
-    private final AtomicLongArray graceEndNanos;
-    private final AtomicLongArray healthySinceNanos;
 
-    /** Replaced on each change, and never modified. */
+    /** The regions that are not live: from a fault until they lead their groups again. Replaced on each change. */
     private volatile BitSet downRegions = new BitSet();
+
+    /** Those of them that have a stopped node. Replaced on each change. */
+    private volatile BitSet stoppedRegions = new BitSet();
 
     RegionMap(Topology topology) {
         jurisdictionNames = topology.jurisdictions().stream()
@@ -48,11 +44,6 @@ final class RegionMap {
                         .mapToLong(to -> TimeUnit.MILLISECONDS.toNanos(topology.getEmulatedRoundTripMillis(from, to)))
                         .toArray())
                 .toArray(long[][]::new);
-        long[] never = new long[jurisdictionNames.size()];
-        Arrays.fill(never, Long.MIN_VALUE);
-        graceStartNanos = new AtomicLongArray(never);
-        graceEndNanos = new AtomicLongArray(never);
-        healthySinceNanos = new AtomicLongArray(never);
     }
 
     static int getRegion(int jurisdiction, int home) {
@@ -77,63 +68,57 @@ final class RegionMap {
 
     /** Returns the region in which the clients of {@code region} run: itself, or the nearest live one. */
     int findLiveRegion(int region) {
-        return downRegions.get(region) ? findNearestLivePeer(region) : region;
+        return downRegions.get(region) ? findNearestPeer(region, downRegions) : region;
     }
 
-    /** Returns the network time of an attempt: its redirects, its final round trip, and a write's replication. */
-    long computeFloorNanos(int clientRegion, RequestTrace trace, boolean isReplicated) {
-        long floorNanos = 0;
-        for (int index = 0; index < trace.redirectRegions().size(); index++) {
-            floorNanos += roundTripNanos[clientRegion][
-                    findRegion(trace.redirectRegions().get(index))];
-        }
-        @Nullable String servedRegion = trace.servedRegion();
-        if (servedRegion != null) {
-            int server = findRegion(servedRegion);
-            floorNanos += roundTripNanos[clientRegion][server];
-            floorNanos += isReplicated ? roundTripNanos[server][findNearestLivePeer(server)] : 0;
-        }
-        return floorNanos;
+    int findLiveRegion(int jurisdiction, int home) {
+        return findLiveRegion(getRegion(jurisdiction, home));
     }
 
-    /** Returns whether a time span overlaps the first seconds after the latest loss in a jurisdiction. */
-    boolean overlapsLoss(int jurisdiction, long startNanos, long endNanos) {
-        return startNanos <= graceEndNanos.get(jurisdiction) && endNanos >= graceStartNanos.get(jurisdiction);
+    /**
+     * Returns the round trip from the client to the home, plus for a write that from there to the nearest live region.
+     * The route in {@code trace} is the product's cost. It counts only to name the stand-in of a home that is not live.
+     */
+    long computeFloorNanos(int clientRegion, int homeRegion, RequestTrace trace, boolean isWrite) {
+        int server = downRegions.get(homeRegion) ? findServedRegion(trace, findLiveRegion(homeRegion)) : homeRegion;
+        return roundTripNanos[clientRegion][server] + (isWrite ? roundTripNanos[server][findReplica(server)] : 0);
     }
 
-    /** Returns whether all regions of the jurisdiction have been live since {@code nanos}. */
-    boolean isHealthySince(int jurisdiction, long nanos) {
-        return healthySinceNanos.get(jurisdiction) <= nanos;
+    /** Returns the round trip of a refusal to a request that entered abroad. */
+    long computeRefusalNanos(int clientRegion, RequestTrace trace) {
+        return roundTripNanos[clientRegion][findServedRegion(trace, clientRegion)];
     }
 
-    boolean hasQuorum(int jurisdiction) {
-        int firstRegion = getRegion(jurisdiction, 0);
-        return downRegions.get(firstRegion, firstRegion + Topology.REGION_COUNT).cardinality() <= 1;
+    /** {@code stopped} is a subset of {@code down}. */
+    void setDownRegions(Collection<Integer> down, Collection<Integer> stopped) {
+        stoppedRegions = createBitSet(stopped);
+        downRegions = createBitSet(down);
     }
 
-    void noteLoss(int jurisdiction, long nowNanos) {
-        graceStartNanos.set(jurisdiction, nowNanos);
-        graceEndNanos.set(jurisdiction, nowNanos + LOSS_GRACE_NANOS);
-        healthySinceNanos.set(jurisdiction, Long.MAX_VALUE);
-    }
-
-    void noteRecovery(int jurisdiction, long nowNanos) {
-        healthySinceNanos.set(jurisdiction, nowNanos);
-    }
-
-    void setDownRegions(Set<Integer> regions) {
+    private static BitSet createBitSet(Collection<Integer> regions) {
         BitSet bits = new BitSet();
         regions.forEach(bits::set);
-        downRegions = bits;
+        return bits;
     }
 
-    /** Returns {@code region} itself if both other regions of its jurisdiction are down. */
-    private int findNearestLivePeer(int region) {
+    private int findServedRegion(RequestTrace trace, int defaultRegion) {
+        @Nullable String servedRegion = trace.servedRegion();
+        return servedRegion == null ? defaultRegion : findRegion(servedRegion);
+    }
+
+    /** Returns the nearest live peer. Just after a quorum has returned there is none, so a running one counts. */
+    private int findReplica(int region) {
+        int peer = findNearestPeer(region, downRegions);
+        return peer != region ? peer : findNearestPeer(region, stoppedRegions);
+    }
+
+    /** Returns {@code region} itself if both other regions of its jurisdiction are in {@code excludedRegions}. */
+    private int findNearestPeer(int region, BitSet excludedRegions) {
         int nearest = region;
         for (int home = 0; home < Topology.REGION_COUNT; home++) {
             int peer = getRegion(getJurisdiction(region), home);
             if (peer != region
-                    && !downRegions.get(peer)
+                    && !excludedRegions.get(peer)
                     && (nearest == region || roundTripNanos[region][peer] < roundTripNanos[region][nearest])) {
                 nearest = peer;
             }

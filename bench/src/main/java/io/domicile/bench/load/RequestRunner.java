@@ -27,11 +27,15 @@ final class RequestRunner {
 
     private final RunContext context;
     private final RegionMap regions;
+    private final FaultHistory faults;
     private final TaskQueue tasks;
     private final WindowRecorder recorder;
     private final int maxOutstandingPerJurisdiction;
     private final int[] outstandingCounts;
     private int totalOutstandingCount;
+
+    /** The outstanding requests by stream and home region: reads at index 0, and writes at index 1. */
+    private final int[][][] outstandingCells;
 
     RequestRunner(RunContext context, TaskQueue tasks, WindowRecorder recorder, int maxOutstandingPerJurisdiction) {
         this.context = context;
@@ -39,6 +43,9 @@ final class RequestRunner {
         this.recorder = recorder;
         this.maxOutstandingPerJurisdiction = maxOutstandingPerJurisdiction;
         regions = context.regions();
+        faults = context.faults();
+        outstandingCells = new int[context.workload().streams().size() + 1]
+                [regions.getRegionNames().size()][2];
         outstandingCounts = new int[regions.getJurisdictionNames().size()];
     }
 
@@ -51,9 +58,36 @@ final class RequestRunner {
         return outstandingCounts[customer.getResidence().getJurisdiction()] < maxOutstandingPerJurisdiction;
     }
 
+    /** Counts a request of the workload toward the offered load, whatever becomes of it. */
+    void countOffer(Customer customer, int stream, long scheduledNanos) {
+        if (scheduledNanos >= 0) {
+            recorder.getStatistics(scheduledNanos, stream, getHomeRegion(customer))
+                    .countOffer();
+        }
+    }
+
     /** Records a request that was due but is not sent, as a miss. */
-    void dropRequest(Customer customer, int stream, boolean isWrite, long nowNanos) {
-        recorder.getStatistics(nowNanos, stream, getHomeRegion(customer)).recordDrop(isWrite, REQUEST_TIMEOUT_NANOS);
+    void dropRequest(Customer customer, int stream, boolean isWrite, long scheduledNanos, long nowNanos) {
+        RequestStatistics statistics = recorder.getStatistics(nowNanos, stream, getHomeRegion(customer));
+        long jurisdictionMask = 1L << customer.getResidence().getJurisdiction();
+        if (faults.possibleQuorumLosses().overlapsSpan(jurisdictionMask, scheduledNanos, nowNanos)) {
+            statistics.countExemption();
+        } else {
+            statistics.recordDrop(isWrite, REQUEST_TIMEOUT_NANOS);
+        }
+    }
+
+    /** Records the requests that are still outstanding when the worker stops, as misses. */
+    void abandonRequests(long nowNanos) {
+        for (int stream = 0; stream < outstandingCells.length; stream++) {
+            for (int region = 0; region < outstandingCells[stream].length; region++) {
+                int[] counts = outstandingCells[stream][region];
+                for (int index = 0; index < counts[0] + counts[1]; index++) {
+                    recorder.getStatistics(nowNanos, stream, region)
+                            .recordMiss(index >= counts[0], REQUEST_TIMEOUT_NANOS);
+                }
+            }
+        }
     }
 
     /** Starts a request from {@code entryRegion}. {@code onFinished} receives its latency in nanoseconds. */
@@ -65,8 +99,7 @@ final class RequestRunner {
             long scheduledNanos,
             LongConsumer onFinished) {
         Execution<T> execution = new Execution<>(request, customer, stream, entryRegion, scheduledNanos, onFinished);
-        outstandingCounts[RegionMap.getJurisdiction(execution.homeRegion)]++;
-        totalOutstandingCount++;
+        execution.addOutstanding(1);
         execution.sendAttempt();
     }
 
@@ -87,7 +120,11 @@ final class RequestRunner {
         private final int changeStamp;
         private int clientRegion;
         private long servingMask;
-        private long floorNanos;
+
+        /** The customer's jurisdiction at the start, and those of all attempts. */
+        private long jurisdictionMask;
+
+        private long refusalNanos;
         private int retryCount;
         private int hopCount;
 
@@ -107,18 +144,29 @@ final class RequestRunner {
             homeRegion = getHomeRegion(customer);
             changeStamp = residence.getChangeStamp();
             clientRegion = entryRegion;
+            jurisdictionMask = 1L << residence.getJurisdiction();
+        }
+
+        void addOutstanding(int delta) {
+            outstandingCounts[RegionMap.getJurisdiction(homeRegion)] += delta;
+            outstandingCells[stream][homeRegion][request.isWrite() ? 1 : 0] += delta;
+            totalOutstandingCount += delta;
         }
 
         void sendAttempt() {
             clientRegion = regions.findLiveRegion(clientRegion);
             servingMask = residence.getServingMask();
-            tasks.awaitResponse(request.sendAttempt(context.clients().getAppClient(clientRegion)), this);
+            jurisdictionMask |= 1L << RegionMap.getJurisdiction(clientRegion);
+            tasks.awaitResponse(context.clients().sendAttempt(clientRegion, request), this);
         }
 
         @Override
         public void handleResult(T result, long receivedNanos) {
             addResult(request.checkResult(result));
             int jurisdiction = regions.getJurisdictionNames().indexOf(request.getJurisdiction(result));
+            if (request.isWrite()) {
+                checkAcknowledgement(jurisdiction, receivedNanos);
+            }
             finishServed(jurisdiction, request.getTrace(result), receivedNanos);
         }
 
@@ -139,11 +187,11 @@ final class RequestRunner {
                 leaveUnavailableJurisdiction(error);
             } else if (!code.isRetryable()) {
                 addResult(new Violation(Violation.Kind.UNEXPECTED_ERROR, String.valueOf(error.getMessage())));
-                finishMissed(receivedNanos);
+                finishRejected(receivedNanos);
                 return;
             }
-            if (receivedNanos - scheduledNanos >= REQUEST_TIMEOUT_NANOS) {
-                finishMissed(receivedNanos);
+            if (isLate(receivedNanos)) {
+                finishRejected(receivedNanos);
             } else if (code == ErrorCode.WRONG_JURISDICTION && hopCount++ < MAX_IMMEDIATE_HOPS) {
                 sendAttempt();
             } else {
@@ -157,7 +205,9 @@ final class RequestRunner {
         /** The hop between two application tiers is not emulated, so it adds to neither the latency nor the floor. */
         private void followHint(DomicileException error) {
             addResult(residence.checkRefused(servingMask, RegionMap.getJurisdiction(clientRegion)));
-            floorNanos += regions.computeFloorNanos(clientRegion, error.getTrace(), false);
+            if (hopCount == 0) {
+                refusalNanos = regions.computeRefusalNanos(clientRegion, error.getTrace());
+            }
             enterHintedJurisdiction(error, customer.getIssuer());
         }
 
@@ -176,34 +226,79 @@ final class RequestRunner {
             clientRegion = RegionMap.getRegion(hint, residence.getHomeIn(hint));
         }
 
+        private void checkAcknowledgement(int jurisdiction, long receivedNanos) {
+            if (faults.certainQuorumLosses().containsSpan(jurisdiction, scheduledNanos, receivedNanos)) {
+                addResult(new Violation(
+                        Violation.Kind.WRITE_WITHOUT_QUORUM,
+                        "jurisdiction number " + jurisdiction + " acknowledged a write with two regions stopped"));
+            }
+            if (isGoodput(receivedNanos)) {
+                getStatistics(receivedNanos).countAcknowledgedWrite();
+            }
+        }
+
         private void finishServed(int jurisdiction, RequestTrace trace, long receivedNanos) {
             addResult(residence.checkServed(servingMask, jurisdiction));
-            long latencyNanos = receivedNanos - scheduledNanos;
-            floorNanos += regions.computeFloorNanos(clientRegion, trace, request.isWrite());
-            RequestStatistics statistics = recorder.getStatistics(receivedNanos, stream, homeRegion);
-            boolean isExempt = residence.hasChangedSince(changeStamp)
-                    || regions.overlapsLoss(jurisdiction, scheduledNanos, receivedNanos);
-            statistics.recordAnswer(request.isWrite(), latencyNanos, recorder.isMeasured(receivedNanos));
-            if (!isExempt) {
-                statistics.recordExcess(request.isWrite(), latencyNanos - floorNanos);
+            if (isLate(receivedNanos)) {
+                finishMissed(receivedNanos);
+                return;
             }
-            finishRequest(statistics, latencyNanos);
+            long latencyNanos = receivedNanos - scheduledNanos;
+            RequestStatistics statistics = getStatistics(receivedNanos);
+            statistics.recordAnswer(request.isWrite(), latencyNanos, isGoodput(receivedNanos));
+            if (overlapsQuorumLoss(receivedNanos)) {
+                if (!isGoodput(receivedNanos)) {
+                    statistics.countExemption();
+                }
+            } else if (!residence.hasChangedSince(changeStamp)
+                    && !faults.regionLosses().overlapsSpan(jurisdictionMask, scheduledNanos, receivedNanos)) {
+                long floorNanos = regions.computeFloorNanos(clientRegion, homeRegion, trace, request.isWrite());
+                statistics.recordExcess(request.isWrite(), latencyNanos - refusalNanos - floorNanos);
+            }
+            finishRequest(statistics, receivedNanos);
+        }
+
+        private void finishRejected(long receivedNanos) {
+            addResult(request.reject());
+            finishMissed(receivedNanos);
         }
 
         private void finishMissed(long receivedNanos) {
-            addResult(request.reject());
-            RequestStatistics statistics = recorder.getStatistics(receivedNanos, stream, homeRegion);
-            statistics.recordMiss(request.isWrite(), REQUEST_TIMEOUT_NANOS);
-            finishRequest(statistics, receivedNanos - scheduledNanos);
+            RequestStatistics statistics = getStatistics(receivedNanos);
+            if (overlapsQuorumLoss(receivedNanos)) {
+                statistics.countExemption();
+            } else {
+                statistics.recordMiss(request.isWrite(), REQUEST_TIMEOUT_NANOS);
+            }
+            finishRequest(statistics, receivedNanos);
         }
 
-        private void finishRequest(RequestStatistics statistics, long latencyNanos) {
+        private void finishRequest(RequestStatistics statistics, long receivedNanos) {
+            long waitNanos =
+                    faults.possibleQuorumLosses().findLongestGapNanos(jurisdictionMask, scheduledNanos, receivedNanos);
             if (request.isWrite()) {
-                statistics.recordWriteWait(residence.hasMovedSince(changeStamp), latencyNanos);
+                statistics.recordWriteWait(residence.hasMovedSince(changeStamp), waitNanos);
+            } else {
+                statistics.recordReadWait(waitNanos);
             }
-            outstandingCounts[RegionMap.getJurisdiction(homeRegion)]--;
-            totalOutstandingCount--;
-            onFinished.accept(latencyNanos);
+            addOutstanding(-1);
+            onFinished.accept(receivedNanos - scheduledNanos);
+        }
+
+        private boolean isLate(long receivedNanos) {
+            return receivedNanos - scheduledNanos >= REQUEST_TIMEOUT_NANOS;
+        }
+
+        private boolean isGoodput(long receivedNanos) {
+            return !isLate(receivedNanos) && recorder.isInOnePhase(scheduledNanos, receivedNanos);
+        }
+
+        private boolean overlapsQuorumLoss(long receivedNanos) {
+            return faults.possibleQuorumLosses().overlapsSpan(jurisdictionMask, scheduledNanos, receivedNanos);
+        }
+
+        private RequestStatistics getStatistics(long receivedNanos) {
+            return recorder.getStatistics(receivedNanos, stream, homeRegion);
         }
 
         private void addResult(@Nullable Violation violation) {

@@ -4,4 +4,10 @@ import io.domicile.bench.check.ViolationLog;
 import io.domicile.bench.workload.Workload;
 
 /** What all threads of the measurement share. */
-record RunContext(Workload workload, RunClock clock, RegionMap regions, ClientPool clients, ViolationLog violations) {}
+record RunContext(
+        Workload workload,
+        RunClock clock,
+        RegionMap regions,
+        FaultHistory faults,
+        ClusterClients clients,
+        ViolationLog violations) {}

@@ -70,9 +70,10 @@ final class StreamGenerator {
         Customer customer = slice.sampleCustomer(random);
         int operationIndex = operationSampler.sampleIndex(random.nextDouble());
         OperationMix operation = stream.operations().get(operationIndex);
+        runner.countOffer(customer, streamIndex, scheduledNanos);
         if (!runner.hasCapacity(customer) || nowNanos - scheduledNanos >= RequestRunner.REQUEST_TIMEOUT_NANOS) {
             boolean isRead = operation.type() == OperationType.GET || operation.type() == OperationType.SCAN_LEDGER;
-            runner.dropRequest(customer, streamIndex, !isRead, nowNanos);
+            runner.dropRequest(customer, streamIndex, !isRead, scheduledNanos, nowNanos);
             return;
         }
         int[] kinds = recordKinds[operationIndex];

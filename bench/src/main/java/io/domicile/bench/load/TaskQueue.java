@@ -40,6 +40,15 @@ final class TaskQueue {
         });
     }
 
+    /** Runs {@code task} once {@code future} has completed. If that fails, the worker fails. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback only enqueues, and cannot fail.
+    void awaitCompletion(CompletableFuture<Void> future, Runnable task) {
+        future.whenComplete((_, _) -> responses.add(() -> {
+            future.join();
+            task.run();
+        }));
+    }
+
     void scheduleTask(long delayNanos, Runnable task) {
         timers.add(new Timer(clock.getNanos() + delayNanos, task));
     }

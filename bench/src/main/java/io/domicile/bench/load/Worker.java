@@ -57,7 +57,12 @@ final class Worker implements Runnable {
         }
     }
 
-    Worker(RunContext context, Assignment assignment, StatisticsCollector collector, RandomGenerator random) {
+    Worker(
+            RunContext context,
+            Assignment assignment,
+            StatisticsCollector collector,
+            MoveSampler moveSampler,
+            RandomGenerator random) {
         Workload workload = context.workload();
         this.random = random;
         clock = context.clock();
@@ -71,7 +76,7 @@ final class Worker implements Runnable {
                 ? Integer.MAX_VALUE
                 : Math.max(MIN_OUTSTANDING_LIMIT, (int) (workload.rate() / assignment.totalWorkerCount()));
         runner = new RequestRunner(context, tasks, recorder, outstandingLimit);
-        placements = new PlacementDriver(context, tasks, runner, random);
+        placements = new PlacementDriver(context, tasks, runner, moveSampler, random);
         IntStream.range(0, workload.streams().size())
                 .forEach(index -> streams.add(
                         new StreamGenerator(context, index, assignment.slices().get(index), runner, random)));
@@ -121,7 +126,8 @@ final class Worker implements Runnable {
                 LockSupport.parkNanos(IDLE_PARK_NANOS);
             }
         }
-        placements.reportUnfinishedMoves();
+        runner.abandonRequests(clock.getNanos());
+        placements.abandonChanges();
         recorder.publishWindow();
     }
 

@@ -1,6 +1,8 @@
 package io.domicile.bench.report;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.domicile.bench.FaultAction;
+import io.domicile.bench.workload.RunLimits;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -9,13 +11,17 @@ import org.jspecify.annotations.Nullable;
  * The result of a run. Jackson maps it to JSON, and docs/benchmark.md describes the fields.
  *
  * @param passed there is no violation and no failed limit
+ * @param isVoid only latency limits failed, on one machine whose host withheld more than half a core
  * @param violationCount the number of wrong answers and broken promises
  * @param serverCpuSeconds null if the nodes are remote
+ * @param stealCores of the generator's machine; null if its kernel does not report steal
+ * @param deviceBytesPerWrite null if the nodes are remote or on no block device, or no write was acknowledged
  * @param byteSearch null if the nodes are remote
  */
 public record BenchReport(
         int formatVersion,
         boolean passed,
+        @JsonProperty("void") boolean isVoid,
         double goodputPerSecond,
         long violationCount,
         Map<String, Long> violationCounts,
@@ -23,11 +29,15 @@ public record BenchReport(
         List<String> failedLimits,
         List<String> notes,
         Settings settings,
+        RunLimits limits,
         double loadSeconds,
         @Nullable Double serverCpuSeconds,
         @Nullable Double operationsPerServerCpuSecond,
         double generatorCpuSeconds,
+        @Nullable Double stealCores,
+        @Nullable Double deviceBytesPerWrite,
         Placements placements,
+        MoveChecks moveChecks,
         Faults faults,
         @Nullable ByteSearch byteSearch,
         Traffic traffic) {
@@ -51,25 +61,34 @@ public record BenchReport(
     /**
      * The figures of a set of requests.
      *
-     * @param missCount requests without a final answer, dropped ones included
+     * @param offeredCount requests that were scheduled in the measured time
+     * @param answerCount those of them that got a final answer within the timeout and the measured time
+     * @param acknowledgedWriteCount the answers that acknowledge a write
+     * @param exemptCount offered requests that are neither goodput nor a miss, because a fault took their quorum
+     * @param missCount other requests without a final answer within the timeout, dropped ones included
      * @param dropCount requests that the generator did not send
      * @param readOverFloor latency minus the floor, without the requests that the outage and stall limits judge
      */
     public record Figures(
             double goodputPerSecond,
+            long offeredCount,
             long answerCount,
+            long acknowledgedWriteCount,
+            long exemptCount,
             long missCount,
             long dropCount,
             Percentiles readLatency,
             Percentiles writeLatency,
             Percentiles readOverFloor,
             Percentiles writeOverFloor,
+            double longestReadOutageMillis,
             double longestWriteOutageMillis,
             double longestMoveStallMillis) {}
 
     /** The requests that finished in one time window. The last window also has those that finished after the end. */
     public record Window(
             double startSeconds,
+            double goodputPerSecond,
             Percentiles generatorLag,
             Figures total,
             Map<String, Figures> streams,
@@ -94,7 +113,8 @@ public record BenchReport(
      * Re-homes and moves.
      *
      * @param skippedCount changes that were due while nearly every customer already had one
-     * @param timeToDone of the moves during which both jurisdictions had no fault
+     * @param timeToDone of the moves whose holders were all up
+     * @param timeToDoneByRegion the same, by the home region that the customer left
      */
     public record Placements(
             long rehomeCount,
@@ -105,15 +125,28 @@ public record BenchReport(
             Percentiles rehomeStall,
             Percentiles moveStall,
             Percentiles timeToDone,
+            Map<String, Percentiles> timeToDoneByRegion,
             Percentiles timeToDoneUnderFault) {}
+
+    /** The sampled moves whose receipt was verified, and whose source was searched, when they reported {@code done}. */
+    public record MoveChecks(long verifiedReceiptCount, long searchedMoveCount) {}
 
     /** A step of the fault timeline, with the time at which it was taken. */
     public record FaultStep(double atSeconds, FaultAction action, String target) {}
 
-    /** The time from a resume or restart until the target had caught up, or until the limit. */
-    public record CatchUp(String target, double seconds, boolean caughtUp) {}
+    /**
+     * The recovery after a resume or restart.
+     *
+     * @param seconds until the target had caught up, or until it was last polled
+     * @param liveSeconds until it led its groups again; null if it did not during the run
+     */
+    public record CatchUp(
+            String target,
+            double seconds,
+            boolean caughtUp,
+            @Nullable Double liveSeconds) {}
 
-    /** What happened in the intervals in which a jurisdiction had no fault. */
+    /** What happened in the intervals in which no fault explains an election. */
     public record Elections(long electionCount, long handoverCount, int unreachableShardCount) {}
 
     /** The faults and the cluster's reactions. */

@@ -1,10 +1,13 @@
 package io.domicile.bench.report;
 
+import java.util.Map;
+import java.util.TreeMap;
+
 /** The counters and histograms of re-homes and moves. Not thread-safe. */
 public final class PlacementStatistics {
     private final DurationHistogram rehomeStall = new DurationHistogram();
     private final DurationHistogram moveStall = new DurationHistogram();
-    private final DurationHistogram timeToDone = new DurationHistogram();
+    private final Map<String, DurationHistogram> timeToDoneByRegion = new TreeMap<>();
     private final DurationHistogram timeToDoneUnderFault = new DurationHistogram();
     private long rehomeCount;
     private long failedRehomeCount;
@@ -33,15 +36,15 @@ public final class PlacementStatistics {
         moveStall.recordNanos(nanos);
     }
 
-    public void recordDoneMove(long nanos, boolean isFaultFree) {
-        (isFaultFree ? timeToDone : timeToDoneUnderFault).recordNanos(nanos);
+    public void recordDoneMove(String sourceRegion, long nanos, boolean areHoldersUp) {
+        (areHoldersUp ? getTimeToDone(sourceRegion) : timeToDoneUnderFault).recordNanos(nanos);
         doneMoveCount++;
     }
 
     public void addAll(PlacementStatistics other) {
         rehomeStall.addAll(other.rehomeStall);
         moveStall.addAll(other.moveStall);
-        timeToDone.addAll(other.timeToDone);
+        other.timeToDoneByRegion.forEach((region, time) -> getTimeToDone(region).addAll(time));
         timeToDoneUnderFault.addAll(other.timeToDoneUnderFault);
         rehomeCount += other.rehomeCount;
         failedRehomeCount += other.failedRehomeCount;
@@ -51,6 +54,12 @@ public final class PlacementStatistics {
     }
 
     public BenchReport.Placements summarize() {
+        DurationHistogram timeToDone = new DurationHistogram();
+        Map<String, BenchReport.Percentiles> byRegion = new TreeMap<>();
+        timeToDoneByRegion.forEach((region, time) -> {
+            timeToDone.addAll(time);
+            byRegion.put(region, time.summarize());
+        });
         return new BenchReport.Placements(
                 rehomeCount,
                 failedRehomeCount,
@@ -60,6 +69,11 @@ public final class PlacementStatistics {
                 rehomeStall.summarize(),
                 moveStall.summarize(),
                 timeToDone.summarize(),
+                byRegion,
                 timeToDoneUnderFault.summarize());
+    }
+
+    private DurationHistogram getTimeToDone(String sourceRegion) {
+        return timeToDoneByRegion.computeIfAbsent(sourceRegion, _ -> new DurationHistogram());
     }
 }

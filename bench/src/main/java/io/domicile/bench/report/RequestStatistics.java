@@ -6,13 +6,30 @@ public final class RequestStatistics {
     private final DurationHistogram writeLatency = new DurationHistogram();
     private final DurationHistogram readOverFloor = new DurationHistogram();
     private final DurationHistogram writeOverFloor = new DurationHistogram();
+    private long offeredCount;
     private long answerCount;
+    private long acknowledgedWriteCount;
+    private long exemptCount;
     private long missCount;
     private long dropCount;
+    private long longestReadOutageNanos;
     private long longestWriteOutageNanos;
     private long longestMoveStallNanos;
 
-    /** Records a final answer. Only one that arrives before the end of the run is goodput. */
+    public void countOffer() {
+        offeredCount++;
+    }
+
+    public void countAcknowledgedWrite() {
+        acknowledgedWriteCount++;
+    }
+
+    /** Counts an offered request that is no goodput because a fault took its quorum. */
+    public void countExemption() {
+        exemptCount++;
+    }
+
+    /** Records how long a request took until it ended. */
     public void recordAnswer(boolean isWrite, long latencyNanos, boolean isGoodput) {
         (isWrite ? writeLatency : readLatency).recordNanos(latencyNanos);
         answerCount += isGoodput ? 1 : 0;
@@ -35,6 +52,10 @@ public final class RequestStatistics {
         dropCount++;
     }
 
+    public void recordReadWait(long latencyNanos) {
+        longestReadOutageNanos = Math.max(longestReadOutageNanos, latencyNanos);
+    }
+
     /** Records how long a write waited, toward the move stall or else the write outage. */
     public void recordWriteWait(boolean isMoving, long latencyNanos) {
         if (isMoving) {
@@ -53,7 +74,11 @@ public final class RequestStatistics {
         writeLatency.addAll(other.writeLatency);
         readOverFloor.addAll(other.readOverFloor);
         writeOverFloor.addAll(other.writeOverFloor);
+        offeredCount += other.offeredCount;
         answerCount += other.answerCount;
+        acknowledgedWriteCount += other.acknowledgedWriteCount;
+        exemptCount += other.exemptCount;
+        recordReadWait(other.longestReadOutageNanos);
         missCount += other.missCount;
         dropCount += other.dropCount;
         addWriteWaits(other);
@@ -67,13 +92,17 @@ public final class RequestStatistics {
     BenchReport.Figures summarize(double seconds) {
         return new BenchReport.Figures(
                 answerCount / seconds,
+                offeredCount,
                 answerCount,
+                acknowledgedWriteCount,
+                exemptCount,
                 missCount,
                 dropCount,
                 readLatency.summarize(),
                 writeLatency.summarize(),
                 readOverFloor.summarize(),
                 writeOverFloor.summarize(),
+                longestReadOutageNanos / 1e6,
                 longestWriteOutageNanos / 1e6,
                 longestMoveStallNanos / 1e6);
     }

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * into the report that a single generator would have computed from all their requests.
  *
  * @param serverCpuSeconds 0 if the nodes are remote
+ * @param stealCores null if the kernel does not report steal
+ * @param deviceBytes null if the nodes are remote or on no block device
  * @param byteSearch null if the nodes are remote
  */
 public record RunResult(
@@ -31,11 +35,17 @@ public record RunResult(
         double loadSeconds,
         double serverCpuSeconds,
         double generatorCpuSeconds,
+        @Nullable Double stealCores,
+        @Nullable Long deviceBytes,
         PlacementStatistics placements,
+        BenchReport.MoveChecks moveChecks,
         BenchReport.Faults faults,
         BenchReport.@Nullable ByteSearch byteSearch,
         TrafficStatistics traffic) {
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
+
+    /** With more steal, the latencies of a run on one machine are those of its host. */
+    private static final double MAX_STEAL_CORES = 0.5;
 
     private static final ObjectMapper MAPPER =
             Json.createMapper().setVisibility(PropertyAccessor.FIELD, Visibility.ANY);
@@ -55,7 +65,7 @@ public record RunResult(
     }
 
     /** Merges the results of a run's generators, which are in the order of their indexes, and judges the run. */
-    public static BenchReport createReport(List<RunResult> results, RunLimits limits) {
+    public static BenchReport createReport(List<RunResult> results, RunLimits limits, LatencyBaseline baseline) {
         BenchReport.Traffic traffic = TrafficStatistics.mergeStatistics(
                         results.stream().map(RunResult::traffic).toList())
                 .summarize();
@@ -73,7 +83,19 @@ public record RunResult(
         }
         long violationCount =
                 violationCounts.values().stream().mapToLong(Long::longValue).sum();
-        List<String> failedLimits = LimitCheck.listFailedLimits(limits, traffic, faults);
+        BenchReport.Settings settings = results.getFirst().settings;
+        BenchReport.Placements placementFigures = placements.summarize();
+        BenchReport.ByteSearch byteSearch = mergeByteSearches(results);
+        LimitCheck check = new LimitCheck(limits);
+        check.checkTraffic(traffic, baseline);
+        check.checkPlacements(placementFigures);
+        check.checkFaults(faults);
+        if (byteSearch != null) {
+            check.checkByteSearch(byteSearch, settings.customers());
+        }
+        Double stealCores = findMaximumOrNull(results, RunResult::stealCores);
+        boolean isOnOneMachine = byteSearch != null;
+        boolean hasHighSteal = stealCores != null && stealCores > MAX_STEAL_CORES;
         List<String> notes = new ArrayList<>(results.stream()
                 .flatMap(result -> result.notes.stream())
                 .distinct()
@@ -81,27 +103,58 @@ public record RunResult(
         if (traffic.generatorLag().p99Millis() > limits.readP99Millis() / 2) {
             notes.add("The generator sent requests late, so the latencies include its own delay. Give it more cores.");
         }
+        if (placementFigures.skippedCount() > 0) {
+            notes.add("Some re-homes or moves were skipped, because nearly every customer already had one.");
+        }
         // Generators on the machine of a local cluster all measure the same processes.
         double serverCpuSeconds =
                 results.stream().mapToDouble(RunResult::serverCpuSeconds).max().orElseThrow();
         return new BenchReport(
                 BenchReport.FORMAT_VERSION,
-                failedLimits.isEmpty() && violationCount == 0,
+                violationCount == 0 && check.listFailures().isEmpty(),
+                violationCount == 0 && check.hasOnlyLatencyFailures() && isOnOneMachine && hasHighSteal,
                 traffic.total().goodputPerSecond(),
                 violationCount,
                 violationCounts,
                 violationExamples,
-                failedLimits,
+                check.listFailures(),
                 notes,
-                results.getFirst().settings,
+                settings,
+                limits,
                 results.stream().mapToDouble(RunResult::loadSeconds).max().orElseThrow(),
                 serverCpuSeconds > 0 ? serverCpuSeconds : null,
                 serverCpuSeconds > 0 ? traffic.total().answerCount() / serverCpuSeconds : null,
                 results.stream().mapToDouble(RunResult::generatorCpuSeconds).sum(),
-                placements.summarize(),
+                stealCores,
+                computeDeviceBytesPerWrite(results, traffic),
+                placementFigures,
+                new BenchReport.MoveChecks(
+                        results.stream()
+                                .mapToLong(result -> result.moveChecks.verifiedReceiptCount())
+                                .sum(),
+                        results.stream()
+                                .mapToLong(result -> result.moveChecks.searchedMoveCount())
+                                .sum()),
                 faults,
-                mergeByteSearches(results),
+                byteSearch,
                 traffic);
+    }
+
+    /** The payments that probe placement changes are no goodput, but the devices write them too. */
+    private static @Nullable Double computeDeviceBytesPerWrite(List<RunResult> results, BenchReport.Traffic traffic) {
+        Long deviceBytes = findMaximumOrNull(results, RunResult::deviceBytes);
+        long writeCount = traffic.streams().values().stream()
+                .mapToLong(BenchReport.Figures::acknowledgedWriteCount)
+                .sum();
+        return deviceBytes == null || writeCount == 0 ? null : (double) deviceBytes / writeCount;
+    }
+
+    private static <T extends Comparable<T>> @Nullable T findMaximumOrNull(
+            List<RunResult> results, Function<RunResult, @Nullable T> figure) {
+        return results.stream()
+                .flatMap(result -> Stream.ofNullable(figure.apply(result)))
+                .max(Comparator.naturalOrder())
+                .orElse(null);
     }
 
     /** Every generator observes the whole cluster, so this takes the worst observation instead of a sum. */

@@ -49,9 +49,10 @@ final class TextReport {
         appendList("Violations " + report.violationCounts(), report.violationExamples());
         appendLine("");
         appendLine(
-                "%s: goodput %,.0f ops/s, longest write outage %,.0f ms, %,d violations, %d failed limits",
-                report.passed() ? "PASSED" : "FAILED",
+                "%s: goodput %,.0f ops/s, longest read outage %,.0f ms, longest write outage %,.0f ms, %,d violations, %d failed limits",
+                report.passed() ? "PASSED" : report.isVoid() ? "VOID" : "FAILED",
                 report.goodputPerSecond(),
+                traffic.total().longestReadOutageMillis(),
                 traffic.total().longestWriteOutageMillis(),
                 report.violationCount(),
                 report.failedLimits().size());
@@ -67,6 +68,9 @@ final class TextReport {
                 placements.doneMoveCount(),
                 placements.abortedMoveCount(),
                 placements.skippedCount());
+        appendLine(
+                "Moves checked at done: %,d receipts verified, %,d sources searched",
+                report.moveChecks().verifiedReceiptCount(), report.moveChecks().searchedMoveCount());
         for (BenchReport.FaultStep step : report.faults().steps()) {
             appendLine(
                     "Fault: %s %s at %.1f s",
@@ -74,11 +78,21 @@ final class TextReport {
         }
         for (BenchReport.CatchUp catchUp : report.faults().catchUps()) {
             appendLine(
-                    "Catch-up: %s %s after %.1f s",
-                    catchUp.target(), catchUp.caughtUp() ? "finished" : "not finished", catchUp.seconds());
+                    "Catch-up: %s %s after %.1f s, %s",
+                    catchUp.target(),
+                    catchUp.caughtUp() ? "finished" : "not finished",
+                    catchUp.seconds(),
+                    catchUp.liveSeconds() == null
+                            ? "not live during the run"
+                            : String.format(Locale.ROOT, "live after %.1f s", catchUp.liveSeconds()));
         }
         BenchReport.Elections elections = report.faults().withoutFault();
         appendLine("Without a fault: %d elections, %d handovers", elections.electionCount(), elections.handoverCount());
+        if (report.traffic().total().exemptCount() > 0) {
+            appendLine(
+                    "Without a quorum: %,d exempt requests",
+                    report.traffic().total().exemptCount());
+        }
         if (!report.traffic().retryCounts().isEmpty()) {
             appendLine("Retries: %s", report.traffic().retryCounts());
         }
@@ -87,6 +101,14 @@ final class TextReport {
         Double efficiency = report.operationsPerServerCpuSecond();
         if (serverCpuSeconds != null && efficiency != null) {
             appendLine("Server CPU: %.1f s, %,.0f operations per CPU second", serverCpuSeconds, efficiency);
+        }
+        Double stealCores = report.stealCores();
+        if (stealCores != null) {
+            appendLine("Steal: %.2f cores", stealCores);
+        }
+        Double deviceBytesPerWrite = report.deviceBytesPerWrite();
+        if (deviceBytesPerWrite != null) {
+            appendLine("Device: %,.0f bytes per write", deviceBytesPerWrite);
         }
         BenchReport.ByteSearch search = report.byteSearch();
         if (search != null) {
@@ -117,7 +139,7 @@ final class TextReport {
                 figures.readOverFloor().p999Millis(),
                 figures.writeOverFloor().p99Millis(),
                 figures.writeOverFloor().p999Millis(),
-                figures.longestWriteOutageMillis());
+                Math.max(figures.longestReadOutageMillis(), figures.longestWriteOutageMillis()));
     }
 
     private void appendPercentiles(String name, Percentiles percentiles) {

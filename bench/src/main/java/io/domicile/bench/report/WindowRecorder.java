@@ -33,9 +33,9 @@ public final class WindowRecorder {
         batch = collector.createBatch(WARMUP_WINDOW);
     }
 
-    /** Returns whether an answer at {@code nanos} of run time is before the end of the run. */
-    public boolean isMeasured(long nanos) {
-        return nanos < collector.getEndNanos();
+    /** Returns whether a request was scheduled and answered in the same phase: the warm-up or the measured time. */
+    public boolean isInOnePhase(long scheduledNanos, long receivedNanos) {
+        return scheduledNanos < 0 ? receivedNanos < 0 : receivedNanos < collector.getEndNanos();
     }
 
     /** Returns the statistics for a request that finished at {@code nanos} of run time. */

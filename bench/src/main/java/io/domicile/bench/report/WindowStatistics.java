@@ -39,10 +39,12 @@ public record WindowStatistics(
     BenchReport.Window summarize(
             long startNanos, long lengthNanos, List<String> streamNames, List<String> regionNames) {
         double seconds = lengthNanos / 1e9;
+        BenchReport.Figures figures = total.summarize(seconds);
         return new BenchReport.Window(
                 startNanos / 1e9,
+                figures.goodputPerSecond(),
                 generatorLag.summarize(),
-                total.summarize(seconds),
+                figures,
                 summarizeByName(streams, streamNames, seconds),
                 summarizeByName(regions, regionNames, seconds));
     }

@@ -6,24 +6,28 @@ import java.util.Objects;
 /**
  * The limits that a run must keep to pass. Latency limits are relative to the floor. An omitted limit is 0 in JSON.
  *
- * @param exemptRegions home regions without latency, outage and stall limits, because the faults take their quorum
+ * @param exemptRegions has no effect; it is accepted so that workload files of the first release stay valid
  */
 public record RunLimits(
         double readP99Millis,
         double writeP99Millis,
         double p999Millis,
+        double readOutageMillis,
         double writeOutageMillis,
         double moveStallMillis,
+        double moveDoneP99Millis,
         double catchUpSeconds,
         List<String> exemptRegions) {
-    public static final RunLimits DEFAULT = new RunLimits(0, 0, 0, 0, 0, 0, List.of());
+    public static final RunLimits DEFAULT = new RunLimits(0, 0, 0, 0, 0, 0, 0, 0, List.of());
 
     public RunLimits {
         readP99Millis = applyDefault("read_p99_millis", readP99Millis, 5);
         writeP99Millis = applyDefault("write_p99_millis", writeP99Millis, 10);
         p999Millis = applyDefault("p999_millis", p999Millis, 50);
+        readOutageMillis = applyDefault("read_outage_millis", readOutageMillis, 1500);
         writeOutageMillis = applyDefault("write_outage_millis", writeOutageMillis, 1500);
         moveStallMillis = applyDefault("move_stall_millis", moveStallMillis, 5000);
+        moveDoneP99Millis = applyDefault("move_done_p99_millis", moveDoneP99Millis, 5000);
         catchUpSeconds = applyDefault("catch_up_seconds", catchUpSeconds, 60);
         exemptRegions = List.copyOf(Objects.requireNonNullElse(exemptRegions, List.of()));
     }

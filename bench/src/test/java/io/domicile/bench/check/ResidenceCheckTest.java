@@ -81,7 +81,7 @@ class ResidenceCheckTest {
     void findsMarkerAtEveryOffsetAcrossBufferBoundary() throws IOException {
         byte[] marker = CustomerFixture.CONTENTS.createMarker(0).getBytes(StandardCharsets.US_ASCII);
         for (int overlap = 0; overlap <= marker.length; overlap++) {
-            byte[] file = new byte[MarkerSearch.BUFFER_BYTES + overlap];
+            byte[] file = new byte[MarkerReader.BUFFER_BYTES + overlap];
             System.arraycopy(marker, 0, file, file.length - marker.length, marker.length);
             Files.write(directory.resolve("log"), file);
             assertThat(countViolations(1)).isOne();
@@ -89,7 +89,7 @@ class ResidenceCheckTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {SECTOR_BYTES, MarkerSearch.BUFFER_BYTES, SEGMENT_BYTES})
+    @ValueSource(ints = {SECTOR_BYTES, MarkerReader.BUFFER_BYTES, SEGMENT_BYTES})
     void findsMarkerThatLogSectorHeaderCuts(int cutOffset) throws IOException {
         byte[] marker = CustomerFixture.CONTENTS.createMarker(0).getBytes(StandardCharsets.US_ASCII);
         for (int firstPartBytes : new int[] {1, marker.length - 1}) {

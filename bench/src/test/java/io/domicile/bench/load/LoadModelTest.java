@@ -6,58 +6,23 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.domicile.bench.GeneratorShare;
 import io.domicile.bench.check.ContentGenerator;
-import io.domicile.bench.report.BenchReport;
 import io.domicile.bench.workload.Workload;
 import io.domicile.bench.workload.WorkloadReader;
-import io.domicile.client.RequestTrace;
-import io.domicile.client.ShardReport;
 import io.domicile.protocol.Topology;
-import io.domicile.protocol.wire.ShardStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LoadModelTest {
-    private static final long MILLISECOND = 1_000_000;
     private static final long SECOND = 1_000_000_000;
-    private static final Topology TOPOLOGY = new Topology(
-            "test",
-            1,
-            1,
-            List.of(createJurisdiction("eu", 0), createJurisdiction("us", 3), createJurisdiction("br", 6)),
-            List.of(
-                    new Topology.Delay("eu-1", "eu-2", 4),
-                    new Topology.Delay("eu-1", "eu-3", 10),
-                    new Topology.Delay("eu-2", "eu-3", 20)));
+    private static final Topology TOPOLOGY = ScriptedCluster.TOPOLOGY;
 
     private final RegionMap regions = new RegionMap(TOPOLOGY);
-
-    @Test
-    void floorCountsRedirectsAndNearestLiveReplica() {
-        RequestTrace direct = new RequestTrace("eu-2", "eu-2", 1, 0, List.of());
-        RequestTrace redirected = new RequestTrace("eu-2", "eu-2", 2, 0, List.of("eu-3"));
-        assertThat(regions.computeFloorNanos(1, direct, false)).isZero();
-        assertThat(regions.computeFloorNanos(1, direct, true)).isEqualTo(4 * MILLISECOND);
-        assertThat(regions.computeFloorNanos(0, redirected, true)).isEqualTo((10 + 4 + 4) * MILLISECOND);
-        regions.setDownRegions(Set.of(0));
-        assertThat(regions.computeFloorNanos(1, direct, true)).isEqualTo(20 * MILLISECOND);
-        assertThat(regions.findLiveRegion(0)).isEqualTo(1);
-    }
-
-    @Test
-    void lossExemptsFiveSecondsOfOneJurisdiction() {
-        regions.noteLoss(0, 10 * SECOND);
-        assertThat(regions.overlapsLoss(0, 9 * SECOND, 11 * SECOND)).isTrue();
-        assertThat(regions.overlapsLoss(0, 8 * SECOND, 9 * SECOND)).isFalse();
-        assertThat(regions.overlapsLoss(0, 15 * SECOND + 1, 16 * SECOND)).isFalse();
-        assertThat(regions.overlapsLoss(1, 9 * SECOND, 11 * SECOND)).isFalse();
-    }
 
     @Test
     void latePollKeepsScheduledTimesAndRamp() {
@@ -115,17 +80,6 @@ class LoadModelTest {
     }
 
     @Test
-    void countsElectionsOnlyInOpenIntervals() {
-        ElectionAudit audit = new ElectionAudit();
-        audit.openInterval(0, createReports(3));
-        audit.closeInterval(0, createReports(4));
-        audit.closeInterval(0, createReports(20));
-        audit.openInterval(0, createReports(30));
-        audit.closeInterval(0, createReports(30));
-        assertThat(audit.getElections()).isEqualTo(new BenchReport.Elections(1, 0, 0));
-    }
-
-    @Test
     void resolvesFaultTargets() {
         assertThat(FaultRunner.Target.resolve(TOPOLOGY, "us").nodeRegions()).hasSize(3);
         assertThat(FaultRunner.Target.resolve(TOPOLOGY, "us-2").nodeRegions()).containsEntry("us-2-0", 4);
@@ -138,23 +92,5 @@ class LoadModelTest {
         return population.getCustomers().stream()
                 .map(RequestRunner::getHomeRegion)
                 .toList();
-    }
-
-    private static List<ShardReport> createReports(long electionCount) {
-        ShardStatus status = ShardStatus.newBuilder()
-                .putCounters("elections_won", electionCount)
-                .build();
-        return List.of(new ShardReport("eu-1-0", "eu-1", 0, Optional.of(status), List.of(), Optional.empty()));
-    }
-
-    private static Topology.Jurisdiction createJurisdiction(String name, int firstNodeId) {
-        return new Topology.Jurisdiction(
-                name,
-                IntStream.rangeClosed(1, 3)
-                        .mapToObj(number -> new Topology.Region(
-                                name + "-" + number,
-                                List.of(new Topology.Node(
-                                        firstNodeId + number, name + "-" + number + "-0", "127.0.0.1", 0, 0, 0))))
-                        .toList());
     }
 }

@@ -14,6 +14,10 @@ import org.junit.jupiter.api.Test;
 
 class RunResultTest {
     private static final int REQUEST_COUNT = 20_000;
+
+    /** A request of the random sequence that keeps every limit. */
+    private static final int FAST_REQUEST = 3;
+
     private static final long REQUEST_INTERVAL_NANOS = 15_000_000;
     private static final BenchReport.Faults NO_FAULTS = createFaults(0, 0);
 
@@ -25,20 +29,22 @@ class RunResultTest {
             RunResult share = createResult(request -> request % 3 == generatorIndex, Map.of(), NO_FAULTS);
             shares.add(RunResult.decodeResult(share.encodeResult()));
         }
-        BenchReport expected =
-                RunResult.createReport(List.of(createResult(request -> true, Map.of(), NO_FAULTS)), RunLimits.DEFAULT);
+        BenchReport expected = RunResult.createReport(
+                List.of(createResult(request -> true, Map.of(), NO_FAULTS)), RunLimits.DEFAULT, LatencyBaseline.NONE);
         assertThat(expected.traffic().total().writeLatency().count()).isGreaterThan(REQUEST_COUNT / 3);
-        assertThat(RunResult.createReport(shares, RunLimits.DEFAULT)).isEqualTo(expected);
+        assertThat(RunResult.createReport(shares, RunLimits.DEFAULT, LatencyBaseline.NONE))
+                .isEqualTo(expected);
     }
 
     @Test
     void violationOfOneGeneratorFailsRun() throws IOException {
-        RunResult clean = createResult(request -> false, Map.of(), NO_FAULTS);
+        RunResult clean = createResult(request -> request == FAST_REQUEST, Map.of(), NO_FAULTS);
         RunResult violating = createResult(request -> false, Map.of("stale_read", 2L), NO_FAULTS);
-        assertThat(RunResult.createReport(List.of(clean, clean), RunLimits.DEFAULT)
+        assertThat(RunResult.createReport(List.of(clean, clean), RunLimits.DEFAULT, LatencyBaseline.NONE)
                         .passed())
                 .isTrue();
-        BenchReport report = RunResult.createReport(List.of(clean, violating, violating), RunLimits.DEFAULT);
+        BenchReport report =
+                RunResult.createReport(List.of(clean, violating, violating), RunLimits.DEFAULT, LatencyBaseline.NONE);
         assertThat(report.passed()).isFalse();
         assertThat(report.violationCount()).isEqualTo(4);
         assertThat(report.violationExamples()).containsExactly("generator 1: stale_read", "generator 2: stale_read");
@@ -49,13 +55,15 @@ class RunResultTest {
         List<RunResult> results = List.of(
                 createResult(request -> false, Map.of(), createFaults(5, 3)),
                 createResult(request -> false, Map.of(), createFaults(61, 2)));
-        assertThat(RunResult.createReport(results, RunLimits.DEFAULT).faults()).isEqualTo(createFaults(61, 3));
+        assertThat(RunResult.createReport(results, RunLimits.DEFAULT, LatencyBaseline.NONE)
+                        .faults())
+                .isEqualTo(createFaults(61, 3));
     }
 
     private static BenchReport.Faults createFaults(double catchUpSeconds, int electionCount) {
         return new BenchReport.Faults(
                 List.of(),
-                List.of(new BenchReport.CatchUp("eu-1", catchUpSeconds, true)),
+                List.of(new BenchReport.CatchUp("eu-1", catchUpSeconds, true, null)),
                 new BenchReport.Elections(electionCount, 0, 0));
     }
 
@@ -81,7 +89,10 @@ class RunResultTest {
                 1,
                 0,
                 0,
+                0.25,
+                1L << 30,
                 placements,
+                new BenchReport.MoveChecks(0, 0),
                 faults,
                 null,
                 collector.collectStatistics());
@@ -94,13 +105,17 @@ class RunResultTest {
         boolean isWrite = random.nextBoolean();
         RequestStatistics statistics = recorder.getStatistics(nanos, random.nextInt(4), random.nextInt(2));
         statistics.recordAnswer(isWrite, latencyNanos, true);
+        statistics.countOffer();
+        statistics.countAcknowledgedWrite();
+        statistics.recordReadWait(latencyNanos / 4);
         statistics.recordExcess(isWrite, latencyNanos / 2);
         statistics.recordWriteWait(random.nextBoolean(), latencyNanos);
         recorder.recordLag(nanos, latencyNanos / 3);
         if (random.nextInt(10) == 0) {
             statistics.recordDrop(isWrite, latencyNanos);
+            statistics.countExemption();
             recorder.countRetry(nanos, "unavailable");
-            placements.recordDoneMove(latencyNanos, isWrite);
+            placements.recordDoneMove("eu-" + request % 2, latencyNanos, isWrite);
             placements.recordMoveStall(latencyNanos);
             placements.countRehome(isWrite);
         }

@@ -3,10 +3,14 @@ package io.domicile.bench.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.domicile.bench.FaultAction;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -122,6 +126,66 @@ class WorkloadTest {
         }
         assertThat(recordCount).isBetween(32.5, 33.5);
         assertThat(byteCount / 1024).isBetween(9.0, 11.0);
+    }
+
+    @Test
+    void bankHasDefinedOperationMix() throws IOException {
+        Workload bank = WorkloadReader.readWorkload("bank");
+        Map<String, Double> weights = new HashMap<>();
+        for (RequestStream stream : bank.streams()) {
+            double total = stream.operations().stream()
+                    .mapToDouble(RequestStream.OperationMix::weight)
+                    .sum();
+            stream.operations()
+                    .forEach(operation -> weights.put(
+                            stream.cohort() + " " + operation.type() + " " + operation.count(),
+                            stream.weight() * operation.weight() / total));
+            assertThat(stream.entry()).isEqualTo(new RequestStream.Entry(95, 4.9, 0.1));
+            assertThat(stream.zipf()).isEqualTo(stream.cohort().equals("retail") ? 0.7 : 0);
+            assertThat(stream.ramp()).isEmpty();
+        }
+        // Of 600 operations, 100 are writes. Half of those are payments, and 2% of these go to merchants.
+        assertThat(weights)
+                .isEqualTo(Map.of(
+                        "retail GET 1", 350.0,
+                        "retail GET 4", 100.0,
+                        "retail SCAN_LEDGER 10", 50.0,
+                        "retail PAYMENT 1", 49.0,
+                        "merchants PAYMENT 1", 1.0,
+                        "retail CONDITIONAL_PUT 1", 44.0,
+                        "retail CONDITIONAL_DELETE 1", 5.0,
+                        "retail PUT 1", 1.0));
+    }
+
+    @Test
+    void bankHasDefinedPopulationTimelineAndLimits() throws IOException {
+        Workload bank = WorkloadReader.readWorkload("bank");
+        assertThat(bank.computeCohortSizes()).containsExactly(499_990, 10);
+        assertThat(bank.cohorts())
+                .extracting(Cohort::jurisdictions)
+                .containsOnly(Map.of("eu", 40.0, "us", 35.0, "br", 25.0));
+        assertThat(bank.placement()).isEqualTo(new Workload.PlacementRates("retail", 500, 55));
+        assertThat(bank.durationSeconds()).isEqualTo(300);
+        assertThat(bank.faults())
+                .containsExactly(
+                        new Workload.Fault(120, FaultAction.PAUSE, "eu-1"),
+                        new Workload.Fault(180, FaultAction.KILL, "eu-1"),
+                        new Workload.Fault(180, FaultAction.RESTART, "eu-1"));
+        assertThat(bank.limits()).isEqualTo(new RunLimits(5, 10, 50, 1500, 1500, 5000, 5000, 60, List.of()));
+    }
+
+    @Test
+    void kvHasDefinedTraffic() throws IOException {
+        Workload kv = WorkloadReader.readWorkload("kv");
+        assertThat(kv.customers()).isEqualTo(500_000);
+        assertThat(kv.getCohort("values").jurisdictions()).hasSize(1);
+        assertThat(estimateMean(kv.getCohort("values").records().getFirst().bytes()))
+                .isEqualTo(256);
+        assertThat(kv.streams()).singleElement().extracting(RequestStream::zipf).isEqualTo(0.99);
+        assertThat(kv.streams().getFirst().operations())
+                .containsExactly(
+                        new RequestStream.OperationMix(RequestStream.OperationType.GET, 5, List.of("value"), 1),
+                        new RequestStream.OperationMix(RequestStream.OperationType.PUT, 1, List.of("value"), 1));
     }
 
     @Test

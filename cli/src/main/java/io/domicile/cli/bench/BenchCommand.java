@@ -62,6 +62,13 @@ public final class BenchCommand implements Callable<Integer> {
             description = "For remote nodes: you apply the workload's faults at their times.")
     private boolean hasExternalFaults;
 
+    @Option(
+            names = "--baseline",
+            paramLabel = "FILE",
+            description =
+                    "For remote nodes: the JSON report of a run at 2%% of the rate. Each latency limit is added to its percentile.")
+    private @Nullable Path baselineReport;
+
     @ArgGroup(exclusive = false, heading = "Several generators; give all three options:%n")
     private @Nullable GeneratorOptions generator;
 
@@ -97,9 +104,14 @@ public final class BenchCommand implements Callable<Integer> {
         GeneratorShare share = generator == null
                 ? GeneratorShare.ALL
                 : new GeneratorShare(generator.runName, generator.index, generator.count);
-        BenchOptions options = new BenchOptions(workload, customerCount, rate, durationSeconds, share);
+        BenchOptions options = new BenchOptions(workload, customerCount, rate, durationSeconds, baselineReport, share);
         BenchReport report = ShutdownGuard.callInterruptibly(() -> runWorkload(options));
         console.printResult(report, report::renderText);
+        if (report.isVoid()) {
+            throw new CommandException(
+                    CommandException.CHECK_FAILED,
+                    "the run is void: only latency limits failed, and steal_cores exceeds 0.5; run it again");
+        }
         if (!report.passed()) {
             throw new CommandException(
                     CommandException.CHECK_FAILED,

@@ -6,11 +6,19 @@ import io.domicile.bench.LocalNode;
 import io.domicile.cli.deploy.ClusterDirectory;
 import io.domicile.cli.local.LocalCluster;
 import io.domicile.client.DomicileClient;
+import io.domicile.client.Move;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.server.pki.InvalidReceiptException;
+import io.domicile.server.pki.ReceiptJson;
+import io.domicile.server.pki.Receipts;
+import io.domicile.transport.Credentials;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record DirectoryBenchCluster(
         ClusterDirectory directory, @Nullable LocalCluster local, boolean canInjectFaults) implements BenchCluster {
+    /** The time within which the operator applies an external fault. Clients must not learn of it earlier. */
+    private static final Duration EXTERNAL_FAULT_DELAY = Duration.ofSeconds(1);
+
     @Override
     public Topology getTopology() {
         return (local == null ? directory : local.getDirectory()).topology();
@@ -40,8 +51,9 @@ public record DirectoryBenchCluster(
     }
 
     @Override
-    public void injectFault(FaultAction action, String target) throws IOException {
+    public void injectFault(FaultAction action, String target) throws IOException, InterruptedException {
         if (local == null) {
+            Thread.sleep(EXTERNAL_FAULT_DELAY);
             return;
         }
         switch (action) {
@@ -53,11 +65,34 @@ public record DirectoryBenchCluster(
     }
 
     @Override
+    public Optional<String> findReceiptError(Move move, String source) throws IOException {
+        String region = directory
+                .topology()
+                .findJurisdiction(source)
+                .orElseThrow()
+                .regions()
+                .getFirst()
+                .name();
+        List<X509Certificate> authorities = Credentials.readCertificates(
+                directory.getCredentialFiles(region, Role.ADMIN).ca());
+        try {
+            ReceiptJson receipt = Receipts.convertToJson(move.receipt().orElseThrow());
+            Receipts.verifyReceipt(receipt, authorities);
+            boolean isSameMove = receipt.moveId().equals(move.moveId())
+                    && Optional.ofNullable(receipt.destinationJurisdiction()).equals(move.destinationJurisdiction());
+            return isSameMove ? Optional.empty() : Optional.of("the receipt is that of another move");
+        } catch (InvalidReceiptException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+
+    @Override
     public List<LocalNode> listLocalNodes() {
         return local == null
                 ? List.of()
                 : local.getStatus().nodes().stream()
-                        .map(node -> new LocalNode(node.name(), node.directory(), node.pid()))
+                        .map(node -> new LocalNode(
+                                node.name(), node.jurisdiction(), node.directory(), node.dataDirectory(), node.pid()))
                         .toList();
     }
 }
