@@ -113,3 +113,9 @@ customer, the customer stays unavailable.
 | A client on a link of 10 Mbit/s could not write 4 MiB, whatever its timeout. | Its ping waited behind the request, and attempts ended after 2.5 s. | The node answers during an upload, and such attempts are not repeated. | `SlowNetworkTest.clientWritesAndReadsLargeValueOverSlowLink` |
 | A customer moved from `eu` over `br` to `us` could not be located from `eu` while `br` was down. | The search followed the tombstones. | It asks all jurisdictions at once. | `LocateTest`, `OutageIT.reachesCustomerWhoPassedThroughAJurisdictionThatIsDown` |
 | A jurisdiction without a quorum gave no hint for customers abroad. | Only a leader read the tombstone. | Any replica adds its hint to `unavailable`. It may have missed an arrival, so it never answers `wrong_jurisdiction`. | The same |
+
+## The benchmark passed runs that broke its rules
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| `bench` passed a run without answers, with read outages, or with misses in an exempt region. Late answers were goodput, and redirects were floor. | It judged only latency percentiles and write waits, per region. | It applies every rule; see `pass-rules.md`. | `PassRulesTest`, `BenchIT` |

@@ -39,5 +39,11 @@ and `kv` files matched their definition, and `WorkloadTest` now pins them. `merc
 
 ## Measuring the first release
 
-A client refuses a server with another connection format. So apply the commit "Apply every pass rule in bench, and report
-steal and device bytes", which touches only the benchmark, to `e201a4f`, and run that tree's `bench`.
+A client refuses a server with another connection format, so build this benchmark with the old client. In a checkout of
+`e201a4f`, with `COMMIT` as the commit "Apply every pass rule in bench, and report steal and device bytes":
+
+```sh
+git restore --source COMMIT -- bench cli/src/main/java/io/domicile/cli/bench
+bin/domicile local start --dir /tmp/cluster
+bin/domicile bench --dir /tmp/cluster --rate 30000
+```

@@ -14,6 +14,7 @@ public final class SharedClusterOrderer implements ClassOrderer {
             ConsoleIT.class,
             HealthyClusterIT.class,
             GeneratedClientIT.class,
+            BenchIT.class,
             SeveralGeneratorsIT.class,
             TransferIT.class,
             OutageIT.class,
