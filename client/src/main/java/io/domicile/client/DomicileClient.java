@@ -294,13 +294,11 @@ public final class DomicileClient implements AutoCloseable {
     }
 
     /**
-     * Lets a partition's only surviving replica fill the given empty disks, <b>which can lose acknowledged writes</b>.
-     * For Domicile's own tools; needs role admin. The permission lasts 10 s, so repeat the call until every group serves.
+     * Sends one step of {@code region recover}, <b>which can lose acknowledged writes</b>, to every shard. For
+     * Domicile's own tools; needs role admin.
      */
-    public CompletableFuture<List<ShardReport>> forceRebuild(List<Holder> disks) {
-        return sendToAllShards(Request.newBuilder()
-                .setForceRebuild(ForcedRebuild.newBuilder().addAllDisks(disks))
-                .build());
+    public CompletableFuture<List<ShardReport>> forceRebuild(ForcedRebuild order) {
+        return sendToAllShards(Request.newBuilder().setForceRebuild(order).build());
     }
 
     /** Runs a transaction on this jurisdiction's catalog. For Domicile's own nodes and tools; needs role admin. */

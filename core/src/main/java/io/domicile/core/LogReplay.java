@@ -6,15 +6,21 @@ import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.ReplicaLifecycle;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.Session;
+import io.domicile.core.runtime.Incarnations;
 import io.domicile.protocol.wire.LogRecord;
 
 /** Hands each record of the write-ahead log to the group or peer that wrote it. */
 final class LogReplay {
     private LogReplay() {}
 
-    static void replay(ReplicaLifecycle lifecycle, Session session, Peers peers, ByteString encoded) {
+    static void replay(
+            ReplicaLifecycle lifecycle, Session session, Peers peers, Incarnations incarnations, ByteString encoded) {
         try {
             LogRecord record = LogRecord.parseFrom(encoded);
+            if (record.hasIncarnations()) {
+                incarnations.restore(record.getIncarnations());
+                return;
+            }
             if (record.hasLineage()) {
                 session.restoreLineage(record.getLineage());
                 return;

@@ -5,10 +5,10 @@ import io.domicile.core.move.MoveDriver;
 import io.domicile.core.partition.HolderRegistry;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
-import io.domicile.core.partition.SurvivorRebuild;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.recovery.RecoveryCoordinator;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Requests;
@@ -30,19 +30,19 @@ final class OperatorCommands {
     private final ShardContext context;
     private final Partitions partitions;
     private final HolderRegistry holders;
-    private final SurvivorRebuild rebuild;
+    private final RecoveryCoordinator recovery;
     private final MoveDriver driver;
 
     OperatorCommands(
             ShardContext context,
             Partitions partitions,
             HolderRegistry holders,
-            SurvivorRebuild rebuild,
+            RecoveryCoordinator recovery,
             MoveDriver driver) {
         this.context = context;
         this.partitions = partitions;
         this.holders = holders;
-        this.rebuild = rebuild;
+        this.recovery = recovery;
         this.driver = driver;
     }
 
@@ -65,15 +65,11 @@ final class OperatorCommands {
             holders.attestRetirement(disk.getNodeId(), disk.getDiskId());
         }
         if (request.hasForceRebuild()) {
-            List<Holder> disks = request.getForceRebuild().getDisksList();
-            int nodeCount = context.getTopology().listNodes().size();
-            if (disks.size() > nodeCount) {
+            String problem = recovery.receiveOrder(request.getForceRebuild());
+            if (problem != null) {
                 return Response.newBuilder()
-                        .setFailure(Requests.createFailure(
-                                FailureCode.FAILURE_CODE_INVALID_ARGUMENT,
-                                "force_rebuild lists " + disks.size() + " disks for " + nodeCount + " nodes"));
+                        .setFailure(Requests.createFailure(FailureCode.FAILURE_CODE_INVALID_ARGUMENT, problem));
             }
-            rebuild.permitDisks(disks);
         }
         return Response.newBuilder().setShardStatus(getStatus());
     }
@@ -82,6 +78,7 @@ final class OperatorCommands {
         ShardStatus.Builder status = ShardStatus.newBuilder()
                 .setDiskId(context.getIdentity().diskId())
                 .setStoredBytes(context.getHost().store().getStoredBytes())
+                .setRecovery(recovery.getStatus())
                 .addAllHolders(holders.listHolders())
                 .addAllMoves(driver.listUnfinishedMoves())
                 .putAllCounters(context.getCounts());
@@ -98,6 +95,8 @@ final class OperatorCommands {
                 .setHome(group.getHome())
                 .setTerm(group.getState().getTerm())
                 .setRecovering(group.isRecovering())
+                .setReconciling(group.isReconciling())
+                .setElectable(group.isElectable())
                 .setAppliedIndex(partition.getAppliedIndex(group));
         Leader leadership = group.getLeader();
         RemoteReplica leader = group.getFollower().getLeader();

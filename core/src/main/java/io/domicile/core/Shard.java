@@ -19,7 +19,6 @@ import io.domicile.core.partition.PartitionListener;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.partition.ReplicaLifecycle;
 import io.domicile.core.partition.Router;
-import io.domicile.core.partition.SurvivorRebuild;
 import io.domicile.core.partition.WaitList;
 import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.Peers;
@@ -27,6 +26,7 @@ import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.Session;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.recovery.RecoveryCoordinator;
 import io.domicile.core.request.RequestHandler;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
@@ -62,7 +62,7 @@ public final class Shard {
     private final Border border;
     private final Heartbeats heartbeats;
     private final HolderRegistry holders;
-    private final SurvivorRebuild survivorRebuild;
+    private final RecoveryCoordinator recovery;
     private final Checkpointer checkpointer;
     private final CatchUp catchUp;
     private final MoveDriver moveDriver;
@@ -93,18 +93,19 @@ public final class Shard {
                 wiring,
                 replicas -> new Partition(context, replicas, customers, waitList, wiring));
         holders = new HolderRegistry(context, partitions, peers, lifecycle);
-        survivorRebuild = new SurvivorRebuild(context, partitions, customers);
+
         catchUp = new CatchUp(context, customers, checkpointer);
         Router router = new Router(context, partitions, customers, waitList, heartbeats);
         border = new Border(context);
         moveDriver = new MoveDriver(context, partitions, customers, router, border, peers, checkpointer);
         locator = new Locator(context, border);
-        borderInbox = new BorderInbox(context, router, border, moveDriver, locator);
-        operatorCommands = new OperatorCommands(context, partitions, holders, survivorRebuild, moveDriver);
+        recovery = new RecoveryCoordinator(context, session, partitions, customers, catchUp, border);
+        borderInbox = new BorderInbox(context, router, border, moveDriver, locator, recovery::receiveBorderMessage);
+        operatorCommands = new OperatorCommands(context, partitions, holders, recovery, moveDriver);
         requests = new RequestHandler(
                 context, session, partitions, customers, router, moveDriver, locator, operatorCommands::execute);
         decoder = new FrameDecoder(partitions, borderInbox);
-        host.log().replay(record -> LogReplay.replay(lifecycle, session, peers, record));
+        host.log().replay(record -> LogReplay.replay(lifecycle, session, peers, context.getIncarnations(), record));
         lifecycle.finishReplay();
     }
 
@@ -175,6 +176,7 @@ public final class Shard {
         if (session.isSettled()) {
             partitions.getGroups().forEach(RaftGroup::tick);
             catchUp.tick();
+            recovery.tick();
             moveDriver.tick();
         }
         if (session.isOpen()) {
@@ -238,7 +240,7 @@ public final class Shard {
         waitList.wakeAll();
         heartbeats.updateLinks();
         holders.tick();
-        survivorRebuild.tick();
+        recovery.admitEmptyDisks();
         locator.tick();
         requests.tick();
         partitions.getAll().forEach(Partition::fillGaps);
@@ -301,6 +303,21 @@ public final class Shard {
         @Override
         public boolean isMergeRunning(Partition partition) {
             return catchUp.isMergeRunning(partition);
+        }
+
+        @Override
+        public boolean isRecoveryOrdered() {
+            return recovery.isOrdered();
+        }
+
+        @Override
+        public void observeIncarnations(PeerFrame reply) {
+            context.getIncarnations().raiseHighest(reply.getHeartbeatReply().getHighestIncarnation());
+            reply.getHeartbeatReply().getForeignIncarnationsMap().forEach(moveDriver::observeIncarnation);
+            if (reply.getIncarnation() > context.getIncarnations().getCurrent()
+                    && !recovery.tryJoin(reply.getIncarnation())) {
+                throw new IllegalStateException("REJECT");
+            }
         }
 
         @Override

@@ -28,6 +28,11 @@ public final class Requests {
         };
     }
 
+    public static boolean isErase(Request request) {
+        return request.hasStartMove()
+                && request.getStartMove().getDestinationJurisdiction().isEmpty();
+    }
+
     /** Returns whether the request may be sent only after a confirmation of residence. */
     public static boolean needsResidence(Request request) {
         return request.hasTransaction()

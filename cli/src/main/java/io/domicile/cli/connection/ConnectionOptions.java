@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -112,6 +113,13 @@ public final class ConnectionOptions {
     public Optional<Path> findDirectory() {
         // An option on the command line overrides the environment variable of the other way to connect.
         return root == null || (endpoints != null && !isOnCommandLine("--dir")) ? Optional.empty() : Optional.of(root);
+    }
+
+    /** Returns the certificate file of the authority that the command trusts for {@code jurisdiction}. */
+    public Path getAuthorityFile(String jurisdiction) {
+        return findDirectory()
+                .map(directory -> ClusterDirectory.open(directory).getAuthorityCertificateFile(jurisdiction))
+                .orElseGet(() -> Objects.requireNonNull(caFile));
     }
 
     /** Records a changed map in the cluster directory, if the command uses one. */

@@ -4,6 +4,7 @@ import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.ShardReport;
+import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.stream.Collectors;
  * @param serving every group of customers has a leader that a majority of the regions follows
  * @param survivesRegionLoss it serves, and every group has a caught-up replica in each region
  * @param catalogAvailable the catalog's groups have leaders; only changes of membership need them
+ * @param needsRecovery a group has lost state in two regions, or its {@code region recover} has not finished
  * @param servingGroupCount the groups that have such a leader
  * @param homeLeaderCount the serving groups whose leader is in their home region
  */
@@ -26,6 +28,7 @@ public record JurisdictionHealth(
         boolean serving,
         boolean survivesRegionLoss,
         boolean catalogAvailable,
+        boolean needsRecovery,
         int groupCount,
         int servingGroupCount,
         int homeLeaderCount,
@@ -35,7 +38,7 @@ public record JurisdictionHealth(
     /** One replica's belief about who leads its group. */
     private record Leadership(int partition, int home, long term, int leaderRegion) {}
 
-    /** The status of one replica of a group that is not recovering. */
+    /** The status of one replica of a group that is neither recovering nor reconciling. */
     private record Member(int region, GroupStatus group) {}
 
     /** Asks every shard of the client's jurisdiction. The client needs role admin. */
@@ -74,11 +77,13 @@ public record JurisdictionHealth(
                 .toList();
         int groupCount = topology.partitionCount() * Topology.REGION_COUNT;
         boolean serving = leaderships.size() == groupCount;
+        boolean catalogAvailable = allLeaderships.size() - leaderships.size() == Topology.REGION_COUNT;
         return new JurisdictionHealth(
                 jurisdiction,
                 serving,
                 serving && countCaughtUpReplicas(topology, members) == (long) groupCount * Topology.REGION_COUNT,
-                allLeaderships.size() - leaderships.size() == Topology.REGION_COUNT,
+                catalogAvailable,
+                !(serving && catalogAvailable) && RecoveryProcedure.isNeeded(listAnswers(topology, reports)),
                 groupCount,
                 leaderships.size(),
                 (int) leaderships.stream()
@@ -92,6 +97,9 @@ public record JurisdictionHealth(
         List<String> problems = new ArrayList<>();
         nodes.stream().filter(node -> !node.isUp()).forEach(node -> problems.add(node.name() + " " + node.state()));
         nodes.stream().filter(NodeHealth::diskFull).forEach(node -> problems.add(node.name() + " has a full disk"));
+        if (needsRecovery) {
+            problems.add("two regions may have lost state, so service needs 'region recover' to finish");
+        }
         if (!serving) {
             problems.add("%d of %d groups without a leader".formatted(groupCount - servingGroupCount, groupCount));
         }
@@ -107,17 +115,25 @@ public record JurisdictionHealth(
         return problems;
     }
 
-    private static List<Member> listMembers(Topology topology, List<ShardReport> reports) {
-        List<Member> members = new ArrayList<>();
+    /** Returns the statuses of the shards that answered. */
+    public static List<RecoveryProcedure.Report> listAnswers(Topology topology, List<ShardReport> reports) {
+        List<RecoveryProcedure.Report> answers = new ArrayList<>();
         for (ShardReport report : reports) {
             int nodeId = topology.findNode(report.nodeName()).orElseThrow().id();
             int region = topology.locateNode(nodeId).regionIndex();
-            report.status().stream()
-                    .flatMap(status -> status.getGroupsList().stream())
-                    .filter(group -> !group.getRecovering())
-                    .forEach(group -> members.add(new Member(region, group)));
+            report.status()
+                    .ifPresent(status ->
+                            answers.add(new RecoveryProcedure.Report(nodeId, report.nodeName(), region, status)));
         }
-        return members;
+        return answers;
+    }
+
+    private static List<Member> listMembers(Topology topology, List<ShardReport> reports) {
+        return listAnswers(topology, reports).stream()
+                .flatMap(answer -> answer.status().getGroupsList().stream()
+                        .filter(group -> !group.getRecovering() && !group.getReconciling())
+                        .map(group -> new Member(answer.region(), group)))
+                .toList();
     }
 
     /** Counts the two replicas that a region has during a move as one. */

@@ -119,7 +119,14 @@ public final class LocalCluster {
                     openClient(jurisdiction.regions().getFirst().name(), Role.ADMIN)) {
                 waitForPending("jurisdiction " + jurisdiction.name(), START_TIMEOUT, () -> {
                     requireAlive(nodes);
-                    return JurisdictionHealth.fetch(client).join().listProblems();
+                    JurisdictionHealth health = JurisdictionHealth.fetch(client).join();
+                    if (health.needsRecovery()) {
+                        throw new CommandException(
+                                CommandException.UNAVAILABLE,
+                                "the nodes run, but two regions of jurisdiction " + jurisdiction.name()
+                                        + " may have lost state; see 'region recover'");
+                    }
+                    return health.listProblems();
                 });
             }
         }

@@ -1,16 +1,22 @@
 package io.domicile.cli.operator;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.domicile.cli.connection.ConnectionOptions;
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.deploy.TopologyFile;
+import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.catalog.NodeAddress;
 import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -54,16 +60,41 @@ public final class RegionCommand {
 
     @Command(
             name = "recover",
-            description = "Rebuild two regions whose disks are lost from the third. It can lose acknowledged writes."
-                    + " Start the nodes of the two regions with empty disks first.")
+            description =
+                    "Restore service after two or three regions have lost their disks or got old ones. It can lose"
+                            + " acknowledged writes. Start every node first, with the newest disk that exists or an empty one.")
     void recoverRegions(
-            @Parameters(paramLabel = "SURVIVOR", description = "The region that still has its disks.") String survivor,
+            @Parameters(paramLabel = "SURVIVOR", description = "A region that has its disks, or restored ones.")
+                    String survivor,
             @Option(names = "--accept-data-loss", description = "Without it, only state what may be lost.")
                     boolean acceptsDataLoss,
-            @Mixin ConnectionOptions connection) {
+            @Option(
+                            names = "--receipts",
+                            paramLabel = "PATH",
+                            description = "A receipt, or a directory of them, whose erasures are repeated. Repeatable.")
+                    @Nullable
+                    List<Path> receipts,
+            @Option(
+                            names = "--audit-logs",
+                            paramLabel = "PATH",
+                            description =
+                                    "An audit log file, or a directory of them, whose erasures are repeated. Repeatable.")
+                    @Nullable
+                    List<Path> auditLogs,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
         try (Router router = connection.connect(Role.ADMIN)) {
+            Topology.Location location = MapEdits.locateRegion(router.getTopology(), survivor);
+            ErasureEvidence evidence = new ErasureEvidence(
+                    console, router.getTopology(), location.jurisdiction().name());
+            for (Path path : requireNonNullElse(receipts, List.<Path>of())) {
+                evidence.readReceipts(path, connection::getAuthorityFile);
+            }
+            for (Path path : requireNonNullElse(auditLogs, List.<Path>of())) {
+                evidence.readAuditLogs(path);
+            }
             RegionRecovery.Result result =
-                    new RegionRecovery(router, console, survivor).recoverRegions(acceptsDataLoss);
+                    new RegionRecovery(router, console, location).recoverRegions(acceptsDataLoss, evidence);
             console.printResult(result, result::formatText);
         }
     }

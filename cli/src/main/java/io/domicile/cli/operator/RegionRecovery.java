@@ -6,19 +6,23 @@ import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Polling;
+import io.domicile.cli.console.ProgressThrottle;
 import io.domicile.cli.health.JurisdictionHealth;
+import io.domicile.client.DomicileClient;
 import io.domicile.client.ShardReport;
-import io.domicile.core.catalog.MapEdits;
+import io.domicile.core.recovery.RecoveryProcedure;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
-import io.domicile.protocol.wire.GroupStatus;
-import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.ForcedRebuild;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** One run of {@code region recover}. Repeating an interrupted run completes it. */
 final class RegionRecovery {
-    /** Shorter than the 10 s for which a shard keeps the order. */
-    private static final Duration ORDER_INTERVAL = Duration.ofSeconds(3);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
     private final Router router;
     private final Console console;
@@ -28,55 +32,107 @@ final class RegionRecovery {
     /**
      * The outcome.
      *
-     * @param rebuiltNodes empty if the jurisdiction was serving already
-     * @param possibleLoss empty in the same case
+     * @param rebuiltNodes the nodes that had lost state
+     * @param possibleLoss empty if the jurisdiction was serving already
+     * @param incarnation 0 in the same case
+     * @param lostCustomers each by its digest, or by the id of the move that brought it
+     * @param uncertainErasures the digests of customers whose erasure was ordered with an unknown outcome
      */
-    record Result(String jurisdiction, List<String> rebuiltNodes, String possibleLoss) {
+    record Result(
+            String jurisdiction,
+            List<String> rebuiltNodes,
+            String possibleLoss,
+            int incarnation,
+            int repeatedErasures,
+            List<String> lostCustomers,
+            List<String> uncertainErasures) {
         String formatText() {
-            return rebuiltNodes.isEmpty()
-                    ? "Jurisdiction " + jurisdiction + " is serving, so nothing was changed."
-                    : "Jurisdiction %s serves again. Watch 'status', and retire the destroyed disks in 'disk list'."
-                            .formatted(jurisdiction);
+            if (incarnation == 0) {
+                return "Jurisdiction " + jurisdiction + " is serving, so nothing was changed.";
+            }
+            List<String> lines = new ArrayList<>();
+            lines.add("Jurisdiction %s serves again. Watch 'status', and retire the destroyed disks in 'disk list'."
+                    .formatted(jurisdiction));
+            lines.add(("Customers who had left it were erased there. The given receipts and audit logs prove %d"
+                            + " erasures, which hold. Any other customer who was erased in the lost time may have reappeared.")
+                    .formatted(repeatedErasures));
+            uncertainErasures.forEach(digest ->
+                    lines.add("The erasure of customer " + digest + " has an unknown outcome, and was not repeated."));
+            lostCustomers.forEach(customer ->
+                    lines.add("Lost: " + customer + " lives here, but its records are gone. It can only be erased."));
+            return String.join("\n", lines);
         }
     }
 
-    RegionRecovery(Router router, Console console, String survivorName) {
+    RegionRecovery(Router router, Console console, Topology.Location survivor) {
         this.router = router;
         this.console = console;
-        survivor = MapEdits.locateRegion(router.getTopology(), survivorName);
+        this.survivor = survivor;
         jurisdiction = survivor.jurisdiction().name();
     }
 
-    /** Returns once every group has a quorum, which takes as long as copying one region. */
-    Result recoverRegions(boolean acceptsDataLoss) {
+    /** Returns once every group serves, which can take as long as copying one region. */
+    Result recoverRegions(boolean acceptsDataLoss, ErasureEvidence evidence) {
         JurisdictionReports current = JurisdictionReports.fetch(router, jurisdiction);
         if (isServing(current.health())) {
-            return new Result(jurisdiction, List.of(), "");
+            return new Result(jurisdiction, List.of(), "", 0, 0, List.of(), List.of());
         }
-        requireAllNodes(current.reports());
-        List<ShardReport> targets = selectTargets(current.reports());
-        List<String> nodeNames =
-                targets.stream().map(ShardReport::nodeName).distinct().toList();
-        String possibleLoss = describePossibleLoss(nodeNames);
-        requireArgument(acceptsDataLoss, possibleLoss + " Nothing was changed; to proceed, add --accept-data-loss.");
-        console.printProgress(possibleLoss);
-        List<Holder> disks = targets.stream()
-                .map(report -> Holder.newBuilder()
-                        .setNodeId(router.findNode(report.nodeName()).id())
-                        .setDiskId(report.status().orElseThrow().getDiskId())
-                        .build())
+        List<RecoveryProcedure.Report> reports = requireAllNodes(current.reports());
+        requireRecoveryNeeded(reports);
+        Set<Digest> erased = evidence.listErased();
+        requireArgument(
+                erased.size() <= Limits.MAX_REPEATED_ERASURES,
+                "the files show %d erasures, and the limit is %d; give only those since the oldest disk's state"
+                        .formatted(erased.size(), Limits.MAX_REPEATED_ERASURES));
+        List<String> nodeNames = reports.stream()
+                .filter(RecoveryProcedure.Report::isRecovering)
+                .map(RecoveryProcedure.Report::nodeName)
                 .distinct()
                 .toList();
+        String possibleLoss = describePossibleLoss(nodeNames, erased.size());
+        requireArgument(acceptsDataLoss, possibleLoss + " Nothing was changed; to proceed, add --accept-data-loss.");
+        console.printProgress(possibleLoss);
+        RecoveryProcedure procedure = new RecoveryProcedure(
+                router.getTopology().jurisdictions().stream()
+                        .map(Topology.Jurisdiction::name)
+                        .filter(name -> !name.equals(jurisdiction))
+                        .toList(),
+                erased);
+        try {
+            runProcedure(procedure, current.reports());
+        } catch (RecoveryProcedure.BlockedException e) {
+            throw new CommandException(CommandException.UNAVAILABLE, String.valueOf(e.getMessage()), e);
+        }
+        return new Result(
+                jurisdiction,
+                nodeNames,
+                possibleLoss,
+                procedure.getIncarnation(),
+                erased.size(),
+                procedure.listLostCustomers(),
+                evidence.listUncertain().stream().map(Digest::toString).toList());
+    }
+
+    private void runProcedure(RecoveryProcedure procedure, List<ShardReport> firstReports) {
+        DomicileClient client = router.getClient(jurisdiction);
+        ProgressThrottle progress = new ProgressThrottle(console::printProgress);
+        List<ShardReport> answers = firstReports;
         while (true) {
-            List<ShardReport> reports =
-                    router.getClient(jurisdiction).forceRebuild(disks).join();
-            JurisdictionHealth health = JurisdictionHealth.create(router.getTopology(), jurisdiction, reports);
-            if (isServing(health)) {
-                return new Result(jurisdiction, nodeNames, possibleLoss);
+            List<RecoveryProcedure.Report> reports = requireAllNodes(answers);
+            ForcedRebuild order = procedure.planOrder(reports);
+            JurisdictionHealth health = JurisdictionHealth.create(router.getTopology(), jurisdiction, answers);
+            if (order == null && isServing(health)) {
+                return;
             }
-            requireAllNodes(reports);
-            console.printProgress("rebuilding: " + String.join("; ", health.listProblems()));
-            Polling.sleep(ORDER_INTERVAL);
+            Set<String> awaited = procedure.listAwaitedJurisdictions(reports);
+            progress.reportProgress(() -> awaited.isEmpty()
+                    ? "recovering: " + String.join("; ", health.listProblems())
+                    : "waiting for an answer from jurisdiction " + String.join(", ", awaited));
+            if (order != null) {
+                requireAllNodes(client.forceRebuild(order).join());
+            }
+            Polling.sleep(POLL_INTERVAL);
+            answers = client.asBlocking().getShardReports();
         }
     }
 
@@ -84,8 +140,8 @@ final class RegionRecovery {
         return health.serving() && health.catalogAvailable();
     }
 
-    /** The survivor is elected only with the votes of all replicas. */
-    private void requireAllNodes(List<ShardReport> reports) {
+    /** A leader is elected only with the votes of all replicas. Returns the statuses of the shards that answered. */
+    private List<RecoveryProcedure.Report> requireAllNodes(List<ShardReport> reports) {
         List<String> missing = reports.stream()
                 .filter(report -> report.status().isEmpty())
                 .map(ShardReport::nodeName)
@@ -101,43 +157,31 @@ final class RegionRecovery {
                             .formatted(
                                     missing.isEmpty() ? "jurisdiction " + jurisdiction : String.join(", ", missing)));
         }
+        return JurisdictionHealth.listAnswers(router.getTopology(), reports);
     }
 
-    /** Returns the reports of the recovering shards outside the surviving region. */
-    private List<ShardReport> selectTargets(List<ShardReport> reports) {
-        String survivorName = survivor.getRegion().name();
+    private void requireRecoveryNeeded(List<RecoveryProcedure.Report> reports) {
         requireArgument(
-                reports.stream()
-                        .filter(this::isInSurvivor)
-                        .flatMap(report -> listGroups(report).stream())
-                        .anyMatch(group -> !group.getRecovering()),
-                "SURVIVOR " + survivorName + " has no intact replica; name the region that still has its disks");
-        List<ShardReport> targets = reports.stream()
-                .filter(report ->
-                        !isInSurvivor(report) && listGroups(report).stream().anyMatch(GroupStatus::getRecovering))
-                .toList();
+                reports.stream().anyMatch(report -> report.region() == survivor.regionIndex() && report.hasState()),
+                "SURVIVOR " + survivor.getRegion().name()
+                        + " has no intact replica; name a region that still has its disks, or restored ones");
         requireArgument(
-                !targets.isEmpty(), "no node outside region " + survivorName + " has an empty disk; see 'status'");
-        return targets;
+                RecoveryProcedure.isNeeded(reports),
+                "no partition of " + jurisdiction + " has lost state in two regions; see 'status'");
     }
 
-    private boolean isInSurvivor(ShardReport report) {
-        return survivor.getRegion().nodes().stream()
-                .anyMatch(node -> node.name().equals(report.nodeName()));
-    }
-
-    private static List<GroupStatus> listGroups(ShardReport report) {
-        return report.status().stream()
-                .flatMap(status -> status.getGroupsList().stream())
-                .toList();
-    }
-
-    private String describePossibleLoss(List<String> nodeNames) {
-        String survivorName = survivor.getRegion().name();
-        return ("Rebuilding %s from region %s loses every acknowledged change that %s has not received: those of the"
-                        + " last round trip before the failure if it was caught up, and otherwise all since it fell"
-                        + " behind. This includes idempotency keys, re-homes, moves and erasures, so a customer who was"
-                        + " moved or erased in that time can reappear in %s, and one who arrived can be missing.")
-                .formatted(String.join(", ", nodeNames), survivorName, survivorName, jurisdiction);
+    private String describePossibleLoss(List<String> nodeNames, int erasureCount) {
+        return ("Recovering %s, where %s may have lost state, loses every acknowledged change that %s and the other"
+                        + " regions' present disks all lack: those of the last round trip before the failure if one"
+                        + " was caught up, and otherwise all since the newest one fell behind or was copied. This"
+                        + " includes idempotency keys, re-homes, revocations and changes of nodes. Moves are reconciled"
+                        + " with the other jurisdictions, and a customer who arrived in that time is reported as lost."
+                        + " %d erasures from --receipts and --audit-logs are repeated; any other customer who was"
+                        + " erased in that time can reappear.")
+                .formatted(
+                        jurisdiction,
+                        nodeNames.isEmpty() ? "two regions" : String.join(", ", nodeNames),
+                        survivor.getRegion().name(),
+                        erasureCount);
     }
 }

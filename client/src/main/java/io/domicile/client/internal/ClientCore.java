@@ -44,6 +44,7 @@ public final class ClientCore {
     private Topology topology;
 
     private long lastTickNanos;
+    private int incarnation;
     private boolean isClosed;
 
     /**
@@ -180,7 +181,7 @@ public final class ClientCore {
             requireWellFormed(response);
             Call call = link.finishAttempt(response.getCallId(), nowNanos);
             if (call != null) {
-                router.handleResponse(call, link, response);
+                router.handleResponse(call, link, filterObsolete(call, response));
             }
         }
     }
@@ -236,6 +237,21 @@ public final class ClientCore {
                     .build();
         }
         return failure;
+    }
+
+    /** Nodes on disks from before a recovery can form a quorum of their own, until another node reveals them. */
+    private Response filterObsolete(Call call, Response response) {
+        incarnation = Math.max(incarnation, response.getIncarnation());
+        if (response.getIncarnation() == incarnation || response.hasRedirect() || call.target != null) {
+            return response;
+        }
+        return Response.newBuilder()
+                .setFailure(Requests.createFailure(
+                        call.canChangeState()
+                                ? FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN
+                                : FailureCode.FAILURE_CODE_UNAVAILABLE,
+                        "the node's disk is from before the last recovery of " + jurisdiction))
+                .build();
     }
 
     private long readClock() {

@@ -30,6 +30,7 @@ public final class CatalogAgent {
     /** The shard counter of the time during which client requests waited for the shard's thread. */
     public static final String BACKLOG_COUNTER = "client_backlog_millis";
 
+    private static final long MAP_VERSIONS_PER_INCARNATION = 1_000_000_000;
     private static final Logger LOG = LoggerFactory.getLogger(CatalogAgent.class);
 
     private final int nodeId;
@@ -70,7 +71,11 @@ public final class CatalogAgent {
         return catalog.writeReport(createReport(statuses))
                 .thenCompose(revision -> updateLocalMap(revision).thenCompose(updated -> {
                     if (isBalancer(statuses)) {
-                        return catalog.readReports().thenCompose(reports -> runBalancer(revision, reports));
+                        return catalog.readReports()
+                                .thenCompose(reports -> runBalancer(
+                                        revision,
+                                        reports,
+                                        statuses.getFirst().getRecovery().getIncarnation()));
                     }
                     monitor = null;
                     return CompletableFuture.completedFuture(null);
@@ -114,7 +119,7 @@ public final class CatalogAgent {
                         group.getPartition() == catalogPartition && group.getHome() == 0 && group.getLeading());
     }
 
-    private CompletableFuture<Void> runBalancer(Catalog.Revision revision, List<NodeReport> reports) {
+    private CompletableFuture<Void> runBalancer(Catalog.Revision revision, List<NodeReport> reports, int incarnation) {
         Topology topology = host.getTopology();
         Jurisdiction map = getMap(topology);
         if (monitor == null) {
@@ -122,7 +127,11 @@ public final class CatalogAgent {
         }
         ClusterView view = monitor.observe(map, reports, getNowMillis());
         logNewDeadNodes(topology, view);
-        Jurisdiction next = Balancer.planMap(topology, map, view, settings);
+        // Clients and other jurisdictions may hold maps that this one lost, and would ignore lower versions.
+        long minVersion = incarnation * MAP_VERSIONS_PER_INCARNATION;
+        Jurisdiction next = map.version() < minVersion
+                ? new MapDraft(topology, map).build(minVersion)
+                : Balancer.planMap(topology, map, view, settings);
         if (next.version() > map.version()) {
             return catalog.writeMap(next, revision).thenCompose(result -> host.installMap(next));
         }

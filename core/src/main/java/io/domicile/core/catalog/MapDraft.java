@@ -104,13 +104,14 @@ final class MapDraft {
 
     /** Returns the next version of the map, or the original if nothing changed. */
     Jurisdiction build() {
-        if (!changed) {
-            return original;
-        }
+        return changed ? build(original.version() + 1) : original;
+    }
+
+    Jurisdiction build(long version) {
         return new Jurisdiction(
                 original.name(),
                 List.copyOf(regions),
-                original.version() + 1,
+                version,
                 replicas.stream().map(List::copyOf).toList(),
                 List.copyOf(revokedUsers));
     }

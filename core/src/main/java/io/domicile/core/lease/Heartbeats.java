@@ -36,6 +36,9 @@ public final class Heartbeats {
         /** A peer has seen a later state of this shard's disk than the one that this session started from. */
         void distrustDisk();
 
+        /** A peer has answered a heartbeat of this session, with the incarnations that it has and knows. */
+        void observeIncarnations(PeerFrame reply);
+
         boolean isRetired(int nodeId, long diskId);
 
         /** Returns whether the holder sets show that a node had {@code diskId} before {@code otherDiskId}. */
@@ -131,6 +134,8 @@ public final class Heartbeats {
                 .setSentAtWallMillis(heartbeat.getSentAtWallMillis())
                 .setDiskId(context.getIdentity().diskId())
                 .setLineage(session.getLineage())
+                .putAllForeignIncarnations(context.getIncarnations().getForeign())
+                .setHighestIncarnation(context.getIncarnations().getHighest())
                 .setStartPosition(session.getStartPosition())
                 .setUntrusted(session.isUntrusted())
                 .setHealthy(context.isHealthy())
@@ -161,6 +166,10 @@ public final class Heartbeats {
         HeartbeatReply reply = frame.getHeartbeatReply();
         Link link = getLink(from);
         if (frame.getPeerSession() != session.getId()) {
+            return;
+        }
+        listener.observeIncarnations(frame);
+        if (frame.getIncarnation() != context.getIncarnations().getCurrent()) {
             return;
         }
         if (frame.getSession() != from.getSession() && reply.getRound() > link.sessionRound) {

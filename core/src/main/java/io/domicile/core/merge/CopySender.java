@@ -63,7 +63,7 @@ final class CopySender {
         }
         ListReply.Builder reply = ListReply.newBuilder().setRequestId(request.getRequestId());
         for (RaftGroup group : partition.getGroups()) {
-            reply.addApplied(group.getState().describeBase(partition.getAppliedIndex(group)));
+            reply.addApplied(group.describeApplied());
             reply.addTerms(group.getState().getTerm());
         }
         int limit = Math.max(2, context.getSettings().chunkBytes() / LISTED_CUSTOMER_BYTES);

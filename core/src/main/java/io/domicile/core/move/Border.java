@@ -56,13 +56,17 @@ public final class Border {
         return foreignJurisdictions.containsKey(nodeId);
     }
 
-    String getJurisdiction(int nodeId) {
+    public List<String> listForeignJurisdictions() {
+        return foreignJurisdictions.values().stream().distinct().sorted().toList();
+    }
+
+    public String getJurisdiction(int nodeId) {
         return foreignJurisdictions.getOrDefault(
                 nodeId, context.getJurisdiction().name());
     }
 
     /** Returns the id of a node that replicates {@code digest} in the named jurisdiction. */
-    int findReplica(String jurisdiction, Digest digest, int retryCount) {
+    public int findReplica(String jurisdiction, Digest digest, int retryCount) {
         int partition = context.getTopology().getPartition(digest);
         List<Integer> nodeIds = listReplicaNodes(jurisdiction, partition);
         int preferredIndex = nodeIds.indexOf(preferredNodes.getOrDefault(new Route(jurisdiction, partition), -1));
@@ -95,7 +99,18 @@ public final class Border {
         send(findReplica(jurisdiction, digest, retryCount), digest, message);
     }
 
-    void sendReply(BorderMessage request, BorderMessage.Builder reply) {
+    /** Sends a message without contents to every replica of {@code digest} in the named jurisdiction. */
+    public void sendToReplicas(String jurisdiction, Digest digest, BorderMessage.Builder message) {
+        for (int index = 0;
+                index
+                        < listReplicaNodes(jurisdiction, context.getTopology().getPartition(digest))
+                                .size();
+                index++) {
+            sendControl(jurisdiction, digest, message, index);
+        }
+    }
+
+    public void sendReply(BorderMessage request, BorderMessage.Builder reply) {
         requireNoChunk(reply);
         send(request.getOriginNodeId(), getDigest(request), reply.setAttempt(request.getAttempt()));
     }
@@ -129,7 +144,9 @@ public final class Border {
     private void send(int nodeId, Digest digest, BorderMessage.Builder message) {
         message.setDigestHigh(digest.high())
                 .setDigestLow(digest.low())
-                .setOriginNodeId(context.getIdentity().nodeId());
+                .setOriginNodeId(context.getIdentity().nodeId())
+                .setSenderIncarnation(context.getIncarnations().getCurrent())
+                .setHighestIncarnation(context.getIncarnations().getHighest());
         context.getHost()
                 .network()
                 .sendBorderFrame(nodeId, selectLane(message), message.build().toByteString());

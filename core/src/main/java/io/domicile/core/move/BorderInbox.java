@@ -6,6 +6,7 @@ import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.RoutedTask;
 import io.domicile.core.partition.Router;
 import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
@@ -16,6 +17,7 @@ import io.domicile.protocol.wire.MoveChunk;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.RelayedBorderMessage;
 import io.domicile.storage.RecordStore;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes border messages to the part of the shard, or the replica of this jurisdiction, that handles them. */
@@ -24,13 +26,23 @@ public final class BorderInbox {
 
     private static final int MAX_CHUNK_BYTES = 2 * Limits.MAX_TRANSACTION_BYTES;
 
+    private final ShardContext context;
+    private final Consumer<BorderMessage> recovery;
     private final Router router;
     private final Border border;
     private final MoveDriver driver;
     private final Locator locator;
     private final Destination destination;
 
-    public BorderInbox(ShardContext context, Router router, Border border, MoveDriver driver, Locator locator) {
+    public BorderInbox(
+            ShardContext context,
+            Router router,
+            Border border,
+            MoveDriver driver,
+            Locator locator,
+            Consumer<BorderMessage> recovery) {
+        this.context = context;
+        this.recovery = recovery;
         this.router = router;
         this.border = border;
         this.driver = driver;
@@ -40,13 +52,18 @@ public final class BorderInbox {
 
     /** Returns whether the message's fields are within their ranges. */
     public boolean isValid(BorderMessage message) {
-        int home = message.hasDecision()
-                ? message.getDecision().getHome()
-                : message.getLocateReply().getHome();
+        int home = switch (message.getBodyCase()) {
+            case DECISION -> message.getDecision().getHome();
+            case INVENTORY_REPLY -> message.getInventoryReply().getHome();
+            default -> message.getLocateReply().getHome();
+        };
         boolean needsAttempt = message.hasChunk() || message.hasDecision();
         return message.getBodyCase() != BorderMessage.BodyCase.BODY_NOT_SET
                 && message.getDecision().getDecision() != Decision.UNRECOGNIZED
                 && (!message.hasChunk() || (message.getChunk().getStream() > 0 && isWithinLimits(message.getChunk())))
+                && isIncarnation(message.getSenderIncarnation())
+                && isIncarnation(message.getHighestIncarnation())
+                && isIncarnation(message.getDecision().getIncarnation())
                 && home >= 0
                 && home < Topology.REGION_COUNT
                 && (!needsAttempt || (message.getAttempt() > 0 && message.getAttempt() < Integer.MAX_VALUE));
@@ -58,11 +75,30 @@ public final class BorderInbox {
             // The origin is newer than this shard's topology, and repeats the message.
             return;
         }
+        context.getIncarnations().raiseHighest(message.getHighestIncarnation());
+        driver.observeIncarnation(border.getJurisdiction(message.getOriginNodeId()), message.getSenderIncarnation());
+        // A jurisdiction whose disks are all older than its last recovery asks for the highest incarnation too.
+        if (!message.hasIncarnationNotice() && isObsolete(message)) {
+            return;
+        }
         switch (message.getBodyCase()) {
+            case INCARNATION_NOTICE, INVENTORY_QUERY, INVENTORY_REPLY -> recovery.accept(message);
             case CHUNK_REPLY, DECISION_REPLY -> driver.receiveBorderReply(message);
             case LOCATE_REPLY -> locator.receiveReply(message);
             default -> router.dispatch(new BorderTask(relayed));
         }
+    }
+
+    /** Returns whether a recovery has replaced the history that sent {@code message}. */
+    private boolean isObsolete(BorderMessage message) {
+        boolean isObsolete = context.getIncarnations()
+                .isObsolete(border.getJurisdiction(message.getOriginNodeId()), message.getSenderIncarnation());
+        context.count(Counter.OBSOLETE_MESSAGES, isObsolete ? 1 : 0);
+        return isObsolete;
+    }
+
+    private static boolean isIncarnation(int incarnation) {
+        return incarnation >= 0 && incarnation <= Limits.MAX_INCARNATION;
     }
 
     /** A chunk that was committed but cannot be stored or replicated would stop every replica. */
@@ -90,6 +126,9 @@ public final class BorderInbox {
 
         @Override
         protected boolean execute(OwnedCustomer customer) {
+            if (isObsolete(message)) {
+                return true;
+            }
             switch (message.getBodyCase()) {
                 case CHUNK -> {
                     return destination.receiveChunk(customer, message);

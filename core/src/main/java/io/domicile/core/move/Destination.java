@@ -43,6 +43,7 @@ final class Destination {
         if (message.getAttempt() < generation
                 || Customers.isResident(customer.getAppliedHeader())
                 || placement.getErased()
+                || placement.getLost()
                 || chunk.getStream() < stagedStream
                 || chunk.getIndex() >= expectedIndex + ChunkWindow.MAX_CHUNK_COUNT) {
             context.count(Counter.MOVE_CHUNKS_REFUSED);
@@ -97,6 +98,7 @@ final class Destination {
         int attempt = message.getAttempt();
         int generation = customer.getAppliedHeader().getGeneration();
         Placement.Builder placement = customer.getPlacement().toBuilder();
+        Change.Builder change = customer.createChange();
         if (generation == attempt && placement.getResidence() == Residence.RESIDENCE_PREPARED) {
             placement
                     .setResidence(Residence.RESIDENCE_RESIDENT)
@@ -106,6 +108,7 @@ final class Destination {
                     .clearHintJurisdiction()
                     .clearStream()
                     .clearNextChunk();
+            Floors.forIncarnation(decision.getIncarnation()).raiseCounters(change.getHeaderBuilder(), placement);
         } else if (placement.getAttempt() < attempt) {
             // The source commits only after this jurisdiction has prepared, so no correct source sends this.
             return;
@@ -117,7 +120,6 @@ final class Destination {
         if (placement.build().equals(customer.getPlacement())) {
             acknowledge.complete(true);
         } else {
-            Change.Builder change = customer.createChange();
             change.getHeaderBuilder().setPlacement(placement);
             customer.propose(change, acknowledge);
         }
@@ -133,7 +135,10 @@ final class Destination {
         }
         Change.Builder change = customer.createChange();
         Placement.Builder placement = customer.getPlacement().toBuilder();
-        if (customer.getAppliedHeader().getGeneration() <= attempt) {
+        // A recovery can find that the customer has arrived since, without the generation of that arrival.
+        boolean hasArrivedSince = placement.getAttempt() > attempt
+                && (placement.getLost() || Customers.isResident(customer.getAppliedHeader()));
+        if (!hasArrivedSince && customer.getAppliedHeader().getGeneration() <= attempt) {
             if (Customers.isResident(customer.getAppliedHeader())) {
                 // The customer was at the source during the attempt, so no correct source sends this.
                 return;

@@ -117,6 +117,19 @@ public final class MoveDriver {
         }
     }
 
+    /** Notes the incarnation of another jurisdiction. A new one may have lost acknowledged chunks, so copies start again. */
+    public void observeIncarnation(String destination, int incarnation) {
+        if (!context.getIncarnations().raiseForeign(destination, incarnation)) {
+            return;
+        }
+        progressByCustomer.forEach((digest, progress) -> {
+            if (progress.transfer != null && progress.transfer.getDestination().equals(destination)) {
+                closeTransfer(progress);
+                wake(digest);
+            }
+        });
+    }
+
     public void receiveErasureRequest(RemoteReplica from, ErasureRequest request) {
         eraser.receiveRequest(from, request);
     }

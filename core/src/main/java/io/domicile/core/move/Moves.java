@@ -5,8 +5,10 @@ import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.PlacementOrBuilder;
 import io.domicile.protocol.wire.Residence;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -63,10 +65,20 @@ public final class Moves {
                     .findFirst()
                     .orElseThrow());
         }
+        return setMoves(change, placement, moves);
+    }
+
+    /** Makes {@code change} set {@code placement}, with {@code moves}, which are in the order of their attempts. */
+    public static Change.Builder setMoves(Change.Builder change, Placement.Builder placement, Collection<Move> moves) {
         change.getHeaderBuilder()
                 .setPlacement(placement.clearMoves().addAllMoves(moves))
                 .setHasUnfinishedMoves(!moves.stream().allMatch(Moves::isFinished));
         return change;
+    }
+
+    /** Returns the attempt that brought the customer here, or 0 if it was created here. */
+    public static int getArrivalAttempt(int generation, PlacementOrBuilder placement) {
+        return Math.max(placement.getLost() ? 0 : generation, placement.getArrivalAttempt());
     }
 
     /** The only decision point: the customer leaves, and the new generation fences every older content. */
@@ -82,6 +94,7 @@ public final class Moves {
                         .setAttempt(move.getAttempt())
                         .setEpoch(epoch)
                         .setPinned(false)
+                        .clearLost()
                         .setHintJurisdiction(move.getDestinationJurisdiction())
                         .setErased(move.getDestinationJurisdiction().isEmpty()),
                 move.toBuilder()

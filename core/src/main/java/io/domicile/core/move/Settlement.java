@@ -178,7 +178,8 @@ final class Settlement {
                 .setDecision(MoveDecision.newBuilder()
                         .setDecision(sentDecision)
                         .setHome(move.getDestinationHome())
-                        .setEpoch(move.getEpoch()));
+                        .setEpoch(move.getEpoch())
+                        .setIncarnation(move.getIncarnation()));
         services.border().sendControl(move.getDestinationJurisdiction(), customer.getDigest(), message, sendCount++);
     }
 

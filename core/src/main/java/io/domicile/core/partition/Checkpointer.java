@@ -152,6 +152,7 @@ public final class Checkpointer {
             }
         }
         peers.persistDisks();
+        context.getIncarnations().persist();
         store.checkpoint(() -> {
             bases.forEach(noted -> noted.state().persistBase(noted.base()));
             log.truncate(firstKeptPosition, () -> {

@@ -144,7 +144,7 @@ public final class HolderRegistry {
 
     private static @Nullable Leader findIdleLeader(RaftGroup group) {
         Leader leader = group.getLeader();
-        return leader != null && leader.isServing() && !leader.isChangingHolders() ? leader : null;
+        return leader != null && leader.mayPropose() && !leader.isChangingHolders() ? leader : null;
     }
 
     private void proposeChanges(Partition partition, RaftGroup group, Leader leader) {

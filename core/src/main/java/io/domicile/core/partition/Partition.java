@@ -102,6 +102,29 @@ public final class Partition implements StateMachine {
                 || groups.get(2).isRecovering();
     }
 
+    /** Returns whether the replica may hold customers who have left, because a recovery has not finished. */
+    public boolean isReconciling() {
+        return groups.get(0).isReconciling()
+                || groups.get(1).isReconciling()
+                || groups.get(2).isReconciling();
+    }
+
+    public boolean hasHeldChanges() {
+        return !heldChanges.getAll().isEmpty();
+    }
+
+    /** Lists a change for each gap of a customer that {@code owner} owns. No replica may be able to fill those gaps. */
+    public List<Change> listGapRepairs(RaftGroup owner) {
+        List<Change> repairs = new ArrayList<>();
+        heldChanges.getAll().forEach((digest, held) -> {
+            CustomerHeader header = customers.getHeader(digest);
+            if (getOwner(header).equals(owner)) {
+                repairs.add(GapRepair.createRepair(header, held));
+            }
+        });
+        return repairs;
+    }
+
     /** Returns the lowest replica id that a group has committed as a region's voter, or 0. Lower ids have been replaced. */
     public int getOldestVoterId(int region) {
         return groups.stream()
@@ -198,6 +221,21 @@ public final class Partition implements StateMachine {
     }
 
     @Override
+    public boolean isRecoveryOrdered() {
+        return listener.isRecoveryOrdered();
+    }
+
+    @Override
+    public boolean hasReceivedEntries() {
+        for (RaftGroup group : groups) {
+            if (group.getState().getLog().getLastIndex() > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
     public boolean isMergeRunning() {
         return listener.isMergeRunning(this);
     }
@@ -267,7 +305,7 @@ public final class Partition implements StateMachine {
         waitList.wake(digest);
     }
 
-    static boolean followsGap(Change change, CustomerHeader previous) {
+    private static boolean followsGap(Change change, CustomerHeader previous) {
         return change.getHeader().getSequence() != previous.getSequence() + change.getLostChangeCount() + 1;
     }
 

@@ -14,6 +14,9 @@ public interface PartitionListener {
 
     boolean isMergeRunning(Partition partition);
 
+    /** Returns whether an operator has accepted the loss of whatever this shard's disk has forgotten. */
+    boolean isRecoveryOrdered();
+
     /** The customer's generation has risen, so any contents of a lower one must be erased. */
     void notifyGeneration(Digest digest, int generation);
 

@@ -179,7 +179,10 @@ public final class Peer {
 
     /** Returns whether both ends of {@code frame} are the established sessions, and if so notes its position. */
     public boolean acceptFrame(PeerFrame frame) {
-        if (session == 0 || frame.getSession() != session || frame.getPeerSession() != localSession.getId()) {
+        if (session == 0
+                || frame.getSession() != session
+                || frame.getPeerSession() != localSession.getId()
+                || frame.getIncarnation() != context.getIncarnations().getCurrent()) {
             return false;
         }
         durablePosition = Math.max(durablePosition, frame.getDurablePosition());
@@ -230,6 +233,7 @@ public final class Peer {
         return PeerFrame.newBuilder()
                 .setSession(localSession.getId())
                 .setPeerSession(session)
+                .setIncarnation(context.getIncarnations().getCurrent())
                 .setDurablePosition(context.getHost().log().getDurablePosition());
     }
 

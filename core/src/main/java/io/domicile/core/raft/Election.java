@@ -13,8 +13,9 @@ import java.util.BitSet;
 /**
  * Campaigns and votes, with pre-vote.
  *
- * <p>A candidate wins with the trusted votes of a quorum, or with the votes of all voters. The second rule lets a group whose disks were all
- * copied start again: the winner's log is then at least as new as every log that exists.
+ * <p>A candidate wins with the trusted votes of a quorum. If two regions may have lost state, there is no such quorum, and
+ * no log need hold every committed entry. Only an operator can accept that: with an order at every untrusted voter, a
+ * candidate wins with the votes of all voters. Its log is then the newest that exists, and it reconciles before it serves.
  */
 final class Election {
     private static final long RESEND_MILLIS = 30;
@@ -31,6 +32,7 @@ final class Election {
     private final RaftGroup group;
     private final BitSet votes = new BitSet();
     private final BitSet trustedVotes = new BitSet();
+    private final BitSet orderedVotes = new BitSet();
     private Phase phase = Phase.IDLE;
     private boolean handover;
 
@@ -73,6 +75,7 @@ final class Election {
             if (voter.peer().equals(peer)) {
                 votes.clear(voter.id());
                 trustedVotes.clear(voter.id());
+                orderedVotes.clear(voter.id());
             }
         }
     }
@@ -95,7 +98,8 @@ final class Election {
                 .setTerm(granted ? request.getTerm() : group.state.getTerm())
                 .setPreVote(request.getPreVote())
                 .setGranted(granted)
-                .setRecovering(group.isRecovering());
+                .setRecovering(group.isRecovering())
+                .setOrdered(group.stateMachine.isRecoveryOrdered());
         group.context.count(Counter.VOTE_MESSAGES_SENT);
         from.sendWhenDurable(group.createMessage().setVoteReply(reply));
     }
@@ -110,7 +114,7 @@ final class Election {
                 || group.context.getNowMillis() >= deadlineMillis) {
             return;
         }
-        recordVote(from.id(), reply.getRecovering());
+        recordVote(from.id(), reply.getRecovering(), reply.getOrdered());
         if (!hasWonPhase()) {
             return;
         }
@@ -121,16 +125,18 @@ final class Election {
         group.context.count(handover ? Counter.HANDOVERS_WON : Counter.ELECTIONS_WON);
         group.context.count(Counter.UNANIMOUS_ELECTIONS_WON, hasTrustedQuorum() ? 0 : 1);
         cancel();
+        group.becomeLeader(!hasTrustedQuorum() || group.state.getTrust() == Trust.TRUST_EMPTY);
+        // Only now: after a crash in between, two trusted replicas could elect a leader that does not reconcile.
         if (group.isRecovering()) {
             group.recovery.finish();
         }
-        group.becomeLeader();
     }
 
     private boolean hasWonPhase() {
         return hasTrustedQuorum()
                 || Quorums.listVoters(group.state.getMembership()).stream()
-                        .allMatch(voter -> votes.get(voter.getReplicaId()));
+                        .allMatch(voter ->
+                                trustedVotes.get(voter.getReplicaId()) || orderedVotes.get(voter.getReplicaId()));
     }
 
     private boolean hasTrustedQuorum() {
@@ -200,7 +206,8 @@ final class Election {
      * because its log may be the only one that can win. Its own vote does not count, and it hands over at once.
      */
     private boolean mayCampaign() {
-        return group.state.getTrust() != Trust.TRUST_EMPTY
+        return (group.state.getTrust() != Trust.TRUST_EMPTY
+                        || (group.isElectable() && group.stateMachine.isRecoveryOrdered()))
                 && (group.isVoter()
                         || phase == Phase.VOTE
                         || group.follower.getLeaderlessMillis() > NON_VOTER_DELAY_MILLIS)
@@ -223,12 +230,14 @@ final class Election {
         deadlineMillis = group.context.drawDeadline(newPhase == Phase.VOTE ? 2 * TIMEOUT_MILLIS : TIMEOUT_MILLIS);
         votes.clear();
         trustedVotes.clear();
-        recordVote(group.getReplicaId(), group.isRecovering());
+        orderedVotes.clear();
+        recordVote(group.getReplicaId(), group.isRecovering(), group.stateMachine.isRecoveryOrdered());
         sendRequests();
     }
 
-    private void recordVote(int replicaId, boolean recovering) {
+    private void recordVote(int replicaId, boolean recovering, boolean ordered) {
         votes.set(replicaId);
+        orderedVotes.set(replicaId, ordered);
         trustedVotes.set(replicaId, !recovering);
     }
 

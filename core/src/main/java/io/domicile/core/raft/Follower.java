@@ -85,7 +85,7 @@ public final class Follower {
 
     /** An initial replica is a holder from the start, even if it has never received an entry. */
     private boolean isHolder() {
-        return group.log.getLastIndex() > 0
+        return group.stateMachine.hasReceivedEntries()
                 || group.state
                                 .getHolders()
                                 .find(
@@ -109,7 +109,7 @@ public final class Follower {
             return;
         }
         follow(from, append.getTerm());
-        if (!group.recovery.mayAppend(append)) {
+        if (!group.recovery.mayAppend(from, append)) {
             return;
         }
         RaftLog log = group.log;

@@ -40,6 +40,7 @@ public final class Leader {
     private long leaseUntilWallMillis;
     private long confirmedRound;
     private boolean claimed;
+    private boolean reconciled;
     private boolean announceCommit;
 
     Leader(RaftGroup group) {
@@ -52,15 +53,22 @@ public final class Leader {
         commitTimer.start(lastSupportMillis, COMMIT_TIMEOUT_MILLIS);
     }
 
-    void start() {
+    void start(boolean forced) {
+        Membership membership = group.state.getMembership();
         propose(Entry.newBuilder()
-                .setMembership(group.state.getMembership())
+                .setMembership(membership.toBuilder().setReconciling(forced || membership.getReconciling()))
                 .addAllHolders(group.state.getHolders().getHolders()));
     }
 
     /** Returns whether every entry of earlier terms is committed and no handover is in progress. */
-    public boolean isServing() {
+    public boolean mayPropose() {
         return group.getCommitIndex() >= firstIndex && !succession.isInProgress();
+    }
+
+    /** Returns whether this leader may act on customers. */
+    public boolean isServing() {
+        reconciled = reconciled || !group.isReconciling();
+        return reconciled && mayPropose();
     }
 
     /** Returns whether no other replica can have been elected. The wall clock reveals a suspended machine. */

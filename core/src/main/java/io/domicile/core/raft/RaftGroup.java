@@ -122,18 +122,41 @@ public final class RaftGroup {
         return state.getTrust() != Trust.TRUST_FULL;
     }
 
+    /** Returns whether an operator has restarted the group, and the end of its reconciliation is not committed. */
+    public boolean isReconciling() {
+        return log.isReconciling(commitIndex);
+    }
+
+    /** Returns whether this replica has a state from which an operator can restart the group. */
+    public boolean isElectable() {
+        return state.getTrust() != Trust.TRUST_EMPTY || log.getLastIndex() > 0;
+    }
+
+    /** Returns whether this replica has processed every entry that its present leader inherited. */
+    public boolean hasCommittedInTerm() {
+        return (leader != null || follower.getLeader() != null) && log.getTerm(commitIndex) == state.getTerm();
+    }
+
+    /** Returns the base that a peer may adopt once it has copied this replica's customers. */
+    public LogBase describeApplied() {
+        return recovery.awaitsMerge()
+                ? LogBase.getDefaultInstance()
+                : state.describeBase(stateMachine.getAppliedIndex(this));
+    }
+
     /**
      * Ends replay.
      *
-     * @param empty the store lacks applied entries, so the log must start again from nothing
+     * @param incomplete the store may lack the effect of applied entries. The log is kept: it can be the last copy.
      */
-    public void start(boolean untrusted, boolean empty) {
+    public void start(boolean untrusted, boolean incomplete) {
         boolean replacementDisk = context.getIdentity().diskId() != ShardIdentity.INITIAL_DISK_ID;
-        if (empty || !state.hasBase()) {
+        if (!state.hasBase() || (incomplete && log.getLastIndex() == 0)) {
             state.setTrust(Trust.TRUST_EMPTY);
             state.resetLog(LogBase.getDefaultInstance());
-        } else if (log.getLastIndex() == 0
-                && (replacementDisk || context.getHost().log().isDamaged() || !tryBootstrap())) {
+        } else if (incomplete
+                || (log.getLastIndex() == 0
+                        && (replacementDisk || context.getHost().log().isDamaged() || !tryBootstrap()))) {
             state.setTrust(Trust.TRUST_EMPTY);
         } else if (untrusted) {
             distrust();
@@ -144,6 +167,7 @@ public final class RaftGroup {
         // The store may have saved a tombstone before the log was truncated. Applying it again scrubs nothing.
         log.filterEntries(stateMachine::filterErased);
         commitIndex = log.getBaseIndex();
+        recovery.requireMerge(state.getTrust() == Trust.TRUST_EMPTY ? log.getBaseIndex() : 0);
     }
 
     /** Stops voting until this replica has recovered with both peers. */
@@ -212,6 +236,7 @@ public final class RaftGroup {
             state.resetLog(base);
         }
         advanceCommitIndex(base.getIndex());
+        recovery.observeMerge(base.getIndex());
     }
 
     /** Drops applied entries from memory, except up to {@code shareBytes}, or more for a follower that is catching up. */
@@ -233,11 +258,12 @@ public final class RaftGroup {
         }
     }
 
-    void becomeLeader() {
+    /** With {@code forced}, the log or the store may lack committed changes, so the group must reconcile. */
+    void becomeLeader(boolean forced) {
         LOG.info("{}: leads group {} in term {}", context, this, state.getTerm());
         follower.forgetLeader();
         leader = new Leader(this);
-        leader.start();
+        leader.start(forced);
     }
 
     /** Becomes a follower that knows no leader. Support that this replica has promised stays in force. */

@@ -49,6 +49,11 @@ public final class RaftLog {
         return entry == null ? Membership.getDefaultInstance() : entry.getValue();
     }
 
+    /** Returns whether a membership in force at {@code index} or later has the flag {@code reconciling}. */
+    boolean isReconciling(long index) {
+        return getMembership(index).getReconciling() || getMembership(lastIndex).getReconciling();
+    }
+
     public boolean contains(long index, long term) {
         return index >= baseIndex && index <= lastIndex && getTerm(index) == term;
     }

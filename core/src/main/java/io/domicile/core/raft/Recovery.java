@@ -19,6 +19,8 @@ import java.util.Set;
  * <p>Every vote and acknowledgement that it forgot involved another voter, so their terms bound the terms in which it
  * acted. It adopts the highest one without a free vote, then copies the log of a leader of at least that term up to the
  * leader's end. That log holds every entry that was committed with this replica's help.
+ *
+ * <p>That argument fails if a voter of another region has forgotten too. Its answer counts only on an operator's order.
  */
 final class Recovery {
     private static final long QUERY_INTERVAL_MILLIS = 100;
@@ -34,6 +36,9 @@ final class Recovery {
     private long targetTerm;
     private long targetIndex;
 
+    /** The store may lack the effect of the entries up to here, until a merge has restored it. */
+    private long missingIndex;
+
     Recovery(RaftGroup group) {
         this.group = group;
     }
@@ -42,6 +47,19 @@ final class Recovery {
         answeredReplicas.clear();
         termsKnown = false;
         targetTerm = 0;
+    }
+
+    void requireMerge(long index) {
+        missingIndex = index;
+    }
+
+    /** Notes that the store durably holds the effect of all entries up to {@code index}. */
+    void observeMerge(long index) {
+        missingIndex = index >= missingIndex ? 0 : missingIndex;
+    }
+
+    boolean awaitsMerge() {
+        return missingIndex > 0;
     }
 
     void tick() {
@@ -54,8 +72,11 @@ final class Recovery {
     }
 
     void receiveTermQuery(RemoteReplica from) {
-        TermReply.Builder reply =
-                TermReply.newBuilder().setTerm(group.state.getTerm()).setMembership(group.state.getMembership());
+        TermReply.Builder reply = TermReply.newBuilder()
+                .setTerm(group.state.getTerm())
+                .setMembership(group.state.getMembership())
+                .setRecovering(group.isRecovering())
+                .setOrdered(group.stateMachine.isRecoveryOrdered());
         from.send(group.createMessage().setTermReply(reply));
     }
 
@@ -66,7 +87,10 @@ final class Recovery {
         for (Membership known : List.of(group.state.getMembership(), reply.getMembership())) {
             membership = known.getVersion() > membership.getVersion() ? known : membership;
         }
-        if (!answeredReplicas.get(from.id())) {
+        boolean counts = !reply.getRecovering()
+                || from.region() == group.context.getRegion()
+                || (reply.getOrdered() && group.stateMachine.isRecoveryOrdered());
+        if (counts && !answeredReplicas.get(from.id())) {
             answeredReplicas.set(from.id());
             group.observeTerm(reply.getTerm());
             if (group.state.getVotedReplicaId() == PersistentState.NO_VOTE) {
@@ -77,7 +101,10 @@ final class Recovery {
     }
 
     /** Returns whether this replica may process {@code append}, whose term is its own. */
-    boolean mayAppend(Append append) {
+    boolean mayAppend(RemoteReplica leader, Append append) {
+        if (termsKnown && awaitsMerge()) {
+            group.stateMachine.requestMerge(leader);
+        }
         if (group.isRecovering() && termsKnown && targetTerm != append.getTerm()) {
             targetTerm = append.getTerm();
             targetIndex = append.getLastIndex();
@@ -86,7 +113,7 @@ final class Recovery {
     }
 
     void observeMatch(long matchIndex) {
-        if (group.isRecovering() && matchIndex >= targetIndex) {
+        if (group.isRecovering() && matchIndex >= targetIndex && !awaitsMerge()) {
             finish();
         }
     }
@@ -95,6 +122,7 @@ final class Recovery {
         // A vote that it gave while recovering may repeat a forgotten one, so it must not be given again as trusted.
         giveUpVote();
         group.state.setTrust(Trust.TRUST_FULL);
+        missingIndex = 0;
         group.context.count(Counter.GROUPS_RECOVERED);
     }
 

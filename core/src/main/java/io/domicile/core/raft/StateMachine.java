@@ -21,6 +21,12 @@ public interface StateMachine {
 
     boolean isMerging();
 
+    /** Returns whether an operator has accepted the loss of whatever this replica has forgotten. */
+    boolean isRecoveryOrdered();
+
+    /** Returns whether any of the partition's logs has an entry, which only a holder receives. */
+    boolean hasReceivedEntries();
+
     /** Returns whether a merge has started, as opposed to waiting for that of another partition. */
     boolean isMergeRunning();
 

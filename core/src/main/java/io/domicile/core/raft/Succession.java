@@ -65,6 +65,10 @@ final class Succession {
         Membership target = Quorums.complete(group.state.getMembership());
         boolean staying = target.getVoters(group.context.getRegion()).getReplicaId() == group.getReplicaId();
         boolean urgent = !staying || !group.context.isHealthy();
+        if (!urgent && group.isReconciling()) {
+            // A successor would start the reconciliation again.
+            return null;
+        }
         Replicator selected = null;
         for (Replicator replicator : replicators) {
             int region = replicator.getReplica().region();

@@ -62,7 +62,7 @@ final class CommandExecutor {
             }
         } else if (residence == Residence.RESIDENCE_PREPARED) {
             return false;
-        } else if (!Customers.isResident(header) && !(request.hasCreateCustomer() && header.getSequence() == 0)) {
+        } else if (!Customers.isResident(header) && !acceptsWhileAbsent(request, header)) {
             answerAbsent(customer, request, responder);
         } else if (Customers.isResident(header) && followTraffic(customer, request)) {
             return false;
@@ -74,6 +74,12 @@ final class CommandExecutor {
             write(customer, request, responder);
         }
         return true;
+    }
+
+    private static boolean acceptsWhileAbsent(Request request, CustomerHeader header) {
+        return request.hasCreateCustomer()
+                ? header.getSequence() == 0
+                : Requests.isErase(request) && header.getPlacement().getLost();
     }
 
     private void answerAbsent(OwnedCustomer customer, Request request, Consumer<Response.Builder> responder) {
@@ -174,10 +180,9 @@ final class CommandExecutor {
 
     /** Returns why the write cannot be accepted now, or null. An erase is accepted on a full disk, since it frees space. */
     private Response.@Nullable Builder checkAdmission(OwnedCustomer customer, Request request) {
-        boolean erase = request.hasStartMove()
-                && request.getStartMove().getDestinationJurisdiction().isEmpty();
-
-        if (!erase && !FreeSpace.admitsContents(customer.getGroup()) && !isReplay(customer, request)) {
+        if (!Requests.isErase(request)
+                && !FreeSpace.admitsContents(customer.getGroup())
+                && !isReplay(customer, request)) {
             Response.Builder refusal = Failures.createUnavailable("too few replicas have free disk space");
             refusal.getFailureBuilder().setOutOfSpace(FreeSpace.isExhausted(customer.getGroup()));
             return markResidence(refusal, customer.getAppliedHeader());

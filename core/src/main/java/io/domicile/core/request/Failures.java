@@ -30,6 +30,12 @@ final class Failures {
         if (placement.getResidence() == Residence.RESIDENCE_PREPARED) {
             return create(FailureCode.FAILURE_CODE_MOVING, "the customer is moving into " + localJurisdiction);
         }
+        if (placement.getLost()) {
+            return create(
+                    FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND,
+                    "the customer's records were lost when " + localJurisdiction
+                            + " was recovered; it can only be erased");
+        }
         String hint = placement.getHintJurisdiction().isEmpty() ? issuer : placement.getHintJurisdiction();
         if (placement.getErased() || hint.equals(localJurisdiction)) {
             return create(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND, "the customer does not exist");

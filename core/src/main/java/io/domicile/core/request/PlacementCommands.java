@@ -142,7 +142,8 @@ final class PlacementCommands {
                 .setAttempt(placement.getAttempt() + 1)
                 .setDestinationJurisdiction(destination)
                 .setDestinationHome(command.getDestinationHome())
-                .setArrivalAttempt(customer.getAppliedHeader().getGeneration())
+                .setArrivalAttempt(
+                        Moves.getArrivalAttempt(customer.getAppliedHeader().getGeneration(), placement))
                 .setEpoch(placement.getEpoch())
                 .setStartedAtMillis(context.getWallMillis());
         if (destination.isEmpty()) {

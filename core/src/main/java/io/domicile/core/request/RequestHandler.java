@@ -160,7 +160,7 @@ public final class RequestHandler {
     }
 
     private boolean isTrusted(Partition partition) {
-        return session.isSettled() && !partition.isRecovering();
+        return session.isSettled() && !partition.isRecovering() && !partition.isReconciling();
     }
 
     private final class ClientTask extends RoutedTask implements Consumer<Response.Builder> {
@@ -177,7 +177,9 @@ public final class RequestHandler {
 
         @Override
         public void accept(Response.Builder response) {
-            responder.respond(response.setCallId(request.getCallId()).build());
+            responder.respond(response.setCallId(request.getCallId())
+                    .setIncarnation(context.getIncarnations().getCurrent())
+                    .build());
         }
 
         @Override

@@ -24,6 +24,7 @@ public final class ShardContext {
     private final long startNanos;
     private final long[] counts = new long[Counter.values().length];
     private final Durability durability;
+    private final Incarnations incarnations;
     private Topology topology;
     private Topology.Location location;
     private boolean shuttingDown;
@@ -37,6 +38,7 @@ public final class ShardContext {
         nodeName = identity.topology().getNode(identity.nodeId()).name();
         startNanos = host.clock().getMonotonicNanos();
         durability = new Durability(host.log(), () -> count(Counter.LOG_SYNCS));
+        incarnations = new Incarnations(durability);
     }
 
     public ShardIdentity getIdentity() {
@@ -77,6 +79,10 @@ public final class ShardContext {
 
     public Durability getDurability() {
         return durability;
+    }
+
+    public Incarnations getIncarnations() {
+        return incarnations;
     }
 
     /** Returns the monotonic time since this shard was created. */

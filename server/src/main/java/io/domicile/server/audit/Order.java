@@ -29,7 +29,7 @@ public record Order(
         return (request.hasStartMove() && request.getExpectedPlacementVersion() != 0)
                 || request.hasAbortMove()
                 || request.hasRetireDisk()
-                || request.hasForceRebuild();
+                || request.getForceRebuild().getIncarnation() != 0;
     }
 
     /** Describes a request for which {@link #isOrder} holds. */
@@ -47,7 +47,7 @@ public record Order(
                     null);
         } else if (request.hasForceRebuild()) {
             List<String> disks = request.getForceRebuild().getDisksList().stream()
-                    // The shard refuses a longer list.
+                    // A longer list repeats nodes.
                     .limit(topology.listNodes().size())
                     .map(disk -> getNodeName(topology, disk.getNodeId()) + "/"
                             + HexFormat.of().toHexDigits(disk.getDiskId()))

@@ -2,6 +2,9 @@ package io.domicile.testing.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.domicile.testing.harness.DataFiles;
+import io.domicile.testing.harness.Marker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The commands that bring nodes and regions back. */
 class RepairIT {
@@ -46,6 +50,70 @@ class RepairIT {
     }
 
     @Test
+    void reconcilesThreeRestoredRegionsBeforeTheyServe(@TempDir Path backup) throws IOException {
+        List<String> regions = List.of("br-1", "br-2", "br-3");
+        Curl brazil = new Curl(CLUSTER, "br-1", "admin");
+        Curl europe = new Curl(CLUSTER, "eu-1", "admin");
+        Marker departed = new Marker(1, Marker.Field.VALUE);
+        Marker erased = new Marker(2, Marker.Field.VALUE);
+        for (String name : List.of("left", "receipt", "audited", "stayed")) {
+            brazil.createCustomer("br:" + name);
+        }
+        brazil.putRecord("br:left", "balance", departed.getText());
+        brazil.putRecord("br:receipt", "balance", erased.getText());
+        brazil.putRecord("br:audited", "balance", erased.getText());
+        brazil.putRecord("br:stayed", "balance", "kept");
+        europe.createCustomer("eu:arrived");
+        regions.forEach(region -> CLUSTER.runLocal("kill", region));
+        for (String region : regions) {
+            DataFiles.replaceDirectory(getDataDirectory(region), Files.createDirectory(backup.resolve(region)));
+        }
+        CLUSTER.startAllNodes();
+        brazil.moveCustomer("br:left", "eu-1");
+        europe.putRecord("br:left", "balance", "spent");
+        String arrival = europe.moveCustomer("eu:arrived", "br-1").getField("move_id");
+        eraseCustomer("br:audited");
+        Path auditLogs = Files.createDirectory(backup.resolve("audit"));
+        for (String region : regions) {
+            DataFiles.replaceDirectory(
+                    getDataDirectory(region).resolve("audit"), Files.createDirectory(auditLogs.resolve(region)));
+        }
+        Path receipt = Files.writeString(backup.resolve("receipt.json"), eraseCustomer("br:receipt"));
+        regions.forEach(region -> CLUSTER.runLocal("kill", region));
+        for (String region : regions) {
+            DataFiles.replaceDirectory(backup.resolve(region), getDataDirectory(region));
+        }
+
+        assertThat(CLUSTER.runCommand("local", "start").stderr()).contains("see 'region recover'");
+        assertThat(CLUSTER.runCommand("status").stdout()).contains("service needs 'region recover'");
+        assertThat(brazil.sendOnce("GET", "br:left/records/balance").status()).isEqualTo(503);
+        JsonNode result = ClusterExtension.MAPPER.readTree(runRecover(
+                        "br-1",
+                        "--accept-data-loss",
+                        "--receipts",
+                        receipt.toString(),
+                        "--audit-logs",
+                        auditLogs.toString(),
+                        "--output",
+                        "json")
+                .requireSuccess()
+                .stdout());
+
+        assertThat(result.required("repeated_erasures").asInt()).isEqualTo(2);
+        assertThat(result.required("lost_customers")).map(JsonNode::asText).containsExactly(arrival);
+        assertThat(brazil.getRecord("br:stayed", "balance")).isEqualTo("kept");
+        assertThat(brazil.sendRequest("GET", "br:left/records/balance").getField("code"))
+                .isEqualTo("wrong_jurisdiction");
+        assertThat(europe.getRecord("br:left", "balance")).isEqualTo("spent");
+        for (String customer : List.of("br:receipt", "br:audited", "eu:arrived")) {
+            assertThat(brazil.sendRequest("GET", customer + "/records/balance").getField("code"))
+                    .isEqualTo("customer_not_found");
+        }
+        assertThat(eraseCustomer("eu:arrived")).contains("\"done\"");
+        assertThat(CLUSTER.findMarkers("br")).doesNotContain(departed, erased);
+    }
+
+    @Test
     void restartsRunningNodeGracefullyAndPausedNodeToo() throws IOException {
         CLUSTER.runLocal("restart", "us-1");
         assertThat(Path.of(CLUSTER.getNodeField("us-1", "directory"), "server.log"))
@@ -57,6 +125,17 @@ class RepairIT {
         assertThat(CLUSTER.readStatus().required("nodes").findValuesAsText("state"))
                 .containsOnly("running");
         assertThat(CLUSTER.readStatus().findValuesAsText("pid")).doesNotContain(CLUSTER.getNodeField("us-2", "pid"));
+    }
+
+    private static Path getDataDirectory(String region) {
+        return Path.of(CLUSTER.getNodeField(region, "data_directory"));
+    }
+
+    /** Returns the finished move as JSON. */
+    private static String eraseCustomer(String customerId) {
+        return CLUSTER.runCommand("customer", "erase", customerId, "--wait", "--output", "json")
+                .requireSuccess()
+                .stdout();
     }
 
     private static CommandResult runRecover(String... arguments) {

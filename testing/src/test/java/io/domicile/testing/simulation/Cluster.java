@@ -26,6 +26,7 @@ final class Cluster {
 
     private final Map<Integer, SimulatedNode> nodesById = new HashMap<>();
     private final Map<Machine, SimulatedNode> nodesByMachine = new HashMap<>();
+    private final Map<Integer, RecoveryOperator> recoveryOperators = new HashMap<>();
     private final List<Machine> spares = new ArrayList<>();
     private final List<SimulatedClient> clients = new ArrayList<>();
 
@@ -87,6 +88,10 @@ final class Cluster {
 
     SimulatedNode getNode(Machine machine) {
         return nodesByMachine.get(machine);
+    }
+
+    RecoveryOperator getRecoveryOperator(int jurisdiction) {
+        return recoveryOperators.computeIfAbsent(jurisdiction, _ -> new RecoveryOperator(this, jurisdiction));
     }
 
     List<Machine> listSpares(int jurisdiction) {

@@ -6,8 +6,10 @@ import static io.domicile.testing.simulation.Draws.drawLogUniform;
 
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.Move;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /** Draws faults at random times, and right after moves change state. Any number of them may overlap. */
@@ -32,6 +34,7 @@ final class FaultInjector implements PlacementTracker.MoveListener {
     private final DiskLossInjector diskLosses;
     private final SyncFailureInjector syncFailures;
     private final double moveTriggerProbability;
+    private final Set<Integer> reservedJurisdictions = new HashSet<>();
 
     FaultInjector(Cluster cluster) {
         this.cluster = cluster;
@@ -57,6 +60,11 @@ final class FaultInjector implements PlacementTracker.MoveListener {
         return scenario.membership().jurisdictions().stream()
                 .map(jurisdiction -> new MembershipOperator(cluster, jurisdiction, active, diskLosses))
                 .toList();
+    }
+
+    /** Keeps every fault that destroys or distrusts a disk out of a jurisdiction. */
+    void reserveDisks(int jurisdiction) {
+        reservedJurisdictions.add(jurisdiction);
     }
 
     void healAll() {
@@ -114,6 +122,9 @@ final class FaultInjector implements PlacementTracker.MoveListener {
             return;
         }
         FaultKind kind = drawElement(random, scenario.faults());
+        if (kind.losesState() && reservedJurisdictions.contains(jurisdiction)) {
+            return;
+        }
         int millis = random.nextBoolean()
                 ? drawLogUniform(random, MIN_FAULT_MILLIS, scenario.maxFaultMillis())
                 : random.nextInt(MIN_FAULT_MILLIS, scenario.maxFaultMillis());
@@ -178,6 +189,7 @@ final class FaultInjector implements PlacementTracker.MoveListener {
                     if (drawChance(random, 0.7)) {
                         holdNodeDown(each, random.nextInt(millis), false);
                         each.markUntrusted();
+                        cluster.getRecoveryOperator(jurisdiction).start();
                     }
                 }
             }

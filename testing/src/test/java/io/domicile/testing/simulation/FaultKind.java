@@ -46,6 +46,14 @@ enum FaultKind {
     FLAGGED_RESTORE,
     /** The disk is rolled back, which only the peers can see. */
     UNFLAGGED_RESTORE,
-    /** Up to all data directories of a jurisdiction are copied, so they are untrusted although nothing is lost. */
-    DIRECTORY_COPY
+    /**
+     * Up to all data directories of a jurisdiction are copied, so they are untrusted although nothing is lost.
+     * An operator runs {@code region recover} if that is needed.
+     */
+    DIRECTORY_COPY;
+
+    /** Returns whether the fault destroys or distrusts durable state. Those kinds are listed last. */
+    boolean losesState() {
+        return compareTo(DISK_CORRUPTION) >= 0;
+    }
 }

@@ -74,7 +74,9 @@ final class FaultScript {
             steps.accept(script);
             script.waitUntil(() -> script.recorder.getOutstandingCount() == 0);
         });
-        assertThat(HistoryChecker.findViolations(script.recorder.getHistory())).isEmpty();
+        assertThat(HistoryChecker.findViolations(
+                        script.cluster.monitor.selectIntactHistory(script.recorder.getHistory())))
+                .isEmpty();
     }
 
     /** Runs {@code steps} on a settled cluster in which the customer's record "key" has the value "old". */
@@ -133,7 +135,9 @@ final class FaultScript {
         waitUntil(() -> cluster.nodes.stream()
                 .allMatch(node -> node.isRunning()
                         && listGroups(node).stream()
-                                .allMatch(group -> group.getCaughtUp() && group.getLeaderRegion() == group.getHome())));
+                                .allMatch(group -> group.getCaughtUp()
+                                        && !group.getReconciling()
+                                        && group.getLeaderRegion() == group.getHome())));
     }
 
     List<GroupStatus> listGroups(SimulatedNode node) {
@@ -255,6 +259,19 @@ final class FaultScript {
                                 .setGetMove(MoveReference.newBuilder().setAttempt(attempt))
                                 .build())
                 .getMove();
+    }
+
+    /** Asks the source, for a customer whose moves the simulator no longer tracks. */
+    void waitForMoveReport(int source, int attempt, MoveState expectedState) {
+        waitUntil(() -> getMove(source, attempt).getState() == expectedState);
+    }
+
+    /** Runs {@code region recover} to its end, and then {@code endLoss}. */
+    void recoverJurisdiction(int jurisdiction, Runnable endLoss) {
+        cluster.getRecoveryOperator(jurisdiction).start();
+        waitUntilSettled();
+        runForMillis(RecoveryOperator.POLL_MILLIS);
+        endLoss.run();
     }
 
     void waitForMove(int attempt, MoveState expectedState) {

@@ -16,6 +16,7 @@ final class InvariantViolation extends AssertionError {
         RECEIPT,
         MEMBERSHIP,
         PROTOCOL,
+        RECOVERY,
         LIVENESS,
         HISTORY
     }

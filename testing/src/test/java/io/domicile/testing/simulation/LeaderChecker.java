@@ -33,6 +33,11 @@ final class LeaderChecker {
         electionListeners.add(listener);
     }
 
+    /** A recovery uses the terms of the lost history again. */
+    void forgetTerms(int jurisdiction) {
+        termsByJurisdiction.keySet().removeIf(key -> key.ownerId() == jurisdiction);
+    }
+
     void observeLogRecord(Machine machine, ByteString encoded) {
         try {
             LogRecord record = LogRecord.parseFrom(encoded);

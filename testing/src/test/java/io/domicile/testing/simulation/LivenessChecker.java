@@ -68,7 +68,9 @@ final class LivenessChecker {
         for (Customer customer : customers) {
             PlacementTracker tracker = cluster.monitor.getTracker(customer);
             if (tracker.getOwner() == TrackedMove.NOWHERE) {
-                int jurisdiction = tracker.getMoves().stream().toList().getLast().source;
+                int jurisdiction = tracker.hasLostHistory()
+                        ? tracker.followHints(customer.issuer())
+                        : tracker.getMoves().stream().toList().getLast().source;
                 expectResponse(
                         cluster.listClients(jurisdiction).getFirst(),
                         customer,
@@ -169,7 +171,7 @@ final class LivenessChecker {
     }
 
     /** Runs until {@code obstacleFinder} returns null. */
-    private void waitUntilResolved(int timeoutMillis, Supplier<String> obstacleFinder) {
+    void waitUntilResolved(int timeoutMillis, Supplier<String> obstacleFinder) {
         long deadlineMillis = events.getNowMillis() + timeoutMillis;
         for (String obstacle = obstacleFinder.get(); obstacle != null; obstacle = obstacleFinder.get()) {
             if (events.getNowMillis() >= deadlineMillis) {
@@ -228,6 +230,7 @@ final class LivenessChecker {
                     if (!group.hasLeaderRegion()
                             || group.getLeaderRegion() != group.getHome()
                             || group.getRecovering()
+                            || group.getReconciling()
                             || !group.getCaughtUp()) {
                         return node.machine + " has an unsettled group: " + TraceText.describeMessage(group);
                     }

@@ -11,12 +11,16 @@ import io.domicile.protocol.wire.MoveStatus;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.testing.history.Call;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 
 /** The checks that run as events happen. It sees all machines at once, which no part of the product does. */
 final class Monitor {
@@ -33,6 +37,7 @@ final class Monitor {
     private final Map<Digest, PlacementTracker> trackersByDigest = new HashMap<>();
     private final List<PlacementTracker.MoveListener> moveListeners = new ArrayList<>();
     private final Map<Integer, Integer> durableRegionsByWrite = new HashMap<>();
+    private final List<BiConsumer<Machine, Response>> responseListeners = new ArrayList<>();
     private boolean acceptedDataLoss;
 
     Monitor(Environment environment, List<Customer> customers) {
@@ -59,10 +64,30 @@ final class Monitor {
         return new MembershipChecker(cluster, customers, devices, receipts);
     }
 
-    /** A test has destroyed committed changes, so their sequence numbers may be skipped or used again. */
-    void acceptDataLoss() {
+    /**
+     * Committed changes of a jurisdiction are destroyed, so its sequence numbers may be skipped or used again. Returns
+     * the action to run once it has recovered.
+     */
+    Runnable acceptDataLoss(int jurisdiction) {
         acceptedDataLoss = true;
-        trackers.forEach(PlacementTracker::forgetHeaders);
+        leaders.forgetTerms(jurisdiction);
+        trackers.forEach(tracker -> tracker.beginLoss(jurisdiction));
+        return () -> trackers.forEach(tracker -> tracker.endLoss(jurisdiction));
+    }
+
+    /** Returns the calls of the customers whose histories no loss has touched. */
+    List<Call> selectIntactHistory(List<Call> history) {
+        Set<String> lostIds = customers.stream()
+                .filter(customer -> getTracker(customer).hasLostHistory())
+                .map(Customer::id)
+                .collect(Collectors.toSet());
+        return history.stream()
+                .filter(call -> !lostIds.contains(call.customerId()))
+                .toList();
+    }
+
+    void addResponseListener(BiConsumer<Machine, Response> listener) {
+        responseListeners.add(listener);
     }
 
     boolean hasAcceptedDataLoss() {
@@ -85,13 +110,15 @@ final class Monitor {
 
     /** Checks a response at the moment at which a shard gives it. */
     void checkResponse(Machine machine, Request request, Response response) {
+        responseListeners.forEach(listener -> listener.accept(machine, response));
         if (response.hasTransaction()) {
             for (Operation operation : request.getTransaction().getOperationsList()) {
                 Markers.visitWriteNumbers(
                         operation.getValue().toString(StandardCharsets.ISO_8859_1),
                         writeNumber -> checkDurability(machine, writeNumber));
             }
-        } else if (response.hasMove()) {
+        } else if (response.hasMove()
+                && !trackersByDigest.get(Requests.getDigest(request)).hasLostHistory()) {
             checkMoveStatus(machine, trackersByDigest.get(Requests.getDigest(request)), response.getMove());
         }
     }

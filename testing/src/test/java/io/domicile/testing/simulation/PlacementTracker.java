@@ -2,6 +2,7 @@ package io.domicile.testing.simulation;
 
 import static io.domicile.testing.simulation.Environment.require;
 
+import io.domicile.core.partition.Customers;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveState;
@@ -15,7 +16,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Where one customer is, judged by the headers that replicas apply. It checks that there is one accepting home: each
@@ -36,6 +39,9 @@ final class PlacementTracker {
     private int owner;
     private int allowedMask;
     private long latestVersion;
+    private boolean hasLostHistory;
+    private boolean livedAbroad;
+    private int unrecoveredMask;
 
     PlacementTracker(Environment environment, Customer customer, List<MoveListener> listeners) {
         this.environment = environment;
@@ -56,6 +62,15 @@ final class PlacementTracker {
         return allowedMask;
     }
 
+    /** Returns the jurisdiction in which the customer lives or was lost, as a mask. Only that may hold contents at rest. */
+    int getHomeMask() {
+        return IntStream.range(0, latestHeaders.length)
+                .filter(index -> latestHeaders[index] != null
+                        && latestHeaders[index].getPlacement().getLost())
+                .map(TrackedMove::getJurisdictionMask)
+                .reduce(TrackedMove.getJurisdictionMask(owner), (first, second) -> first | second);
+    }
+
     Collection<TrackedMove> getMoves() {
         return movesByAttempt.values();
     }
@@ -68,10 +83,96 @@ final class PlacementTracker {
         return latestHeaders[jurisdiction];
     }
 
-    void forgetHeaders() {
-        headersBySequence.forEach(Map::clear);
-        Arrays.fill(latestHeaders, null);
-        latestVersion = 0;
+    /** Returns whether a jurisdiction may have lost committed changes of the customer, whose moves are then unknown. */
+    boolean hasLostHistory() {
+        return hasLostHistory;
+    }
+
+    /** Forgets the history in {@code jurisdiction}. Until {@link #endLoss}, its headers may contradict the others. */
+    void beginLoss(int jurisdiction) {
+        int mask = TrackedMove.getJurisdictionMask(jurisdiction);
+        if (hasLostHistory || latestHeaders[jurisdiction] != null || (allowedMask & mask) != 0) {
+            // The source can still commit a move on the acknowledgement of a copy that is now lost.
+            boolean isPrepared = latestHeaders[jurisdiction] != null
+                    && latestHeaders[jurisdiction].getPlacement().getResidence() == Residence.RESIDENCE_PREPARED;
+            livedAbroad = !hasLostHistory && owner != jurisdiction && owner != TrackedMove.NOWHERE && !isPrepared;
+            hasLostHistory = true;
+            unrecoveredMask |= mask;
+            allowedMask = -1;
+            movesByAttempt.clear();
+            headersBySequence.get(jurisdiction).clear();
+            latestHeaders[jurisdiction] = null;
+        }
+    }
+
+    void endLoss(int jurisdiction) {
+        unrecoveredMask &= ~TrackedMove.getJurisdictionMask(jurisdiction);
+        if (hasLostHistory) {
+            checkRecoveredHome();
+        }
+    }
+
+    /** Describes how the settled headers of a customer with a lost history contradict each other, or returns null. */
+    String findInconsistency() {
+        if (unrecoveredMask != 0) {
+            return "the recovery of " + customer + " has not finished";
+        }
+        // A creation can be lost without a trace.
+        int home = latestHeaders[customer.issuer()] == null ? customer.issuer() : followHints(customer.issuer());
+        for (int start = 0; start < latestHeaders.length; start++) {
+            CustomerHeader header = latestHeaders[start];
+            Residence residence = header == null
+                    ? Residence.RESIDENCE_ABSENT
+                    : header.getPlacement().getResidence();
+            if (residence != Residence.RESIDENCE_ABSENT && residence != Residence.RESIDENCE_RESIDENT) {
+                return describeHeader(header) + " is still moving";
+            }
+            if (header != null
+                    && (home == TrackedMove.NOWHERE || (owner != TrackedMove.NOWHERE && followHints(start) != owner))) {
+                return "the hints from " + describeHeader(header) + " do not lead to its home";
+            }
+            if (livedAbroad && header != null && header.getPlacement().getLost()) {
+                return describeHeader(header) + " lived in an intact jurisdiction";
+            }
+        }
+        return owner == TrackedMove.NOWHERE || owner == home ? null : "the issuer does not lead to " + customer;
+    }
+
+    /** Returns the jurisdiction at which the hints from {@code start} end, or {@code NOWHERE} if they form a loop. */
+    int followHints(int start) {
+        int jurisdiction = start;
+        for (int hopCount = 0; hopCount < latestHeaders.length; hopCount++) {
+            CustomerHeader header = latestHeaders[jurisdiction];
+            if (header == null || header.getPlacement().getHintJurisdiction().isEmpty()) {
+                return jurisdiction;
+            }
+            jurisdiction = Scenario.JURISDICTIONS.indexOf(header.getPlacement().getHintJurisdiction());
+        }
+        return TrackedMove.NOWHERE;
+    }
+
+    /** Once every recovery has ended, the customer has at most one home, and no version is issued again. */
+    private void checkRecoveredHome() {
+        List<Integer> homes = IntStream.range(0, latestHeaders.length)
+                .filter(index -> latestHeaders[index] != null && Customers.isResident(latestHeaders[index]))
+                .boxed()
+                .toList();
+        boolean isKnown = Arrays.stream(latestHeaders).anyMatch(Objects::nonNull);
+        owner = homes.isEmpty() ? (isKnown ? TrackedMove.NOWHERE : customer.issuer()) : homes.getFirst();
+        if (unrecoveredMask != 0) {
+            return;
+        }
+        require(homes.size() <= 1, Invariant.ONE_HOME, () -> customer + " lives in jurisdictions " + homes);
+        // A customer whose creation was lost is another customer when it is created again.
+        latestVersion = isKnown ? latestVersion : 0;
+        for (int home : homes) {
+            CustomerHeader header = latestHeaders[home];
+            require(
+                    header.getVersion() >= latestVersion,
+                    Invariant.RECOVERY,
+                    () -> describeHeader(header) + " follows version " + latestVersion);
+            latestVersion = header.getVersion();
+        }
     }
 
     void observeHeader(Machine machine, CustomerHeader header) {
@@ -89,8 +190,15 @@ final class PlacementTracker {
             return;
         }
         latestHeaders[jurisdiction] = header;
-        if (previous == null || !previous.getPlacement().equals(header.getPlacement())) {
+        boolean changesPlacement = previous == null || !previous.getPlacement().equals(header.getPlacement());
+        if (changesPlacement) {
             environment.trace(TraceLevel.EVENTS, () -> machine + " commits " + describeHeader(header));
+        }
+        if (hasLostHistory) {
+            checkRecoveredHome();
+            return;
+        }
+        if (changesPlacement) {
             for (Move record : header.getPlacement().getMovesList()) {
                 if (!record.getInbound()) {
                     observeMove(machine, record);

@@ -99,8 +99,11 @@ final class ResidencyChecker implements PlacementTracker.MoveListener {
     String findForbiddenCopy() {
         for (Customer customer : customers) {
             for (Device device : devices) {
+                PlacementTracker tracker = trackers.get(customer.index());
                 if (holdsForbiddenCopy(
-                        device, customer, trackers.get(customer.index()).getAllowedMask())) {
+                        device,
+                        customer,
+                        tracker.hasLostHistory() ? tracker.getHomeMask() : tracker.getAllowedMask())) {
                     return device + " holds in " + device.listFilesWithMarker(customer) + " a marker of "
                             + describeCustomer(customer);
                 }

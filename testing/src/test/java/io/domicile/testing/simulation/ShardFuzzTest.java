@@ -81,6 +81,8 @@ class ShardFuzzTest {
                             .setDigestHigh(0)
                             .setDigestLow(customer)
                             .setOriginNodeId(FOREIGN_NODE_ID)
+                            // A high incarnation would make the shard ignore every later message.
+                            .clearSenderIncarnation()
                             .build();
                     shard.receiveBorderFrame(FOREIGN_NODE_ID, damageSometimes(message.toByteString(), random));
                 }
@@ -116,7 +118,10 @@ class ShardFuzzTest {
                 request.setCreateCustomer(CreateCustomer.newBuilder().setCustomerId("eu:name"));
             }
         }
-        // An attestation is an order to give up a disk, not bad input.
+        // An attestation and the start of an incarnation are orders to give up a disk, not bad input.
+        if (request.hasForceRebuild()) {
+            request.getForceRebuildBuilder().clearStart();
+        }
         return request.clearRetireDisk().build();
     }
 

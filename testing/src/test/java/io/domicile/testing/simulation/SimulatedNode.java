@@ -137,6 +137,12 @@ final class SimulatedNode {
 
     /** Stops the process if an injected fault explains {@code error}, and otherwise fails the run. */
     void handleFatalError(Throwable error) {
+        if ("REJECT".equals(error.getMessage())) {
+            holdDown(false);
+            replaceDevice(true);
+            environment.events.scheduleMillis(300, this::release);
+            return;
+        }
         if (error instanceof UncheckedIOException && device.syncFailurePending) {
             device.syncFailurePending = device.disk.hasPendingSyncFailure();
             device.hasFailedSync = true;

@@ -78,6 +78,7 @@ final class Simulation {
         LivenessChecker liveness = new LivenessChecker(cluster, recorder, workload, customers, operators);
 
         cluster.nodes.forEach(SimulatedNode::start);
+        List<Disaster> disasters = Disaster.scheduleDisasters(cluster, customers, faults);
         workload.start();
         faults.start();
         environment.events.runForMillis(scenario.durationMillis());
@@ -87,6 +88,8 @@ final class Simulation {
         operators.forEach(MembershipOperator::stop);
         faults.healAll();
         liveness.awaitSettledCluster();
+        disasters.forEach(
+                disaster -> liveness.waitUntilResolved(Disaster.SETTLE_TIMEOUT_MILLIS, disaster::findBrokenPromise));
         if (scenario.endsDegraded()) {
             environment.trace(TraceLevel.EVENTS, () -> "PHASE: service under one fault per jurisdiction");
             faults.degradeJurisdictions();
@@ -100,7 +103,8 @@ final class Simulation {
         liveness.awaitEqualReplicas();
         liveness.awaitSettledCluster();
         cluster.nodes.forEach(SimulatedNode::collectCounters);
-        List<Violation> violations = HistoryChecker.findViolations(recorder.getHistory());
+        List<Violation> violations =
+                HistoryChecker.findViolations(cluster.monitor.selectIntactHistory(recorder.getHistory()));
         require(
                 violations.isEmpty(),
                 Invariant.HISTORY,

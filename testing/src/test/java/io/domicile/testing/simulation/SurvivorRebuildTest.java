@@ -4,11 +4,12 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.MoveState;
-import io.domicile.protocol.wire.Request;
+import io.domicile.storage.disk.Disk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,11 +22,11 @@ class SurvivorRebuildTest {
     private static final int OBSERVATION_MILLIS = 15_000;
 
     @Test
-    void sendsNothingUnlessOrderNamesBothDisks() {
+    void sendsNothingUnlessBothDisksHaveOrder() {
         FaultScript.run(script -> {
             List<SimulatedNode> emptied = replaceTwoDisks(script);
             script.runForMillis(OBSERVATION_MILLIS);
-            sendOrder(script, emptied.subList(0, 1));
+            sendOrder(script, List.of(emptied.getFirst(), script.getNode(EU, 2)));
             script.runForMillis(OBSERVATION_MILLIS);
 
             assertEmpty(script, emptied);
@@ -33,31 +34,91 @@ class SurvivorRebuildTest {
     }
 
     @Test
-    void expiredOrderHasNoEffect() {
+    void orderDoesNotCoverLaterLoss() {
         FaultScript.run(script -> {
-            List<SimulatedNode> emptied = replaceTwoDisks(script);
-            emptied.forEach(node -> node.holdDown(false));
-            sendOrder(script, emptied);
-            script.runForMillis(OBSERVATION_MILLIS);
-            emptied.forEach(SimulatedNode::release);
+            replaceTwoDisks(script);
+            recover(script);
+            List<SimulatedNode> nodes = List.of(script.getNode(EU, 0), script.getNode(EU, 1));
+            script.cluster.getRecoveryOperator(EU).stop();
+
+            nodes.forEach(node -> node.holdDown(true));
+            nodes.forEach(SimulatedNode::markUntrusted);
+            nodes.forEach(SimulatedNode::release);
             script.runForMillis(OBSERVATION_MILLIS);
 
-            assertEmpty(script, emptied);
+            nodes.forEach(node -> assertThat(script.listGroups(node)).allMatch(GroupStatus::getRecovering));
+            assertThat(script.countLedGroups(script.getNode(EU, 2))).isZero();
+        });
+    }
+
+    /** The survivor lacks the write, and the two stores lack everything that their logs no longer have. */
+    @Test
+    void keepsLogsOfTwoReplicasWhoseStoresAreLost() {
+        FaultScript.run(script -> {
+            // A start makes a checkpoint.
+            script.cluster.listNodes(EU).forEach(node -> node.crash(false));
+            script.runForMillis(OBSERVATION_MILLIS);
+            script.getNode(EU, 2).holdDown(true);
+            script.write(EU, "later", "acknowledged");
+            for (SimulatedNode node : List.of(script.getNode(EU, 0), script.getNode(EU, 1))) {
+                node.holdDown(true);
+                Disk store = node.getDevice().disk.openDirectory("store-0", Runnable::run, _ -> {});
+                store.listFiles().stream()
+                        .filter(name -> name.startsWith("manifest"))
+                        .forEach(store::deleteFile);
+                store.syncDirectory();
+                node.release();
+            }
+            script.getNode(EU, 2).release();
+            script.runForMillis(OBSERVATION_MILLIS);
+            assertThat(script.call(EU, script.createGet("later")).getFailure().getCode())
+                    .isEqualTo(FailureCode.FAILURE_CODE_UNAVAILABLE);
+
+            recover(script);
+
+            assertThat(script.read(EU, "later")).isEqualTo("acknowledged");
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    /** The survivor's log ends with the freeze. */
+    @Test
+    void finishesMoveWhoseCutoverSurvivorLacks() {
+        FaultScript.run(script -> {
+            int attempt = script.startMove(EU, US);
+            script.waitForMove(attempt, MoveState.MOVE_STATE_CUTTING_OVER);
+            script.runForMillis(30);
+            script.getNode(EU, 2).holdDown(true);
+            script.waitForMove(attempt, MoveState.MOVE_STATE_ERASING);
+            script.write(US, "key", "spent");
+            destroyTwoDisks(script);
+            Runnable endLoss = script.cluster.monitor.acceptDataLoss(EU);
+            script.getNode(EU, 2).release();
+
+            script.recoverJurisdiction(EU, endLoss);
+
+            assertThat(script.call(EU, script.createPut("key", "again"))
+                            .getFailure()
+                            .getHintJurisdiction())
+                    .isEqualTo("us");
+            script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
+            assertThat(script.read(US, "key")).isEqualTo("spent");
+            assertThat(script.cluster.monitor.residency.findForbiddenCopy()).isNull();
         });
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 20, 50, 80, 110, 150, 200, 300, 450, 700, 1_200})
+    @ValueSource(ints = {0, 20, 50, 80, 110, 150, 200, 300, 450, 700, 1_200, 1_600, 2_200})
     void rebuildsAfterPowerLossAndMakesBothDisksHolders(int crashDelayMillis) {
         for (int region = 0; region < 3; region++) {
             int crashedRegion = region;
             FaultScript.run(script -> {
                 List<SimulatedNode> emptied = replaceTwoDisks(script);
                 script.runForMillis(ORDER_INTERVAL_MILLIS);
-                sendOrder(script, emptied);
+                sendOrder(script, script.cluster.listNodes(EU));
                 script.runForMillis(crashDelayMillis);
                 script.getNode(EU, crashedRegion).crash(true);
-                repeatOrderUntilSettled(script, emptied);
+                recover(script);
 
                 for (SimulatedNode node : script.cluster.listNodes(EU)) {
                     assertThat(node.findShard(0).getStatus().getHoldersList())
@@ -79,9 +140,8 @@ class SurvivorRebuildTest {
             int attempt = script.startMove(EU, US);
             script.waitForMove(attempt, MoveState.MOVE_STATE_ERASING);
             script.runForMillis(500);
-            List<SimulatedNode> emptied = replaceTwoDisks(script);
-            repeatOrderUntilSettled(script, emptied);
-
+            replaceTwoDisks(script);
+            recover(script);
             script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
             assertThat(script.read(US, "key")).isEqualTo("old");
         });
@@ -91,7 +151,7 @@ class SurvivorRebuildTest {
     void moveWaitsForRebuiltDisk() {
         FaultScript.run(script -> {
             List<SimulatedNode> emptied = replaceTwoDisks(script);
-            repeatOrderUntilSettled(script, emptied);
+            recover(script);
             SimulatedNode stopped = emptied.getLast();
             stopped.holdDown(true);
             int attempt = script.startMove(EU, US);
@@ -135,13 +195,13 @@ class SurvivorRebuildTest {
             cutOffSurvivorFromFirstRegion(script);
             int attempt = script.startMove(US, EU);
             script.waitUntil(() -> script.getCounter(script.getNode(US, 0), "move_chunks_sent") > 50);
-            List<SimulatedNode> emptied = destroyTwoDisks(script);
-            script.cluster.monitor.acceptDataLoss();
+            destroyTwoDisks(script);
+            Runnable endLoss = script.cluster.monitor.acceptDataLoss(EU);
             script.runForMillis(ORDER_INTERVAL_MILLIS);
             script.healLinks();
-            repeatOrderUntilSettled(script, emptied);
+            script.recoverJurisdiction(EU, endLoss);
 
-            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
+            script.waitForMoveReport(US, attempt, MoveState.MOVE_STATE_DONE);
             assertThat(script.read(EU, "document/0")).hasSize(400);
         });
     }
@@ -157,14 +217,14 @@ class SurvivorRebuildTest {
     private static void recoverWithHeldChange(FaultScript script, boolean restartsSurvivor) {
         SimulatedNode survivor = script.getNode(EU, 2);
         script.waitUntil(() -> script.getCounter(survivor, "entries_held") > 0);
-        List<SimulatedNode> emptied = destroyTwoDisks(script);
-        script.cluster.monitor.acceptDataLoss();
+        destroyTwoDisks(script);
+        Runnable endLoss = script.cluster.monitor.acceptDataLoss(EU);
         script.runForMillis(ORDER_INTERVAL_MILLIS);
         script.healLinks();
         if (restartsSurvivor) {
             survivor.crash(true);
         }
-        repeatOrderUntilSettled(script, emptied);
+        script.recoverJurisdiction(EU, endLoss);
     }
 
     private static List<SimulatedNode> replaceTwoDisks(FaultScript script) {
@@ -181,23 +241,20 @@ class SurvivorRebuildTest {
         return nodes;
     }
 
-    private static void repeatOrderUntilSettled(FaultScript script, List<SimulatedNode> emptied) {
-        for (int count = 0; count < 2; count++) {
-            script.runForMillis(ORDER_INTERVAL_MILLIS);
-            sendOrder(script, emptied);
-        }
-        script.waitUntilSettled();
+    /** Recovers from a loss that has destroyed no committed change. */
+    private static void recover(FaultScript script) {
+        script.recoverJurisdiction(EU, () -> {});
     }
 
-    private static void sendOrder(FaultScript script, List<SimulatedNode> targets) {
-        Request request = Request.newBuilder()
-                .setForceRebuild(ForcedRebuild.newBuilder()
-                        .addAllDisks(targets.stream()
-                                .map(SurvivorRebuildTest::createHolder)
-                                .toList()))
-                .build();
-        assertThat(script.await(script.askNode(script.getNode(EU, 2), request)).hasShardStatus())
-                .isTrue();
+    private static void sendOrder(FaultScript script, List<SimulatedNode> nodes) {
+        for (boolean starts : List.of(false, true)) {
+            script.runForMillis(ORDER_INTERVAL_MILLIS);
+            ForcedRebuild order = ForcedRebuild.newBuilder()
+                    .setIncarnation(1)
+                    .setStart(starts)
+                    .build();
+            nodes.forEach(node -> script.cluster.getRecoveryOperator(EU).sendOrder(node, order));
+        }
     }
 
     private static Holder createHolder(SimulatedNode node) {

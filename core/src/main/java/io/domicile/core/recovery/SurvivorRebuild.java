@@ -1,5 +1,6 @@
-package io.domicile.core.partition;
+package io.domicile.core.recovery;
 
+import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
@@ -8,57 +9,30 @@ import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.Holder;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rebuilds a partition from its only surviving replica, on an operator's order.
+ * Lets a partition's only surviving replica fill two empty disks.
  *
- * <p>The empty replicas elect the survivor unanimously, but it has no quorum to commit their disks as holders, so it
- * sends them nothing. With the order, it appends those holders to all three logs, and sends once the entries are durable
+ * <p>On an operator's order the empty replicas elect the survivor, but it has no quorum to commit their disks as holders,
+ * so it sends them nothing. It therefore appends those holders to all three logs, and sends once the entries are durable
  * locally. A replica recovers only by copying the log up to its end, so every later leader has these entries, and
  * commits them before it can finish a move.
  */
-public final class SurvivorRebuild {
+final class SurvivorRebuild {
     private static final Logger LOG = LoggerFactory.getLogger(SurvivorRebuild.class);
 
-    /** The order expires, so that it cannot apply to a later failure. */
-    private static final long PERMISSION_MILLIS = 10_000;
-
-    private record Disk(int nodeId, long diskId) {}
-
     private final ShardContext context;
-    private final Partitions partitions;
-    private final Customers customers;
-    private Set<Disk> permittedDisks = Set.of();
-    private long permittedUntilMillis;
 
-    public SurvivorRebuild(ShardContext context, Partitions partitions, Customers customers) {
-        this.customers = customers;
+    SurvivorRebuild(ShardContext context) {
         this.context = context;
-        this.partitions = partitions;
     }
 
-    /** Replaces the previous order. */
-    public void permitDisks(List<Holder> disks) {
-        permittedDisks = disks.stream()
-                .map(disk -> new Disk(disk.getNodeId(), disk.getDiskId()))
-                .collect(Collectors.toSet());
-        permittedUntilMillis = context.getNowMillis() + PERMISSION_MILLIS;
-    }
-
-    public void tick() {
-        if (context.getNowMillis() < permittedUntilMillis) {
-            partitions.getAll().forEach(this::tryStartRebuild);
-        }
-    }
-
-    private void tryStartRebuild(Partition partition) {
+    void tryAdmitDisks(Partition partition) {
         List<Leader> leaders = partition.getGroups().stream()
                 .map(RaftGroup::getLeader)
-                .filter(leader -> leader != null && !leader.isServing())
+                .filter(leader -> leader != null && !leader.mayPropose())
                 .toList();
         List<RemoteReplica> voters = partition.getGroups().stream()
                 .flatMap(group -> group.listOtherVoters().stream())
@@ -74,7 +48,7 @@ public final class SurvivorRebuild {
                                 .distinct()
                                 .count()
                         < 2
-                || !targets.stream().allMatch(this::isPermitted)) {
+                || !targets.stream().allMatch(RemoteReplica::isReachable)) {
             return;
         }
         List<Holder> holders = targets.stream()
@@ -84,7 +58,6 @@ public final class SurvivorRebuild {
                         .setDiskId(target.peer().getDiskId())
                         .build())
                 .toList();
-        new GapRepair(context, partition, customers).proposeRepairs();
         leaders.forEach(leader -> leader.propose(Entry.newBuilder().addAllHolders(holders)));
         targets.forEach(this::confirmWhenDurable);
         context.count(Counter.REBUILDS_FORCED);
@@ -92,12 +65,6 @@ public final class SurvivorRebuild {
                 "{}: rebuilds partition {} from this replica alone, on an operator's order; changes that it lacks are lost",
                 context,
                 partition.getIndex());
-    }
-
-    private boolean isPermitted(RemoteReplica replica) {
-        return replica.isReachable()
-                && permittedDisks.contains(
-                        new Disk(replica.peer().getNodeId(), replica.peer().getDiskId()));
     }
 
     /** A new session can have another disk, which the entries do not name. */

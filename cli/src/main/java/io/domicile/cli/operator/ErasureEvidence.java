@@ -1,0 +1,141 @@
+package io.domicile.cli.operator;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.Console;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Json;
+import io.domicile.protocol.MoveId;
+import io.domicile.protocol.Topology;
+import io.domicile.server.pki.ReceiptJson;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The erasures in one jurisdiction that receipts and audit logs prove. No other jurisdiction knows of them. */
+final class ErasureEvidence {
+    private static final ObjectMapper MAPPER = Json.createMapper();
+
+    private final Console console;
+    private final Topology topology;
+    private final String jurisdiction;
+    private final Set<Digest> receiptDigests = new HashSet<>();
+
+    /** By the id of an order. Its result can be in another file. */
+    private final Map<String, Digest> orderedDigests = new HashMap<>();
+
+    private final Map<String, String> outcomes = new HashMap<>();
+
+    ErasureEvidence(Console console, Topology topology, String jurisdiction) {
+        this.console = console;
+        this.topology = topology;
+        this.jurisdiction = jurisdiction;
+    }
+
+    /** Verifies a receipt, or each file below a directory. Receipts of moves and of other jurisdictions add nothing. */
+    void readReceipts(Path path, Function<String, Path> authorityFiles) throws IOException {
+        for (Path file : listFiles(path)) {
+            ReceiptJson receipt;
+            try {
+                receipt = ReceiptFiles.readVerifiedReceipt(console, file, authorityFiles)
+                        .receipt();
+            } catch (CommandException e) {
+                throw new CommandException(e.getCode(), file + ": " + e.getMessage(), e);
+            }
+            if (receipt.destinationJurisdiction() == null
+                    && receipt.sourceJurisdiction().equals(jurisdiction)) {
+                receiptDigests.add(MoveId.parse(receipt.moveId()).digest());
+            }
+        }
+    }
+
+    /** Reads an audit log file, or each file below a directory. */
+    void readAuditLogs(Path path) throws IOException {
+        for (Path file : listFiles(path)) {
+            // Every field that is used here is ASCII, and a torn line can end inside a character.
+            try (BufferedReader reader = Files.newBufferedReader(file, StandardCharsets.ISO_8859_1)) {
+                int lineNumber = 1;
+                for (String line = reader.readLine(); line != null; line = reader.readLine(), lineNumber++) {
+                    readAuditLine(line, file + ":" + lineNumber);
+                }
+            }
+        }
+    }
+
+    Set<Digest> listErased() {
+        Set<Digest> digests = selectOrders(Set.of("accepted"));
+        digests.addAll(receiptDigests);
+        return digests;
+    }
+
+    /** Lists the customers with an order that may or may not have run. Erasing them is left to the operator. */
+    Set<Digest> listUncertain() {
+        Set<Digest> digests = selectOrders(Set.of("outcome_unknown", ""));
+        digests.removeAll(listErased());
+        return digests;
+    }
+
+    private Set<Digest> selectOrders(Set<String> expectedOutcomes) {
+        Set<Digest> digests = new TreeSet<>();
+        orderedDigests.forEach((id, digest) -> {
+            if (expectedOutcomes.contains(outcomes.getOrDefault(id, ""))) {
+                digests.add(digest);
+            }
+        });
+        return digests;
+    }
+
+    private void readAuditLine(String line, String position) {
+        if (line.isBlank()) {
+            return;
+        }
+        JsonNode entry;
+        try {
+            entry = MAPPER.readTree(line);
+        } catch (JsonProcessingException e) {
+            CommandException.requireArgument(line.startsWith("{"), position + " is not a line of an audit log");
+            console.printProgress("warning: " + position + " is torn, and was skipped");
+            return;
+        }
+        CommandException.requireArgument(
+                entry.path("format_version").asInt() == 1 && entry.hasNonNull("id"),
+                position + " is not a line of an audit log of format version 1");
+        String id = entry.path("id").asText();
+        if (entry.has("outcome")) {
+            outcomes.put(id, entry.path("outcome").asText());
+        } else if (entry.at("/order/action").asText().equals("erase")
+                && isLocalNode(entry.path("node").asText())) {
+            orderedDigests.put(
+                    id, Digest.parseHex(entry.at("/order/customer_digest").asText()));
+        }
+    }
+
+    /** A node that the map does not list may have been added in the lost history. */
+    private boolean isLocalNode(String name) {
+        return topology.findNode(name)
+                .map(node ->
+                        topology.locateNode(node.id()).jurisdiction().name().equals(jurisdiction))
+                .orElse(true);
+    }
+
+    private static List<Path> listFiles(Path path) throws IOException {
+        try (Stream<Path> paths = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
+            List<Path> files = paths.filter(Files::isRegularFile).sorted().toList();
+            CommandException.requireArgument(!files.isEmpty(), path + " holds no file");
+            return files;
+        }
+    }
+}

@@ -1,0 +1,286 @@
+package io.domicile.core.recovery;
+
+import io.domicile.core.move.Floors;
+import io.domicile.core.move.Moves;
+import io.domicile.core.partition.Customers;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.MoveSummary;
+import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.Residence;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where one customer lives after a recovery, and builds the change that makes this jurisdiction agree with the
+ * others. The newest {@link Location} wins. The change also completes the records of the moves that another jurisdiction
+ * still waits for, and the ordinary move protocol then finishes them. Resolving the result again changes nothing.
+ */
+final class CustomerResolver {
+    /** What the change does to the customer. */
+    enum Outcome {
+        UNCHANGED,
+        DEPARTED,
+        ARRIVED,
+        LOST,
+        ERASED
+    }
+
+    private final String jurisdiction;
+    private final CustomerHeader previous;
+    private final List<ForeignRecord> records;
+    private final int incarnation;
+    private final long wallMillis;
+    private final Change.Builder change;
+    private final Placement.Builder placement;
+    private final Map<Integer, Move> moves = new TreeMap<>();
+
+    /** Edits {@code change}, the next one after {@code previous}. {@code records} has one per jurisdiction at most. */
+    CustomerResolver(
+            String jurisdiction,
+            CustomerHeader previous,
+            List<ForeignRecord> records,
+            int incarnation,
+            long wallMillis,
+            Change.Builder change) {
+        this.jurisdiction = jurisdiction;
+        this.previous = previous;
+        this.records = records;
+        this.incarnation = incarnation;
+        this.wallMillis = wallMillis;
+        this.change = change;
+        placement = previous.getPlacement().toBuilder();
+        placement.getMovesList().forEach(move -> moves.put(move.getAttempt(), move));
+    }
+
+    /**
+     * Lists the attempts that brought the customer to another jurisdiction, which still waits for the source to finish,
+     * and of which no other jurisdiction is the source.
+     */
+    static List<Integer> listUnclaimedArrivals(ForeignRecord destination, List<ForeignRecord> records) {
+        return destination
+                .streamArrivals()
+                .filter(attempt -> attempt > destination.summary().getSettledAttempt()
+                        && records.stream()
+                                .flatMap(record -> record.listDepartures().stream())
+                                .noneMatch(move -> move.getAttempt() == attempt))
+                .boxed()
+                .toList();
+    }
+
+    /** Returns whether this jurisdiction must store anything about a customer of whom it has no header. */
+    boolean needsHeader() {
+        // The issuer needs a tombstone, or the id could be created again.
+        boolean hasForeignIssuer =
+                records.stream().anyMatch(record -> record.streamArrivals().anyMatch(attempt -> attempt == 0));
+        // Another jurisdiction may refer requests here, or wait for this one to acknowledge a move.
+        boolean isReferred = streamInboundMoves().findAny().isPresent()
+                || records.stream()
+                        .anyMatch(record -> record.location().jurisdiction().equals(jurisdiction));
+        return !hasForeignIssuer || isReferred || !moves.isEmpty() || placement.getLost() || placement.getErased();
+    }
+
+    /** Completes the change. With {@code wasErased}, an operator has shown that this jurisdiction erased the customer. */
+    Outcome resolve(boolean wasErased) {
+        Location location = findNewestLocation();
+        boolean isHere = location == null ? wasErased : location.jurisdiction().equals(jurisdiction);
+        ForeignRecord newerCopy = isHere && !wasErased ? findNewerCopy(location) : null;
+        if (newerCopy != null) {
+            int attempt = newerCopy.summary().getGeneration();
+            decideMove(attempt, newerCopy, MoveState.MOVE_STATE_ERASING);
+            location = new Location(attempt, newerCopy.jurisdiction());
+            isHere = false;
+        }
+        int newestAttempt = location == null ? 0 : location.attempt();
+        if (decideOtherMoves() && !isHere) {
+            // The commit that proved the departure never took effect.
+            isHere = records.stream().noneMatch(record -> record.location().attempt() >= newestAttempt);
+        }
+        settleArrivals();
+        Outcome outcome = Outcome.UNCHANGED;
+        if (isHere && !placement.getErased()) {
+            outcome = wasErased ? erase() : keep();
+        } else if (location != null && !placement.getErased()) {
+            outcome = depart(location);
+        }
+        Moves.setMoves(change, placement, moves.values());
+        return outcome;
+    }
+
+    /** A tie goes to the other jurisdictions, since a restored log can end with an entry that was never committed. */
+    private @Nullable Location findNewestLocation() {
+        Location local = Location.deduce(previous, jurisdiction);
+        Location foreign = records.stream()
+                .map(ForeignRecord::location)
+                .max(Comparator.comparingInt(Location::attempt))
+                .orElse(null);
+        return foreign == null || (local != null && local.attempt() > foreign.attempt()) ? local : foreign;
+    }
+
+    /** Finds the complete copy of a move from here that has writes which this jurisdiction lost. */
+    private @Nullable ForeignRecord findNewerCopy(@Nullable Location location) {
+        for (ForeignRecord record : records) {
+            Move move = moves.get(record.summary().getGeneration());
+            if (record.summary().getResidence() == Residence.RESIDENCE_PREPARED
+                    && record.location().equals(location)
+                    && (move == null || Moves.isUndecided(move))
+                    && !placement.getErased()
+                    && (!Customers.isResident(previous) || record.summary().getVersion() > previous.getVersion())) {
+                return record;
+            }
+        }
+        return null;
+    }
+
+    /** Decides every move from here by what its destination has. Returns whether it had to revoke a commit. */
+    private boolean decideOtherMoves() {
+        boolean revokesCommit = false;
+        for (ForeignRecord record : records) {
+            List<Integer> unclaimed = listUnclaimedArrivals(record, records);
+            for (int attempt : record.streamArrivals().toArray()) {
+                Move move = moves.get(attempt);
+                if (move == null ? unclaimed.contains(attempt) : !move.getInbound() && !Moves.isCommitted(move)) {
+                    decideMove(attempt, record, MoveState.MOVE_STATE_ERASING);
+                }
+            }
+            Move staged = moves.get(record.summary().getGeneration());
+            if (record.hasCopyFrom(jurisdiction) && staged == null) {
+                decideMove(record.summary().getGeneration(), record, MoveState.MOVE_STATE_ABORTING);
+            }
+            for (Move move : List.copyOf(moves.values())) {
+                int attempt = move.getAttempt();
+                if (move.getState() == MoveState.MOVE_STATE_ERASING
+                        && move.getDestinationJurisdiction().equals(record.jurisdiction())
+                        && (record.isStaging(attempt) || record.hasAborted(attempt))) {
+                    decideMove(attempt, record, MoveState.MOVE_STATE_ABORTING);
+                    revokesCommit = true;
+                }
+            }
+        }
+        // The destination may have staged a stream of a term that was lost, and would refuse every lower one.
+        moves.replaceAll((_, move) -> Moves.isUndecided(move)
+                ? move.toBuilder()
+                        .setState(MoveState.MOVE_STATE_ABORTING)
+                        .setDecisionSequence(change.getHeader().getSequence())
+                        .build()
+                : move);
+        return revokesCommit;
+    }
+
+    private void decideMove(int attempt, ForeignRecord destination, MoveState state) {
+        Move known = moves.get(attempt);
+        Move.Builder move = known != null
+                ? known.toBuilder()
+                : Move.newBuilder()
+                        .setAttempt(attempt)
+                        .setDestinationJurisdiction(destination.jurisdiction())
+                        .setArrivalAttempt(findLastArrival(attempt))
+                        .setStartedAtMillis(wallMillis);
+        move.setState(state)
+                .setIncarnation(incarnation)
+                .setEpoch(destination.summary().getEpoch() + (state == MoveState.MOVE_STATE_ERASING ? 1 : 0))
+                .setDecisionSequence(change.getHeader().getSequence())
+                .clearReceipt()
+                .clearFinishedAtMillis();
+        moves.put(attempt, move.build());
+    }
+
+    /** A source that has finished a move never says so again. Moves finish in the order of their attempts. */
+    private void settleArrivals() {
+        int settledAttempt = streamInboundMoves()
+                .filter(move -> move.getState() != MoveState.MOVE_STATE_DONE && !isAborted(move))
+                .mapToInt(move -> move.getAttempt() - 1)
+                .min()
+                .orElseGet(() -> records.stream()
+                        .mapToInt(record -> record.location().attempt())
+                        .max()
+                        .orElse(0));
+        placement.setSettledAttempt(Math.max(placement.getSettledAttempt(), settledAttempt));
+    }
+
+    private Outcome keep() {
+        Outcome outcome = Outcome.UNCHANGED;
+        if (placement.getResidence() == Residence.RESIDENCE_PREPARED) {
+            outcome = Outcome.ARRIVED;
+        } else if (!Customers.isResident(previous)) {
+            outcome = Outcome.LOST;
+            removeRecords(previous.getGeneration() + (placement.getLost() ? 0 : 1));
+        }
+        placement
+                .setResidence(outcome == Outcome.LOST ? Residence.RESIDENCE_ABSENT : Residence.RESIDENCE_RESIDENT)
+                .setLost(outcome == Outcome.LOST)
+                .setArrivalAttempt(Math.max(placement.getArrivalAttempt(), findLastArrival(Integer.MAX_VALUE)))
+                .clearHintJurisdiction()
+                .clearStream()
+                .clearNextChunk();
+        Floors.forIncarnation(incarnation).raiseCounters(change.getHeaderBuilder(), placement);
+        return outcome;
+    }
+
+    private Outcome erase() {
+        keep();
+        int attempt = placement.getAttempt() + 1;
+        Move erasure = Move.newBuilder()
+                .setAttempt(attempt)
+                .setArrivalAttempt(Moves.getArrivalAttempt(change.getHeader().getGeneration(), placement))
+                .setStartedAtMillis(wallMillis)
+                .build();
+        Moves.commit(change, placement.build(), erasure);
+        placement.clear().mergeFrom(change.getHeader().getPlacement());
+        moves.put(attempt, placement.getMovesList().getLast());
+        return Outcome.ERASED;
+    }
+
+    private Outcome depart(Location location) {
+        boolean isStaged = placement.getResidence() == Residence.RESIDENCE_STAGING
+                || placement.getResidence() == Residence.RESIDENCE_PREPARED;
+        if (isStaged && location.attempt() < previous.getGeneration()) {
+            // The source has not decided the move, and starts its copy again.
+            return Outcome.UNCHANGED;
+        }
+        removeRecords(Math.max(previous.getGeneration() + (isStaged ? 1 : 0), location.attempt()));
+        placement
+                .setResidence(Residence.RESIDENCE_ABSENT)
+                .setAttempt(location.attempt())
+                .setEpoch(records.stream()
+                        .mapToLong(record -> record.summary().getEpoch())
+                        .reduce(placement.getEpoch(), Math::max))
+                .setHintJurisdiction(location.jurisdiction())
+                .clearLost()
+                .clearPinned()
+                .clearStream()
+                .clearNextChunk();
+        return Customers.isResident(previous) ? Outcome.DEPARTED : Outcome.UNCHANGED;
+    }
+
+    private void removeRecords(int generation) {
+        change.setClear(true).getHeaderBuilder().setGeneration(generation);
+    }
+
+    /** Returns the last committed move to this jurisdiction before {@code attempt}, or 0. */
+    private int findLastArrival(int attempt) {
+        return streamInboundMoves()
+                .filter(move -> move.getAttempt() < attempt
+                        && (move.getState() == MoveState.MOVE_STATE_ERASING
+                                || move.getState() == MoveState.MOVE_STATE_DONE))
+                .mapToInt(MoveSummary::getAttempt)
+                .max()
+                .orElse(0);
+    }
+
+    private Stream<MoveSummary> streamInboundMoves() {
+        return records.stream()
+                .flatMap(record -> record.listDepartures().stream())
+                .filter(MoveSummary::getToRequester);
+    }
+
+    private static boolean isAborted(MoveSummary move) {
+        return move.getState() == MoveState.MOVE_STATE_ABORTING || move.getState() == MoveState.MOVE_STATE_ABORTED;
+    }
+}

@@ -1,0 +1,45 @@
+package io.domicile.core.recovery;
+
+import io.domicile.protocol.wire.CustomerSummary;
+import io.domicile.protocol.wire.MoveSummary;
+import io.domicile.protocol.wire.Residence;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** What another jurisdiction has committed about one customer. */
+record ForeignRecord(String jurisdiction, Location location, CustomerSummary summary) {
+    /** Lists the moves that started in this jurisdiction. */
+    List<MoveSummary> listDepartures() {
+        return summary.getMovesList().stream()
+                .filter(move -> !move.getInbound())
+                .toList();
+    }
+
+    /** Returns the attempts by which the customer has arrived here. Attempt 0 is its creation. */
+    IntStream streamArrivals() {
+        boolean isResident = summary.getResidence() == Residence.RESIDENCE_RESIDENT
+                || summary.getResidence() == Residence.RESIDENCE_FROZEN;
+        return IntStream.concat(
+                        listDepartures().stream().mapToInt(MoveSummary::getArrivalAttempt),
+                        isResident ? IntStream.of(summary.getGeneration()) : IntStream.empty())
+                .distinct();
+    }
+
+    /** Returns whether the copy of {@code attempt} is incomplete, and was never complete in lost history. */
+    boolean isStaging(int attempt) {
+        return !summary.getReconciling()
+                && summary.getResidence() == Residence.RESIDENCE_STAGING
+                && summary.getGeneration() == attempt;
+    }
+
+    boolean hasAborted(int attempt) {
+        return summary.getMovesList().stream().anyMatch(move -> move.getInbound() && move.getAttempt() == attempt);
+    }
+
+    /** Returns whether this jurisdiction holds a partial or complete copy that {@code source} sent. */
+    boolean hasCopyFrom(String source) {
+        return location.jurisdiction().equals(source)
+                && (summary.getResidence() == Residence.RESIDENCE_STAGING
+                        || summary.getResidence() == Residence.RESIDENCE_PREPARED);
+    }
+}

@@ -1,0 +1,115 @@
+package io.domicile.core.recovery;
+
+import io.domicile.core.move.Border;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.BorderMessage;
+import io.domicile.protocol.wire.CustomerSummary;
+import io.domicile.protocol.wire.InventoryQuery;
+import io.domicile.protocol.wire.InventoryReply;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Collects, from the three leaders of a partition in every other jurisdiction, the customers of one digest range. */
+final class InventoryPage {
+    private static final long RESEND_MILLIS = 500;
+
+    private final ShardContext context;
+    private final Border border;
+    private final Digest first;
+    private final long queryId;
+
+    /** For each jurisdiction that has not fully answered, the homes of the groups that have. */
+    private final Map<String, BitSet> answeredHomes = new TreeMap<>();
+
+    private final NavigableMap<Digest, Map<String, ForeignRecord>> records = new TreeMap<>();
+    private Digest last;
+    private long resendMillis;
+
+    InventoryPage(ShardContext context, Border border, Digest first, Digest last) {
+        this.context = context;
+        this.border = border;
+        this.first = first;
+        this.last = last;
+        queryId = context.getHost().random().nextLong();
+        if (!first.isCatalog()) {
+            border.listForeignJurisdictions().forEach(name -> answeredHomes.put(name, new BitSet()));
+        }
+    }
+
+    List<String> listAwaitedJurisdictions() {
+        return List.copyOf(answeredHomes.keySet());
+    }
+
+    boolean isComplete() {
+        return answeredHomes.isEmpty();
+    }
+
+    /** Returns the last digest that all replies cover. */
+    Digest getLast() {
+        return last;
+    }
+
+    List<Digest> listDigests() {
+        return List.copyOf(records.headMap(last, true).keySet());
+    }
+
+    List<ForeignRecord> getRecords(Digest digest) {
+        return new ArrayList<>(records.getOrDefault(digest, Map.of()).values());
+    }
+
+    /** Asks a replica in each region, since each answers only for the groups that it leads. */
+    void sendDueQueries() {
+        if (context.getNowMillis() < resendMillis) {
+            return;
+        }
+        resendMillis = context.getNowMillis() + RESEND_MILLIS;
+        for (String jurisdiction : answeredHomes.keySet()) {
+            border.sendToReplicas(
+                    jurisdiction,
+                    first,
+                    BorderMessage.newBuilder()
+                            .setInventoryQuery(InventoryQuery.newBuilder().setQueryId(queryId)));
+        }
+    }
+
+    void receiveReply(String jurisdiction, InventoryReply reply) {
+        BitSet homes = answeredHomes.get(jurisdiction);
+        Digest replyLast = new Digest(reply.getLastDigestHigh(), reply.getLastDigestLow());
+        if (reply.getQueryId() != queryId || homes == null || replyLast.compareTo(first) < 0 || !isResolvable(reply)) {
+            return;
+        }
+        last = Collections.min(List.of(last, replyLast));
+        for (CustomerSummary summary : reply.getCustomersList()) {
+            Digest digest = new Digest(summary.getDigestHigh(), summary.getDigestLow());
+            Location location =
+                    new Location(summary.getLocationAttempt(), border.getJurisdiction(summary.getLocationNodeId()));
+            if (digest.compareTo(first) >= 0) {
+                // The leader of the owning group has the newest state. The others can lag.
+                records.computeIfAbsent(digest, _ -> new TreeMap<>())
+                        .merge(
+                                jurisdiction,
+                                new ForeignRecord(jurisdiction, location, summary),
+                                (known, next) -> known.summary().getSequence() < summary.getSequence() ? next : known);
+            }
+        }
+        homes.set(reply.getHome());
+        if (homes.cardinality() == Topology.REGION_COUNT) {
+            answeredHomes.remove(jurisdiction);
+        }
+    }
+
+    /** A reply can name a node of a third jurisdiction that is newer than this shard's map of it. */
+    private boolean isResolvable(InventoryReply reply) {
+        return reply.getCustomersList().stream()
+                .allMatch(summary -> context.getTopology()
+                        .findLocation(summary.getLocationNodeId())
+                        .isPresent());
+    }
+}

@@ -1,0 +1,167 @@
+package io.domicile.core.recovery;
+
+import io.domicile.core.move.Border;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.Partition;
+import io.domicile.core.partition.Partitions;
+import io.domicile.core.raft.Leader;
+import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.BorderMessage;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.CustomerSummary;
+import io.domicile.protocol.wire.InventoryReply;
+import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.MoveSummary;
+import io.domicile.protocol.wire.Placement;
+import io.domicile.storage.RecordStore;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Tells a recovering jurisdiction what this one has committed about the customers that have taken part in a move.
+ *
+ * <p>A leader answers once it has applied everything that it had proposed when the query arrived. The query showed it the
+ * new incarnation, so it accepts no further message of the old one, and no move to or from the recovering jurisdiction
+ * can be decided until that serves again.
+ */
+final class InventoryResponder {
+    private static final int MAX_PENDING_QUERIES = 1_024;
+    private static final long QUERY_TIMEOUT_MILLIS = 1_000;
+
+    /** A moved customer's header may have to be read from the disk, so a page is small in both ways. */
+    private static final int CHUNK_BYTES_PER_LISTED_CUSTOMER = 128;
+
+    private static final int CHUNKS_PER_REPLY_DIVISOR = 16;
+
+    private record PendingQuery(
+            BorderMessage message,
+            Partition partition,
+            RaftGroup group,
+            Leader leader,
+            long index,
+            long deadlineMillis) {}
+
+    private final ShardContext context;
+    private final Partitions partitions;
+    private final Customers customers;
+    private final Border border;
+    private final Predicate<RaftGroup> hasAllCustomers;
+    private final ArrayDeque<PendingQuery> queries = new ArrayDeque<>();
+
+    /** {@code hasAllCustomers} is false for a group that is itself recovering, until its leader has merged its peers. */
+    InventoryResponder(
+            ShardContext context,
+            Partitions partitions,
+            Customers customers,
+            Border border,
+            Predicate<RaftGroup> hasAllCustomers) {
+        this.context = context;
+        this.partitions = partitions;
+        this.customers = customers;
+        this.border = border;
+        this.hasAllCustomers = hasAllCustomers;
+    }
+
+    /** Returns how many customers one step of a reconciliation covers at most. */
+    static int getPageSize(ShardContext context) {
+        return Math.max(2, context.getSettings().chunkBytes() / CHUNK_BYTES_PER_LISTED_CUSTOMER);
+    }
+
+    void receiveQuery(BorderMessage message) {
+        Partition partition = partitions.find(Border.getDigest(message));
+        for (RaftGroup group : partition == null ? List.<RaftGroup>of() : partition.getGroups()) {
+            Leader leader = group.getLeader();
+            if (partition != null && leader != null && queries.size() < MAX_PENDING_QUERIES) {
+                long lastIndex = group.getState().getLog().getLastIndex();
+                queries.add(new PendingQuery(
+                        message, partition, group, leader, lastIndex, context.getNowMillis() + QUERY_TIMEOUT_MILLIS));
+            }
+        }
+    }
+
+    /** Answers at most one query, so that a recovery abroad takes a bounded share of the shard's time. */
+    void tick() {
+        PendingQuery query = queries.poll();
+        if (query == null
+                || !query.leader().equals(query.group().getLeader())
+                || context.getNowMillis() > query.deadlineMillis()) {
+            return;
+        }
+        if (query.leader().hasLease()
+                && query.partition().getAppliedIndex(query.group()) >= query.index()
+                && hasAllCustomers.test(query.group())) {
+            border.sendReply(query.message(), BorderMessage.newBuilder().setInventoryReply(createReply(query)));
+        } else {
+            queries.add(query);
+        }
+    }
+
+    private InventoryReply.Builder createReply(PendingQuery query) {
+        String requester = border.getJurisdiction(query.message().getOriginNodeId());
+        InventoryReply.Builder reply = InventoryReply.newBuilder()
+                .setQueryId(query.message().getInventoryQuery().getQueryId())
+                .setHome(query.group().getHome());
+        Digest last = context.getTopology().getLastDigest(query.partition().getIndex());
+        List<RecordStore.IndexEntry> page =
+                customers.getStore().listCustomers(Border.getDigest(query.message()), last, getPageSize(context));
+        last = page.size() == getPageSize(context) ? page.getLast().digest() : last;
+        long remainingBytes = context.getSettings().chunkBytes() / CHUNKS_PER_REPLY_DIVISOR;
+        for (RecordStore.IndexEntry entry : page) {
+            CustomerHeader header = customers.getHeader(entry.digest());
+            Location location =
+                    Location.deduce(header, context.getJurisdiction().name());
+            if (location != null && hasCrossedBorder(header)) {
+                CustomerSummary summary = summarize(entry.digest(), header, location, requester)
+                        .setReconciling(query.partition().isReconciling())
+                        .build();
+                reply.addCustomers(summary);
+                remainingBytes -= summary.getSerializedSize();
+            }
+            if (remainingBytes <= 0) {
+                last = entry.digest();
+                break;
+            }
+        }
+        return reply.setLastDigestHigh(last.high()).setLastDigestLow(last.low());
+    }
+
+    /** Nothing leaves the jurisdiction about a customer who was only created, and perhaps erased, here. */
+    private static boolean hasCrossedBorder(CustomerHeader header) {
+        Placement placement = header.getPlacement();
+        return !placement.getHintJurisdiction().isEmpty()
+                || placement.getArrivalAttempt() > 0
+                || (Customers.isResident(header) && header.getGeneration() > 0)
+                || placement.getMovesList().stream()
+                        .anyMatch(move -> move.getInbound()
+                                || move.getArrivalAttempt() > 0
+                                || !move.getDestinationJurisdiction().isEmpty());
+    }
+
+    private CustomerSummary.Builder summarize(
+            Digest digest, CustomerHeader header, Location location, String requester) {
+        Placement placement = header.getPlacement();
+        CustomerSummary.Builder summary = CustomerSummary.newBuilder()
+                .setDigestHigh(digest.high())
+                .setDigestLow(digest.low())
+                .setSequence(header.getSequence())
+                .setVersion(header.getVersion())
+                .setEpoch(placement.getEpoch())
+                .setGeneration(header.getGeneration())
+                .setSettledAttempt(placement.getSettledAttempt())
+                .setResidence(placement.getResidence())
+                .setLocationAttempt(location.attempt())
+                .setLocationNodeId(border.findReplica(location.jurisdiction(), digest, 0));
+        for (Move move : placement.getMovesList()) {
+            summary.addMoves(MoveSummary.newBuilder()
+                    .setAttempt(move.getAttempt())
+                    .setState(move.getState())
+                    .setInbound(move.getInbound())
+                    .setArrivalAttempt(move.getArrivalAttempt())
+                    .setToRequester(move.getDestinationJurisdiction().equals(requester)));
+        }
+        return summary;
+    }
+}

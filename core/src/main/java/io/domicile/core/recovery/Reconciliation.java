@@ -1,0 +1,228 @@
+package io.domicile.core.recovery;
+
+import io.domicile.core.merge.CatchUp;
+import io.domicile.core.move.Border;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.Partition;
+import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.raft.Leader;
+import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.MoveId;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Entry;
+import io.domicile.protocol.wire.InventoryReply;
+import io.domicile.storage.RecordStore;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One leader's work on a group that an operator has restarted. The group serves nothing until it ends, and a successor
+ * starts it again.
+ *
+ * <ol>
+ *   <li>It applies all three logs and merges every other voter, since a store can hold a copy that no log has.
+ *   <li>It closes the gaps that lost entries have left.
+ *   <li>Page by page, it resolves each customer of the group against the other jurisdictions, and logs the sequence
+ *       number of every other customer. A replica that lacks any of these states then finds a gap, and copies it.
+ * </ol>
+ */
+final class Reconciliation {
+    /** The collaborators that all reconciliations of a shard share. */
+    record Services(
+            ShardContext context, Customers customers, CatchUp catchUp, Border border, Consumer<String> lossListener) {}
+
+    private final Services services;
+    private final ShardContext context;
+    private final Partition partition;
+    private final RaftGroup group;
+    private final Leader leader;
+    private final Set<RemoteReplica> mergedVoters = new HashSet<>();
+    private boolean hasAllCustomers;
+
+    /** The start of the next page, or null after the last. */
+    private @Nullable Digest cursor;
+
+    private @Nullable InventoryPage page;
+
+    /** The local sequence numbers from before the page was requested. */
+    private final Map<Digest, Long> listedSequences = new HashMap<>();
+
+    private Set<MoveId> earlierUnclaimedArrivals = Set.of();
+
+    Reconciliation(Services services, Partition partition, RaftGroup group, Leader leader) {
+        this.services = services;
+        this.partition = partition;
+        this.group = group;
+        this.leader = leader;
+        context = services.context();
+        cursor = context.getTopology().getFirstDigest(partition.getIndex());
+    }
+
+    /** Returns whether the replica holds every state of a customer that has survived in this jurisdiction. */
+    boolean hasAllCustomers() {
+        return hasAllCustomers;
+    }
+
+    List<String> listAwaitedJurisdictions() {
+        return page == null ? List.of() : page.listAwaitedJurisdictions();
+    }
+
+    void receiveReply(String jurisdiction, InventoryReply reply) {
+        if (page != null) {
+            page.receiveReply(jurisdiction, reply);
+        }
+    }
+
+    /** Takes the next step. {@code erasedDigests} is null until this process has received the operator's order. */
+    void advance(@Nullable NavigableSet<Digest> erasedDigests) {
+        if (!leader.mayPropose()
+                || group.getCommitIndex() < group.getState().getLog().getLastIndex()) {
+            return;
+        }
+        if (!hasAllCustomers) {
+            collectCustomers();
+        } else if (cursor == null) {
+            finish();
+        } else if (erasedDigests != null && context.hasCapacity() && !context.isBacklogged()) {
+            advancePage(cursor, erasedDigests);
+        }
+    }
+
+    private void collectCustomers() {
+        if (!partition.getGroups().stream().allMatch(RaftGroup::hasCommittedInTerm)) {
+            return;
+        }
+        for (RemoteReplica voter : group.listOtherVoters()) {
+            if (!mergedVoters.contains(voter)) {
+                if (voter.isReachable()) {
+                    services.catchUp().requestMerge(partition, voter, () -> mergedVoters.add(voter));
+                }
+                return;
+            }
+        }
+        partition.listGapRepairs(group).forEach(repair -> {
+            context.count(Counter.GAPS_REPAIRED);
+            leader.propose(Entry.newBuilder().setChange(repair));
+        });
+        // A repair in another group's log can release a customer to this group.
+        hasAllCustomers = !partition.hasHeldChanges();
+    }
+
+    private void advancePage(Digest first, NavigableSet<Digest> erasedDigests) {
+        if (page == null) {
+            page = startPage(first);
+        }
+        page.sendDueQueries();
+        if (!page.isComplete()) {
+            return;
+        }
+        InventoryPage complete = page;
+        page = null;
+        // A move that began between the answers of its two ends looks unclaimed, but never in two rounds.
+        Set<MoveId> unclaimedArrivals = listUnclaimedArrivals(complete);
+        boolean isConfirmed = earlierUnclaimedArrivals.containsAll(unclaimedArrivals);
+        earlierUnclaimedArrivals = unclaimedArrivals;
+        if (!isConfirmed) {
+            return;
+        }
+        NavigableSet<Digest> digests = new TreeSet<>(listedSequences.keySet());
+        digests.addAll(complete.listDigests());
+        digests.addAll(erasedDigests.subSet(first, true, complete.getLast(), true));
+        for (Digest digest : digests.headSet(complete.getLast(), true)) {
+            reconcileCustomer(digest, complete.getRecords(digest), erasedDigests.contains(digest));
+        }
+        boolean isLast = complete.getLast().equals(context.getTopology().getLastDigest(partition.getIndex()));
+        cursor = isLast ? null : complete.getLast().getSuccessor();
+    }
+
+    private InventoryPage startPage(Digest first) {
+        int pageSize = InventoryResponder.getPageSize(context);
+        Digest last = context.getTopology().getLastDigest(partition.getIndex());
+        List<RecordStore.IndexEntry> listed = services.customers().getStore().listCustomers(first, last, pageSize);
+        listedSequences.clear();
+        listed.forEach(entry -> listedSequences.put(entry.digest(), entry.sequence()));
+        return new InventoryPage(
+                context,
+                services.border(),
+                first,
+                listed.size() == pageSize ? listed.getLast().digest() : last);
+    }
+
+    private Set<MoveId> listUnclaimedArrivals(InventoryPage complete) {
+        Set<MoveId> arrivals = new HashSet<>();
+        for (Digest digest : complete.listDigests()) {
+            List<ForeignRecord> records = complete.getRecords(digest);
+            records.forEach(record -> CustomerResolver.listUnclaimedArrivals(record, records)
+                    .forEach(attempt -> arrivals.add(new MoveId(digest, attempt))));
+        }
+        return arrivals;
+    }
+
+    private void reconcileCustomer(Digest digest, List<ForeignRecord> records, boolean wasErased) {
+        CustomerHeader header = services.customers().getHeader(digest);
+        Change.Builder change = Change.newBuilder()
+                .setDigestHigh(digest.high())
+                .setDigestLow(digest.low())
+                .setHeader(header.toBuilder().clearPlacement());
+        // Only a group that serves can have changed the customer meanwhile, and it did so on newer facts than the
+        // page's.
+        if (header.getPlacement().getHome() != group.getHome()
+                || header.getSequence() != listedSequences.getOrDefault(digest, 0L)) {
+            if (header.getSequence() > 0) {
+                leader.propose(Entry.newBuilder().setChange(change.setScrubbed(true)));
+            }
+            return;
+        }
+        change.getHeaderBuilder().setSequence(header.getSequence() + 1);
+        CustomerResolver resolver = new CustomerResolver(
+                context.getJurisdiction().name(),
+                header,
+                records,
+                context.getIncarnations().getCurrent(),
+                context.getWallMillis(),
+                change);
+        CustomerResolver.Outcome outcome = resolver.resolve(wasErased);
+        if (header.getSequence() > 0 || resolver.needsHeader()) {
+            leader.propose(Entry.newBuilder().setChange(change));
+            reportOutcome(digest, change.getHeader(), outcome);
+        }
+    }
+
+    private void reportOutcome(Digest digest, CustomerHeader header, CustomerResolver.Outcome outcome) {
+        switch (outcome) {
+            case DEPARTED -> context.count(Counter.DEPARTURES_RECONCILED);
+            case ARRIVED -> context.count(Counter.ARRIVALS_RECONCILED);
+            case ERASED -> context.count(Counter.ERASURES_REPEATED);
+            case LOST -> {
+                int attempt = header.getPlacement().getArrivalAttempt();
+                services.lossListener().accept((attempt == 0 ? digest : new MoveId(digest, attempt)).toString());
+            }
+            case UNCHANGED -> {}
+        }
+    }
+
+    /** A disk can have received data as a holder that only a lost entry named, and receipts must name it. */
+    private void finish() {
+        boolean knowsHolders = group.listOtherVoters().stream()
+                .allMatch(voter -> group.getState()
+                                .getHolders()
+                                .find(voter.id(), voter.peer().getDiskId())
+                        != null);
+        if (knowsHolders) {
+            context.count(Counter.GROUPS_RECONCILED);
+            leader.propose(Entry.newBuilder()
+                    .setMembership(group.getState().getMembership().toBuilder().clearReconciling()));
+        }
+    }
+}

@@ -1,0 +1,210 @@
+package io.domicile.core.recovery;
+
+import io.domicile.core.merge.CatchUp;
+import io.domicile.core.move.Border;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.Partition;
+import io.domicile.core.partition.Partitions;
+import io.domicile.core.peer.Session;
+import io.domicile.core.raft.Leader;
+import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.wire.BorderMessage;
+import io.domicile.protocol.wire.ForcedRebuild;
+import io.domicile.protocol.wire.IncarnationNotice;
+import io.domicile.protocol.wire.RecoveryStatus;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A shard's part in {@code region recover}: in its own jurisdiction's, and in that of another one. */
+public final class RecoveryCoordinator {
+    private static final Logger LOG = LoggerFactory.getLogger(RecoveryCoordinator.class);
+
+    private final ShardContext context;
+    private final Incarnations incarnations;
+    private final Session session;
+    private final Partitions partitions;
+    private final Customers customers;
+    private final Border border;
+    private final SurvivorRebuild survivorRebuild;
+    private final InventoryResponder responder;
+    private final Reconciliation.Services services;
+    private final Map<Leader, Reconciliation> reconciliations = new LinkedHashMap<>();
+    private final Set<String> lostCustomers = new LinkedHashSet<>();
+
+    /** The jurisdictions that have told this process the highest incarnation that they know. */
+    private final Set<String> surveyedJurisdictions = new TreeSet<>();
+
+    /** The erasures of the order that started the current incarnation, or null if this process has not received it. */
+    private @Nullable NavigableSet<Digest> erasedDigests;
+
+    public RecoveryCoordinator(
+            ShardContext context,
+            Session session,
+            Partitions partitions,
+            Customers customers,
+            CatchUp catchUp,
+            Border border) {
+        this.context = context;
+        this.session = session;
+        this.partitions = partitions;
+        this.customers = customers;
+        this.border = border;
+        incarnations = context.getIncarnations();
+        survivorRebuild = new SurvivorRebuild(context);
+        responder = new InventoryResponder(context, partitions, customers, border, this::hasAllCustomers);
+        services = new Reconciliation.Services(context, customers, catchUp, border, this::reportLoss);
+    }
+
+    /** Returns whether an operator has accepted the loss of whatever this disk has forgotten. */
+    public boolean isOrdered() {
+        return incarnations.getCurrent() > 0
+                && incarnations.getOrdered(session.getLineage().getId()) == incarnations.getCurrent();
+    }
+
+    /** Carries out one step of an order. Returns why it is invalid, or null. */
+    public @Nullable String receiveOrder(ForcedRebuild order) {
+        int incarnation = order.getIncarnation();
+        if (incarnation < 0 || incarnation > Limits.MAX_INCARNATION || order.getErasedDigestsCount() % 2 != 0) {
+            return "force_rebuild needs an incarnation of at most " + Limits.MAX_INCARNATION + ", and whole digests";
+        }
+        if (incarnation == 0) {
+            surveyJurisdictions();
+        } else if (!order.getStart()) {
+            if (incarnation > incarnations.getCurrent() && incarnation >= incarnations.getLastOrdered()) {
+                incarnations.storeOrder(incarnation, session.getLineage().getId());
+            }
+        } else if (incarnation == incarnations.getCurrent()
+                || (incarnation > incarnations.getCurrent() && tryJoin(incarnation))) {
+            erasedDigests = selectErasures(order);
+        }
+        return null;
+    }
+
+    /** Starts a later incarnation, unless this disk holds data and was not part of that recovery. */
+    public boolean tryJoin(int incarnation) {
+        if (incarnations.getLastOrdered() != incarnation && hasData()) {
+            return false;
+        }
+        LOG.warn("{}: joins incarnation {} of its jurisdiction", context, incarnation);
+        incarnations.start(incarnation);
+        erasedDigests = null;
+        lostCustomers.clear();
+        surveyedJurisdictions.clear();
+        reconciliations.clear();
+        for (RaftGroup group : partitions.getGroups()) {
+            // A leader from before the loss would let the others recover without a reconciliation.
+            Leader leader = group.getLeader();
+            if (leader != null && !leader.hasLease()) {
+                group.stepDown();
+            }
+        }
+        return true;
+    }
+
+    public void receiveBorderMessage(BorderMessage message) {
+        String jurisdiction = border.getJurisdiction(message.getOriginNodeId());
+        if (message.hasInventoryQuery()) {
+            responder.receiveQuery(message);
+        } else if (message.hasInventoryReply()) {
+            reconciliations.values().forEach(each -> each.receiveReply(jurisdiction, message.getInventoryReply()));
+        } else if (message.getIncarnationNotice().getRequestsReply()) {
+            border.sendReply(
+                    message, BorderMessage.newBuilder().setIncarnationNotice(IncarnationNotice.getDefaultInstance()));
+        } else {
+            surveyedJurisdictions.add(jurisdiction);
+        }
+    }
+
+    public void tick() {
+        responder.tick();
+        Set<Leader> leaders = new LinkedHashSet<>();
+        for (Partition partition : partitions.getAll()) {
+            for (RaftGroup group : partition.getGroups()) {
+                Leader leader = group.getLeader();
+                if (leader != null && group.getState().getMembership().getReconciling()) {
+                    leaders.add(leader);
+
+                    reconciliations
+                            .computeIfAbsent(leader, _ -> new Reconciliation(services, partition, group, leader))
+                            .advance(erasedDigests);
+                }
+            }
+        }
+        reconciliations.keySet().retainAll(leaders);
+    }
+
+    /** Runs less often than {@link #tick}, so that the entries of one call are usually durable before the next. */
+    public void admitEmptyDisks() {
+        partitions.getAll().stream().filter(Partition::isReconciling).forEach(survivorRebuild::tryAdmitDisks);
+    }
+
+    public RecoveryStatus getStatus() {
+        Set<String> awaited = new TreeSet<>();
+        reconciliations.values().forEach(each -> awaited.addAll(each.listAwaitedJurisdictions()));
+        return RecoveryStatus.newBuilder()
+                .setIncarnation(incarnations.getCurrent())
+                .setHighestIncarnation(Math.max(incarnations.getHighest(), incarnations.getLastOrdered()))
+                .setOrderedIncarnation(
+                        incarnations.getOrdered(session.getLineage().getId()))
+                .setStarted(erasedDigests != null)
+                .addAllSurveyed(surveyedJurisdictions)
+                .addAllWaitingFor(awaited)
+                .addAllLostCustomers(lostCustomers)
+                .build();
+    }
+
+    private void surveyJurisdictions() {
+        Digest digest =
+                context.getTopology().getFirstDigest(context.getIdentity().shardIndex());
+        for (String jurisdiction : border.listForeignJurisdictions()) {
+            border.sendToReplicas(
+                    jurisdiction,
+                    digest,
+                    BorderMessage.newBuilder()
+                            .setIncarnationNotice(IncarnationNotice.newBuilder().setRequestsReply(true)));
+        }
+    }
+
+    private NavigableSet<Digest> selectErasures(ForcedRebuild order) {
+        NavigableSet<Digest> digests = new TreeSet<>();
+        for (int index = 0; index < order.getErasedDigestsCount(); index += 2) {
+            Digest digest = new Digest(order.getErasedDigests(index), order.getErasedDigests(index + 1));
+            if (partitions.find(digest) != null && !digest.isCatalog()) {
+                digests.add(digest);
+            }
+        }
+        return digests;
+    }
+
+    private boolean hasData() {
+        return !customers.getStore().listCustomers(Digest.MIN, Digest.MAX, 1).isEmpty()
+                || partitions.getGroups().stream()
+                        .anyMatch(group -> group.getState().getLog().getLastIndex() > 0);
+    }
+
+    private boolean hasAllCustomers(RaftGroup group) {
+        Reconciliation reconciliation = reconciliations.get(group.getLeader());
+        return !group.getState().getMembership().getReconciling()
+                || (reconciliation != null && reconciliation.hasAllCustomers());
+    }
+
+    private void reportLoss(String customer) {
+        context.count(Counter.CUSTOMERS_LOST);
+        LOG.warn("{}: the records of customer {} are lost; it can only be erased", context, customer);
+        if (lostCustomers.size() < Limits.MAX_LISTED_MOVES) {
+            lostCustomers.add(customer);
+        }
+    }
+}

@@ -1,0 +1,190 @@
+package io.domicile.core.recovery;
+
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.wire.ForcedRebuild;
+import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.RecoveryStatus;
+import io.domicile.protocol.wire.ShardStatus;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator's side of one run of {@code region recover}: it derives each order from the statuses of all shards. The
+ * run learns the highest incarnation, has every shard store an order for the next one, and then starts that.
+ */
+public final class RecoveryProcedure {
+    /** The status of one shard. */
+    public record Report(int nodeId, String nodeName, int region, ShardStatus status) {
+        public boolean isRecovering() {
+            return status.getGroupsList().stream().anyMatch(GroupStatus::getRecovering);
+        }
+
+        public boolean hasState() {
+            return status.getGroupsList().stream().anyMatch(GroupStatus::getElectable);
+        }
+    }
+
+    /** The run cannot continue. The message says what the operator must do. */
+    public static final class BlockedException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        BlockedException(String message) {
+            super(message);
+        }
+    }
+
+    private record GroupId(int partition, int home) {
+        GroupId(GroupStatus group) {
+            this(group.getPartition(), group.getHome());
+        }
+    }
+
+    private final Set<String> unsurveyedJurisdictions;
+    private final List<Digest> erasedDigests;
+    private final Set<String> lostCustomers = new TreeSet<>();
+    private int incarnation;
+    private boolean isStored;
+
+    public RecoveryProcedure(Collection<String> otherJurisdictions, Collection<Digest> erasedDigests) {
+        unsurveyedJurisdictions = new TreeSet<>(otherJurisdictions);
+        this.erasedDigests = List.copyOf(erasedDigests);
+    }
+
+    /** Returns whether some group has untrusted replicas in two regions, or an unfinished reconciliation. */
+    public static boolean isNeeded(List<Report> reports) {
+        Map<GroupId, Set<Integer>> untrustedRegions = new HashMap<>();
+        for (Report report : reports) {
+            report.status().getGroupsList().stream()
+                    .filter(GroupStatus::getRecovering)
+                    .forEach(group -> untrustedRegions
+                            .computeIfAbsent(new GroupId(group), _ -> new HashSet<>())
+                            .add(report.region()));
+        }
+        return untrustedRegions.values().stream().anyMatch(regions -> regions.size() > 1)
+                || streamGroups(reports).anyMatch(GroupStatus::getReconciling);
+    }
+
+    /** Returns the order that every shard must get next, or null if none is due. */
+    public @Nullable ForcedRebuild planOrder(List<Report> reports) {
+        List<RecoveryStatus> statuses =
+                reports.stream().map(report -> report.status().getRecovery()).toList();
+        if (incarnation == 0) {
+            requireRecoverable(reports);
+            statuses.forEach(status -> unsurveyedJurisdictions.removeAll(status.getSurveyedList()));
+            if (!unsurveyedJurisdictions.isEmpty()) {
+                return ForcedRebuild.getDefaultInstance();
+            }
+            incarnation = selectIncarnation(statuses);
+        }
+        if (!isStored) {
+            isStored = statuses.stream().allMatch(status -> status.getOrderedIncarnation() == incarnation);
+            return createOrder(reports);
+        }
+        requireOrderCoversLosses(reports);
+        statuses.forEach(status -> lostCustomers.addAll(status.getLostCustomersList()));
+        return statuses.stream().allMatch(status -> status.getIncarnation() == incarnation && status.getStarted())
+                ? null
+                : createOrder(reports);
+    }
+
+    /** Lists the other jurisdictions that the run waits for. */
+    public Set<String> listAwaitedJurisdictions(List<Report> reports) {
+        Set<String> awaited = new TreeSet<>(unsurveyedJurisdictions);
+        reports.forEach(report -> awaited.addAll(report.status().getRecovery().getWaitingForList()));
+        return awaited;
+    }
+
+    /** Lists the customers whose records are lost, each by its digest or by the id of the move that brought it. */
+    public List<String> listLostCustomers() {
+        return List.copyOf(lostCustomers);
+    }
+
+    /** Returns the incarnation that the run starts, or 0 if it has not chosen one yet. */
+    public int getIncarnation() {
+        return incarnation;
+    }
+
+    private ForcedRebuild createOrder(List<Report> reports) {
+        ForcedRebuild.Builder order =
+                ForcedRebuild.newBuilder().setIncarnation(incarnation).setStart(isStored);
+        reports.stream()
+                .filter(Report::isRecovering)
+                .map(report -> Holder.newBuilder()
+                        .setNodeId(report.nodeId())
+                        .setDiskId(report.status().getDiskId())
+                        .build())
+                .distinct()
+                .forEach(order::addDisks);
+        if (isStored) {
+            erasedDigests.forEach(
+                    digest -> order.addErasedDigests(digest.high()).addErasedDigests(digest.low()));
+        }
+        return order.build();
+    }
+
+    private static int selectIncarnation(List<RecoveryStatus> statuses) {
+        int highest = statuses.stream()
+                .mapToInt(RecoveryStatus::getHighestIncarnation)
+                .max()
+                .orElse(0);
+        if (highest >= Limits.MAX_INCARNATION) {
+            throw new BlockedException("the deployment has reached its limit of " + highest + " recoveries");
+        }
+        return highest + 1;
+    }
+
+    private static void requireRecoverable(List<Report> reports) {
+        Set<GroupId> emptyGroups = new HashSet<>();
+        streamGroups(reports).forEach(group -> emptyGroups.add(new GroupId(group)));
+        streamGroups(reports)
+                .filter(GroupStatus::getElectable)
+                .forEach(group -> emptyGroups.remove(new GroupId(group)));
+        if (!emptyGroups.isEmpty()) {
+            throw new BlockedException("no node has a replica of partitions "
+                    + emptyGroups.stream()
+                            .map(GroupId::partition)
+                            .distinct()
+                            .sorted()
+                            .toList()
+                    + "; start a node with a disk that holds them");
+        }
+        int newest = reports.stream()
+                .filter(Report::hasState)
+                .mapToInt(report -> report.status().getRecovery().getIncarnation())
+                .max()
+                .orElse(0);
+        List<String> outdated = listNodes(reports.stream()
+                .filter(report ->
+                        report.hasState() && report.status().getRecovery().getIncarnation() < newest));
+        if (!outdated.isEmpty()) {
+            throw new BlockedException("the disks of " + outdated + " are from before an earlier recovery;"
+                    + " start those nodes with empty disks");
+        }
+    }
+
+    private void requireOrderCoversLosses(List<Report> reports) {
+        List<String> uncovered = listNodes(reports.stream()
+                .filter(report ->
+                        report.isRecovering() && report.status().getRecovery().getOrderedIncarnation() != incarnation));
+        if (!uncovered.isEmpty()) {
+            throw new BlockedException(uncovered + " lost state after the order; repeat the command");
+        }
+    }
+
+    private static List<String> listNodes(Stream<Report> reports) {
+        return reports.map(Report::nodeName).distinct().toList();
+    }
+
+    private static Stream<GroupStatus> streamGroups(List<Report> reports) {
+        return reports.stream().flatMap(report -> report.status().getGroupsList().stream());
+    }
+}

@@ -1,0 +1,96 @@
+package io.domicile.core.runtime;
+
+import io.domicile.protocol.wire.IncarnationState;
+import io.domicile.protocol.wire.LogRecord;
+import java.util.Map;
+
+/**
+ * What a shard durably knows of the recoveries that operators have ordered. Each starts a new incarnation of its
+ * jurisdiction, with a number above that of every earlier recovery in any jurisdiction. State of different incarnations
+ * cannot be combined, because a recovery reuses terms and sequence numbers.
+ *
+ * <p>An order has two steps. Every shard stores it before any shard starts the incarnation. So a disk that holds data
+ * and has no order for its peer's incarnation was not part of that recovery.
+ */
+public final class Incarnations {
+    private final Durability durability;
+    private IncarnationState state = IncarnationState.getDefaultInstance();
+    private int undurableOrderCount;
+
+    Incarnations(Durability durability) {
+        this.durability = durability;
+    }
+
+    /** Returns the incarnation to which the data on this disk belongs. */
+    public int getCurrent() {
+        return state.getCurrent();
+    }
+
+    /** Returns the highest incarnation that any jurisdiction is known to have started. */
+    public int getHighest() {
+        return Math.max(state.getHighest(), state.getCurrent());
+    }
+
+    /** Returns the highest known incarnations of the other jurisdictions, by name. */
+    public Map<String, Integer> getForeign() {
+        return state.getForeignMap();
+    }
+
+    /** Returns whether {@code jurisdiction}, another one, is known to have replaced {@code incarnation}. */
+    public boolean isObsolete(String jurisdiction, int incarnation) {
+        return incarnation < state.getForeignOrDefault(jurisdiction, 0);
+    }
+
+    /** Returns the incarnation of the last stored order, or 0. */
+    public int getLastOrdered() {
+        return state.getOrdered();
+    }
+
+    /** Returns the same as {@link #getLastOrdered}, or 0 if that order is not durable, or the disk has lost state since. */
+    public int getOrdered(long lineageId) {
+        return undurableOrderCount == 0 && state.getOrderedLineageId() == lineageId ? state.getOrdered() : 0;
+    }
+
+    public void storeOrder(int incarnation, long lineageId) {
+        update(state.toBuilder().setOrdered(incarnation).setOrderedLineageId(lineageId));
+        undurableOrderCount++;
+        durability.runWhenDurable(() -> undurableOrderCount--);
+    }
+
+    public void start(int incarnation) {
+        update(state.toBuilder().setCurrent(incarnation));
+    }
+
+    public void raiseHighest(int incarnation) {
+        if (incarnation > state.getHighest()) {
+            update(state.toBuilder().setHighest(incarnation));
+        }
+    }
+
+    /** Returns whether {@code incarnation} is higher than the one that was known of {@code jurisdiction}. */
+    public boolean raiseForeign(String jurisdiction, int incarnation) {
+        boolean isHigher = incarnation > state.getForeignOrDefault(jurisdiction, 0);
+        if (isHigher) {
+            update(state.toBuilder().putForeign(jurisdiction, incarnation));
+        }
+        return isHigher;
+    }
+
+    public void restore(IncarnationState persisted) {
+        state = persisted;
+    }
+
+    /** Appends the state, so that it survives a truncation of the log. */
+    public void persist() {
+        if (!state.equals(IncarnationState.getDefaultInstance())) {
+            durability.append(LogRecord.newBuilder().setIncarnations(state).build());
+        }
+    }
+
+    private void update(IncarnationState.Builder next) {
+        if (!next.build().equals(state)) {
+            state = next.build();
+            persist();
+        }
+    }
+}

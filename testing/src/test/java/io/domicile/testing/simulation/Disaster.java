@@ -1,0 +1,179 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.Environment.require;
+
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Response;
+import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.testing.simulation.InvariantViolation.Invariant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/**
+ * Two or three regions of one jurisdiction lose their disks or are rolled back, and an operator recovers it. Committed
+ * changes are lost, so the customers that the jurisdiction knew are judged by the promises of {@code region recover}
+ * instead of by their histories.
+ */
+final class Disaster {
+    /** What happens to the disks of one region. */
+    private enum Loss {
+        NONE,
+        REPLACEMENT,
+        ROLLBACK
+    }
+
+    static final int SETTLE_TIMEOUT_MILLIS = 15_000;
+
+    private static final double PROBABILITY = Double.parseDouble(System.getProperty("p", "0.2"));
+    private static final double SECOND_JURISDICTION_PROBABILITY = 0.15;
+    private static final double MOVE_TRIGGER_PROBABILITY = 0.15;
+    private static final double LAG_PROBABILITY = 0.7;
+    private static final int MIN_SNAPSHOT_MILLIS = 1_500;
+    private static final int MAX_DOWN_MILLIS = 2_000;
+    private static final int MAX_OPERATOR_DELAY_MILLIS = 4_000;
+
+    private final Cluster cluster;
+    private final List<Customer> customers;
+    private final int jurisdiction;
+    private final SplittableRandom random;
+    private final EventQueue events;
+    private final Map<SimulatedNode, SimulatedDisk.Snapshot> snapshots = new HashMap<>();
+    private final List<Loss> lossesByRegion = new ArrayList<>();
+    private final List<Customer> erasedCustomers = new ArrayList<>();
+    private final List<SimulatedNode> laggingNodes = new ArrayList<>();
+    private boolean hasStruck;
+    private boolean awaitsOperator;
+
+    private Disaster(Cluster cluster, List<Customer> customers, int jurisdiction, SplittableRandom random) {
+        this.cluster = cluster;
+        this.customers = customers;
+        this.jurisdiction = jurisdiction;
+        this.random = random;
+        events = cluster.environment.events;
+    }
+
+    /** Schedules the run's disasters. A jurisdiction that has one gets no other loss of a disk. */
+    static List<Disaster> scheduleDisasters(Cluster cluster, List<Customer> customers, FaultInjector faults) {
+        SplittableRandom random = cluster.environment.createRandom("disasters");
+        List<Disaster> disasters = new ArrayList<>();
+        if (!cluster.scenario.membership().runsAgents() && Draws.drawChance(random, PROBABILITY)) {
+            int first = random.nextInt(Scenario.JURISDICTIONS.size());
+            for (int index = Draws.drawChance(random, SECOND_JURISDICTION_PROBABILITY) ? 1 : 0; index >= 0; index--) {
+                int jurisdiction = (first + index) % Scenario.JURISDICTIONS.size();
+                faults.reserveDisks(jurisdiction);
+                disasters.add(new Disaster(cluster, customers, jurisdiction, random.split()));
+                disasters.getLast().schedule();
+            }
+        }
+        return disasters;
+    }
+
+    /** Describes a promise of the recovery that does not hold yet. Returns null if there is none. */
+    String findBrokenPromise() {
+        for (Customer customer : customers) {
+            PlacementTracker tracker = cluster.monitor.getTracker(customer);
+            if (erasedCustomers.contains(customer) && tracker.getOwner() != TrackedMove.NOWHERE) {
+                return customer + " is back after an erasure that the operator repeated";
+            }
+            CustomerHeader header = tracker.getLatestHeader(jurisdiction);
+            if (header != null
+                    && header.getPlacement().getLost()
+                    && cluster.getRecoveryOperator(jurisdiction).lostCustomers.isEmpty()
+                    && cluster.scenario.faults().isEmpty()) {
+                return customer + " is lost, and no shard has reported it";
+            }
+            String problem = tracker.hasLostHistory() ? tracker.findInconsistency() : null;
+            if (problem != null) {
+                return problem;
+            }
+        }
+        return null;
+    }
+
+    private void schedule() {
+        int survivor = random.nextInt(Topology.REGION_COUNT);
+        for (int region = 0; region < Topology.REGION_COUNT; region++) {
+            Loss other = region == survivor ? Loss.NONE : Loss.REPLACEMENT;
+            lossesByRegion.add(random.nextBoolean() ? Loss.ROLLBACK : other);
+        }
+        int endMillis = cluster.scenario.durationMillis() - 1;
+        int lastSnapshotMillis = random.nextInt(MIN_SNAPSHOT_MILLIS, endMillis * 2 / 3);
+        boolean sharesSnapshotTime = random.nextBoolean();
+        for (SimulatedNode node : cluster.listNodes(jurisdiction)) {
+            int millis =
+                    lastSnapshotMillis - (sharesSnapshotTime ? 0 : Draws.drawLogUniform(random, 1, lastSnapshotMillis));
+            events.scheduleMillis(millis, () -> takeSnapshot(node));
+        }
+        // Most disasters follow a step of a move that the snapshots lack.
+        events.scheduleMillis(
+                lastSnapshotMillis,
+                () -> cluster.monitor.addMoveListener((move, _, _) -> {
+                    if ((move.getParticipantMask() & TrackedMove.getJurisdictionMask(jurisdiction)) != 0
+                            && Draws.drawChance(random, MOVE_TRIGGER_PROBABILITY)) {
+                        events.scheduleMillis(Draws.drawLogUniform(random, 1, MAX_DOWN_MILLIS), this::loseState);
+                    }
+                }));
+        events.scheduleMillis(endMillis, this::loseState);
+    }
+
+    private void takeSnapshot(SimulatedNode node) {
+        snapshots.put(node, node.getDevice().disk.takeSnapshot());
+        if (lossesByRegion.get(node.machine.region) == Loss.NONE && Draws.drawChance(random, LAG_PROBABILITY)) {
+            // The survivor lags as far as a rollback would leave it.
+            node.holdDown(true);
+            laggingNodes.add(node);
+        }
+    }
+
+    private void loseState() {
+        if (hasStruck) {
+            return;
+        }
+        hasStruck = true;
+        cluster.environment.trace(
+                Environment.TraceLevel.EVENTS,
+                () -> "DISASTER in " + Scenario.JURISDICTIONS.get(jurisdiction) + ": " + lossesByRegion);
+        cluster.environment.addCount("disasters", 1);
+        RecoveryOperator operator = cluster.getRecoveryOperator(jurisdiction);
+        for (Customer customer : customers) {
+            CustomerHeader header = cluster.monitor.getTracker(customer).getLatestHeader(jurisdiction);
+            if (header != null && header.getPlacement().getErased() && random.nextBoolean()) {
+                erasedCustomers.add(customer);
+                operator.erasedDigests.add(customer.digest());
+            }
+        }
+        for (SimulatedNode node : cluster.listNodes(jurisdiction)) {
+            node.holdDown(true);
+            Loss loss = lossesByRegion.get(node.machine.region);
+            if (loss == Loss.REPLACEMENT) {
+                node.replaceDevice(true);
+            } else if (loss == Loss.ROLLBACK) {
+                node.getDevice().disk.restoreSnapshot(snapshots.get(node));
+                node.markUntrusted();
+            }
+            events.scheduleMillis(random.nextInt(MAX_DOWN_MILLIS), node::release);
+        }
+        laggingNodes.forEach(SimulatedNode::release);
+        Runnable endLoss = cluster.monitor.acceptDataLoss(jurisdiction);
+        awaitsOperator = true;
+        cluster.monitor.addResponseListener(this::checkResponse);
+        events.scheduleMillis(random.nextInt(MAX_OPERATOR_DELAY_MILLIS), () -> {
+            awaitsOperator = false;
+            operator.setRecoveryListener(endLoss);
+            operator.start();
+        });
+    }
+
+    private void checkResponse(Machine machine, Response response) {
+        require(
+                !awaitsOperator
+                        || machine.jurisdiction != jurisdiction
+                        || !(response.hasTransaction() || response.hasScan() || response.hasMove()),
+                Invariant.RECOVERY,
+                () -> machine + " serves without an operator's order, after two regions lost state");
+    }
+}

@@ -1,0 +1,267 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.BR;
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.FaultScript.US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.protocol.MoveId;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Residence;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.StartMove;
+import io.domicile.storage.disk.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All three regions of {@code eu} get old disks back, and an operator reconciles it with the other jurisdictions. */
+class RegionRecoveryTest {
+    private static final int OBSERVATION_MILLIS = 15_000;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void fencesAndErasesCustomerWhoHadLeft(boolean isFlagged) {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script);
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            script.write(US, "key", "spent");
+
+            Runnable endLoss = restoreSnapshots(script, snapshots, isFlagged);
+            script.runForMillis(OBSERVATION_MILLIS);
+            assertThat(getFailureCode(script, EU)).isEqualTo(FailureCode.FAILURE_CODE_UNAVAILABLE);
+            script.recoverJurisdiction(EU, endLoss);
+
+            assertThat(script.call(EU, script.createGet("key")).getFailure().getHintJurisdiction())
+                    .isEqualTo("us");
+            assertThat(script.read(US, "key")).isEqualTo("spent");
+            script.waitUntil(() -> script.cluster.monitor.residency.findForbiddenCopy() == null);
+        });
+    }
+
+    /** The second move waits until {@code eu} has settled the first, of which {@code eu} then knows nothing. */
+    @Test
+    void settlesFirstMoveOfChain() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script);
+            script.getNode(EU, 2).holdDown(true);
+            int first = script.startMove(EU, US);
+            script.waitForMove(first, MoveState.MOVE_STATE_ERASING);
+            script.write(US, "key", "spent");
+            int second = script.startMove(US, BR);
+            script.waitForMove(second, MoveState.MOVE_STATE_ERASING);
+
+            Runnable endLoss = restoreSnapshots(script, snapshots, true);
+            script.getNode(EU, 2).release();
+            script.recoverJurisdiction(EU, endLoss);
+
+            script.waitForMoveReport(EU, first, MoveState.MOVE_STATE_DONE);
+            script.waitForMoveReport(US, second, MoveState.MOVE_STATE_DONE);
+            assertThat(script.cluster.monitor.residency.findForbiddenCopy()).isNull();
+            assertThat(script.read(BR, "key")).isEqualTo("spent");
+        });
+    }
+
+    @Test
+    void activatesPreparedCopyThatHasLostWrites() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script);
+            script.write(EU, "key", "newer");
+            int attempt = script.startMove(EU, US);
+            PlacementTracker tracker = script.cluster.monitor.getTracker(script.customer);
+            script.waitUntil(() -> tracker.getLatestHeader(US) != null
+                    && tracker.getLatestHeader(US).getPlacement().getResidence() == Residence.RESIDENCE_PREPARED);
+
+            script.recoverJurisdiction(EU, restoreSnapshots(script, snapshots, true));
+
+            script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
+            assertThat(script.read(US, "key")).isEqualTo("newer");
+            assertThat(writeForVersion(script, US)).isGreaterThan(10_000_000_000_000L);
+        });
+    }
+
+    @Test
+    void reportsLostArrivalAndErasesItOnRequest() {
+        FaultScript.run(script -> {
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script);
+            int attempt = script.startMove(US, EU);
+            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
+
+            script.recoverJurisdiction(EU, restoreSnapshots(script, snapshots, true));
+
+            assertThat(script.cluster.getRecoveryOperator(EU).lostCustomers)
+                    .containsExactly(new MoveId(script.customer.digest(), attempt).toString());
+            assertThat(script.call(EU, script.createGet("key")).getFailure().getDetail())
+                    .contains("records were lost");
+            Response erasure = script.call(
+                    EU,
+                    script.customer
+                            .createRequest()
+                            .setStartMove(StartMove.getDefaultInstance())
+                            .build());
+            script.waitForMoveReport(
+                    EU, MoveId.parse(erasure.getMove().getMoveId()).attempt(), MoveState.MOVE_STATE_DONE);
+            assertThat(script.call(EU, script.createGet("key")).getFailure().getDetail())
+                    .contains("does not exist");
+        });
+    }
+
+    @Test
+    void refusesIdOfCustomerWhoWasCreatedAndMovedAfterSnapshot() {
+        FaultScript.runWithoutCustomer(script -> {
+            List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script);
+            script.call(EU, script.createCustomer(0));
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+
+            script.recoverJurisdiction(EU, restoreSnapshots(script, snapshots, true));
+
+            assertThat(script.call(EU, script.createCustomer(0)).getFailure().getCode())
+                    .isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_EXISTS);
+        });
+    }
+
+    @Test
+    void repeatsErasureBeforeItServes() {
+        FaultScript.run(script -> {
+            Runnable endLoss = restoreSnapshots(script, takeSnapshots(script), true);
+            script.cluster.getRecoveryOperator(EU).erasedDigests.add(script.customer.digest());
+            script.cluster.getRecoveryOperator(EU).start();
+
+            script.waitUntil(() -> {
+                FailureCode code = getFailureCode(script, EU);
+                assertThat(code)
+                        .isIn(FailureCode.FAILURE_CODE_UNAVAILABLE, FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
+                return code == FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND;
+            });
+
+            script.recoverJurisdiction(EU, endLoss);
+
+            script.waitUntil(() -> script.cluster.monitor.residency.findForbiddenCopy() == null);
+        });
+    }
+
+    @Test
+    void waitsForJurisdictionThatIsDown() {
+        FaultScript.run(script -> {
+            Runnable endLoss = restoreSnapshots(script, takeSnapshots(script), true);
+            // One node can say which incarnation comes next, but not which customers live there.
+            List<SimulatedNode> stopped = List.of(script.getNode(BR, 0), script.getNode(BR, 1));
+            stopped.forEach(node -> node.holdDown(true));
+
+            script.cluster.getRecoveryOperator(EU).start();
+            script.runForMillis(OBSERVATION_MILLIS);
+
+            assertThat(getFailureCode(script, EU)).isEqualTo(FailureCode.FAILURE_CODE_UNAVAILABLE);
+            assertThat(script.cluster.getRecoveryOperator(EU).listReports())
+                    .flatMap(report -> report.status().getRecovery().getWaitingForList())
+                    .containsOnly("br");
+            stopped.forEach(SimulatedNode::release);
+            script.recoverJurisdiction(EU, endLoss);
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    @Test
+    void issuesNoVersionOrMoveIdTwiceAfterTwoRestoresOfOneSnapshot() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script);
+            script.recoverJurisdiction(EU, restoreSnapshots(script, snapshots, true));
+            long version = writeForVersion(script, EU);
+            script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
+            int attempt = script.startMove(EU, US);
+
+            Runnable endLoss = restoreSnapshots(script, snapshots, true);
+            script.runForMillis(2_000);
+            script.healLinks();
+            script.recoverJurisdiction(EU, endLoss);
+
+            assertThat(writeForVersion(script, EU)).isGreaterThan(version);
+            assertThat(script.startMove(EU, US)).isGreaterThan(attempt);
+        });
+    }
+
+    /** No other node can reveal the old disks, so they form a quorum. */
+    @Test
+    void clientAndOtherJurisdictionsIgnoreEarlierIncarnation() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script);
+            script.recoverJurisdiction(EU, restoreSnapshots(script, snapshots, true));
+            script.write(EU, "key", "new");
+
+            script.cutLinks((from, to) -> from.jurisdiction != EU && to.jurisdiction == EU);
+            restoreSnapshots(script, snapshots, false);
+            script.runForMillis(OBSERVATION_MILLIS);
+
+            assertThat(script.countLedGroups(script.getNode(EU, 0))).isPositive();
+            assertThat(script.call(EU, script.createGet("key")).getFailure().getDetail())
+                    .contains("before the last recovery");
+            SimulatedClient newClient = script.cluster.listClients(EU).getLast();
+            script.await(script.startCall(
+                    newClient,
+                    script.customer
+                            .createRequest()
+                            .setStartMove(StartMove.newBuilder().setDestinationJurisdiction("us"))
+                            .build()));
+            script.runForMillis(OBSERVATION_MILLIS);
+            assertThat(script.cluster.listNodes(US))
+                    .noneMatch(node -> node.getDevice().containsMarker(script.customer));
+        });
+    }
+
+    @Test
+    void nodeWithDiskFromBeforeRecoveryExits() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script);
+            script.recoverJurisdiction(EU, restoreSnapshots(script, snapshots, true));
+            script.write(EU, "key", "new");
+            SimulatedNode node = script.getNode(EU, 0);
+            Device device = node.getDevice();
+
+            node.holdDown(true);
+            device.disk.restoreSnapshot(snapshots.getFirst());
+            node.markUntrusted();
+            node.release();
+
+            // The simulated operator replaces a disk that its node refuses.
+            script.waitUntil(() -> device.retired);
+            script.waitUntilSettled();
+            assertThat(script.read(EU, "key")).isEqualTo("new");
+        });
+    }
+
+    private static List<SimulatedDisk.Snapshot> takeSnapshots(FaultScript script) {
+        script.runForMillis(300);
+        return script.cluster.listNodes(EU).stream()
+                .map(node -> node.getDevice().disk.takeSnapshot())
+                .toList();
+    }
+
+    /** Without {@code isFlagged} it is a block-level rollback, which only the other jurisdictions can reveal. */
+    private static Runnable restoreSnapshots(
+            FaultScript script, List<SimulatedDisk.Snapshot> snapshots, boolean isFlagged) {
+        List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+        for (SimulatedNode node : nodes) {
+            node.holdDown(true);
+            node.getDevice().disk.restoreSnapshot(snapshots.get(nodes.indexOf(node)));
+            if (isFlagged) {
+                node.markUntrusted();
+            }
+        }
+        Runnable endLoss = script.cluster.monitor.acceptDataLoss(EU);
+        nodes.forEach(SimulatedNode::release);
+        return endLoss;
+    }
+
+    private static long writeForVersion(FaultScript script, int jurisdiction) {
+        return script.call(jurisdiction, script.createPut("key", "value"))
+                .getTransaction()
+                .getVersion();
+    }
+
+    private static FailureCode getFailureCode(FaultScript script, int jurisdiction) {
+        return script.call(jurisdiction, script.createGet("key")).getFailure().getCode();
+    }
+}
