@@ -2,6 +2,7 @@ package io.domicile.core;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.domicile.core.move.MoveDriver;
+import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.HolderRegistry;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
@@ -29,6 +30,7 @@ final class OperatorCommands {
 
     private final ShardContext context;
     private final Partitions partitions;
+    private final Customers customers;
     private final HolderRegistry holders;
     private final RecoveryCoordinator recovery;
     private final MoveDriver driver;
@@ -36,11 +38,13 @@ final class OperatorCommands {
     OperatorCommands(
             ShardContext context,
             Partitions partitions,
+            Customers customers,
             HolderRegistry holders,
             RecoveryCoordinator recovery,
             MoveDriver driver) {
         this.context = context;
         this.partitions = partitions;
+        this.customers = customers;
         this.holders = holders;
         this.recovery = recovery;
         this.driver = driver;
@@ -79,6 +83,8 @@ final class OperatorCommands {
                 .setDiskId(context.getIdentity().diskId())
                 .setStoredBytes(context.getHost().store().getStoredBytes())
                 .setRecovery(recovery.getStatus())
+                .setDamagedCustomerCount(customers.countDamagedCustomers())
+                .setUnrepairableCustomerCount(customers.countUnrepairableCustomers())
                 .addAllHolders(holders.listHolders())
                 .addAllMoves(driver.listUnfinishedMoves())
                 .putAllCounters(context.getCounts());

@@ -30,6 +30,7 @@ import io.domicile.core.recovery.RecoveryCoordinator;
 import io.domicile.core.request.RequestHandler;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.scrub.Scrubber;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
@@ -65,6 +66,7 @@ public final class Shard {
     private final RecoveryCoordinator recovery;
     private final Checkpointer checkpointer;
     private final CatchUp catchUp;
+    private final Scrubber scrubber;
     private final MoveDriver moveDriver;
     private final Locator locator;
     private final BorderInbox borderInbox;
@@ -93,15 +95,16 @@ public final class Shard {
                 wiring,
                 replicas -> new Partition(context, replicas, customers, waitList, wiring));
         holders = new HolderRegistry(context, partitions, peers, lifecycle);
-
-        catchUp = new CatchUp(context, customers, checkpointer);
+        
+        catchUp = new CatchUp(context, partitions, customers, checkpointer);
+        scrubber = new Scrubber(context, partitions, customers);
         Router router = new Router(context, partitions, customers, waitList, heartbeats);
         border = new Border(context);
         moveDriver = new MoveDriver(context, partitions, customers, router, border, peers, checkpointer);
         locator = new Locator(context, border);
         recovery = new RecoveryCoordinator(context, session, partitions, customers, catchUp, border);
         borderInbox = new BorderInbox(context, router, border, moveDriver, locator, recovery::receiveBorderMessage);
-        operatorCommands = new OperatorCommands(context, partitions, holders, recovery, moveDriver);
+        operatorCommands = new OperatorCommands(context, partitions, customers, holders, recovery, moveDriver);
         requests = new RequestHandler(
                 context, session, partitions, customers, router, moveDriver, locator, operatorCommands::execute);
         decoder = new FrameDecoder(partitions, borderInbox);
@@ -177,6 +180,7 @@ public final class Shard {
             partitions.getGroups().forEach(RaftGroup::tick);
             catchUp.tick();
             recovery.tick();
+            scrubber.tick();
             moveDriver.tick();
         }
         if (session.isOpen()) {
@@ -273,6 +277,7 @@ public final class Shard {
         PeerMessage body = message.body();
         switch (body.getBodyCase()) {
             case LIST_REQUEST, LIST_REPLY, COPY_REQUEST, COPY_REPLY -> catchUp.receive(partition, from, body);
+            case HASH_REQUEST, HASH_REPLY, COMPARISON_REQUEST -> scrubber.receive(partition, from, body);
             case ERASURE_REQUEST -> moveDriver.receiveErasureRequest(from, body.getErasureRequest());
             case ERASURE_REPLY ->
                 moveDriver.receiveStatement(from.id(), from.peer().getDiskId(), body.getErasureReply());

@@ -5,6 +5,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +17,18 @@ import org.jspecify.annotations.Nullable;
  * of the others, is in exactly one of its past states, no older than the last completed checkpoint.
  *
  * <p>Keys are ordered as unsigned bytes. A store may drop a record whose nonzero {@code expires_at_millis} is at most
- * its customer's {@code watermark_millis}, and may return it until then. A read that meets corrupt data throws, and
- * the next open reports {@link #isDamaged}.
+ * its customer's {@code watermark_millis}, and may return it until then.
+ *
+ * <p>A customer whose records fail a checksum or cannot be read becomes <em>damaged</em>. It keeps its header and accepts
+ * changes, but reads of its records throw {@link DamagedCustomerException} until a change clears them or an import
+ * replaces them. The mark is part of the customer's state, so a checkpoint makes it durable.
  */
 public interface RecordStore extends AutoCloseable {
     /** A customer's position in its history. */
     record IndexEntry(Digest digest, long sequence) {}
+
+    /** The result of {@link #verifySlice}. */
+    record VerifiedSlice(long byteCount, boolean endsPass) {}
 
     /** A replacement for all records of one customer, built in several steps and invisible until installed. */
     interface Import {
@@ -120,9 +127,23 @@ public interface RecordStore extends AutoCloseable {
     /** Returns false while the disk is too full for more changes. It becomes true again once there is space. */
     boolean hasCapacity();
 
+    boolean isCustomerDamaged(Digest digest);
+
+    /** Lists at most {@code limit} damaged customers from {@code first} to {@code last} inclusive, in digest order. */
+    List<Digest> listDamagedCustomers(Digest first, Digest last, int limit);
+
+    /** Marks a customer as damaged because its records are known to be wrong. It ignores one without a header. */
+    void markCustomerDamaged(Digest digest);
+
     /**
-     * Returns whether corrupt or missing data made the store drop customers. Those that remain are each in one of their
-     * past states. It stays true, across restarts too, until a checkpoint that follows {@link #clearDamage}.
+     * Reads about {@code maxBytes} of the files from the device in the background, continuing after the previous call,
+     * and marks the customers whose records are damaged. The caller has at most one call in progress.
+     */
+    void verifySlice(int maxBytes, Consumer<VerifiedSlice> onVerified);
+
+    /**
+     * Returns whether metadata was lost, so that unidentified customers may be missing or in a state older than the last
+     * checkpoint. It stays true, across restarts too, until a checkpoint that follows {@link #clearDamage}.
      */
     boolean isDamaged();
 

@@ -10,13 +10,14 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The simplest store that meets the contract, all in memory. It never drops an expired record. */
 public final class ModelRecordStore implements RecordStore {
     /** Never changed once stored, so copying the map of customers takes a snapshot. */
-    private record Customer(CustomerHeader header, NavigableMap<ByteString, StoredRecord> records) {}
+    private record Customer(CustomerHeader header, NavigableMap<ByteString, StoredRecord> records, boolean damaged) {}
 
     private final Executor completionExecutor;
     private final NavigableMap<Digest, Customer> customers = new TreeMap<>();
@@ -59,7 +60,7 @@ public final class ModelRecordStore implements RecordStore {
 
     @Override
     public @Nullable StoredRecord getRecord(Digest digest, ByteString key) {
-        return getRecords(digest).get(key);
+        return getIntactRecords(digest).get(key);
     }
 
     @Override
@@ -69,7 +70,7 @@ public final class ModelRecordStore implements RecordStore {
             @Nullable ByteString toKey,
             boolean reverse,
             Predicate<StoredRecord> visitor) {
-        NavigableMap<ByteString, StoredRecord> range = getRecords(digest).tailMap(fromKey, true);
+        NavigableMap<ByteString, StoredRecord> range = getIntactRecords(digest).tailMap(fromKey, true);
         if (toKey != null) {
             if (range.comparator().compare(fromKey, toKey) >= 0) {
                 return;
@@ -96,7 +97,7 @@ public final class ModelRecordStore implements RecordStore {
             }
         }
         dirtyBytes += header.getSerializedSize();
-        customers.put(digest, new Customer(header, records));
+        customers.put(digest, new Customer(header, records, !clear && isCustomerDamaged(digest)));
     }
 
     @Override
@@ -176,6 +177,30 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public boolean isCustomerDamaged(Digest digest) {
+        Customer customer = customers.get(digest);
+        return customer != null && customer.damaged;
+    }
+
+    @Override
+    public List<Digest> listDamagedCustomers(Digest first, Digest last, int limit) {
+        return customers.subMap(first, true, last, true).keySet().stream()
+                .filter(this::isCustomerDamaged)
+                .limit(limit)
+                .toList();
+    }
+
+    @Override
+    public void markCustomerDamaged(Digest digest) {
+        customers.computeIfPresent(digest, (_, customer) -> new Customer(customer.header, customer.records, true));
+    }
+
+    @Override
+    public void verifySlice(int maxBytes, Consumer<VerifiedSlice> onVerified) {
+        completionExecutor.execute(() -> onVerified.accept(new VerifiedSlice(0, true)));
+    }
+
+    @Override
     public boolean isDamaged() {
         return false;
     }
@@ -188,6 +213,13 @@ public final class ModelRecordStore implements RecordStore {
     @Override
     public void close() {
         closed = true;
+    }
+
+    private NavigableMap<ByteString, StoredRecord> getIntactRecords(Digest digest) {
+        if (isCustomerDamaged(digest)) {
+            throw new DamagedCustomerException();
+        }
+        return getRecords(digest);
     }
 
     private NavigableMap<ByteString, StoredRecord> getRecords(Digest digest) {

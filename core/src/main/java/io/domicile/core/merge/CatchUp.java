@@ -3,6 +3,7 @@ package io.domicile.core.merge;
 import io.domicile.core.partition.Checkpointer;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
+import io.domicile.core.partition.Partitions;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
@@ -31,6 +32,7 @@ public final class CatchUp {
     private final ShardContext context;
     private final Customers customers;
     private final Checkpointer checkpointer;
+    private final Repair repair;
     private final Map<Partition, CopyWindow> windows = new LinkedHashMap<>();
     private final Map<SenderKey, CopySender> senders = new LinkedHashMap<>();
     private final LinkedHashMap<Partition, MergeRequest> queuedMerges = new LinkedHashMap<>();
@@ -38,10 +40,11 @@ public final class CatchUp {
     private @Nullable Merge merge;
     private Runnable onMerged = () -> {};
 
-    public CatchUp(ShardContext context, Customers customers, Checkpointer checkpointer) {
+    public CatchUp(ShardContext context, Partitions partitions, Customers customers, Checkpointer checkpointer) {
         this.context = context;
         this.customers = customers;
         this.checkpointer = checkpointer;
+        repair = new Repair(context, partitions, customers, checkpointer);
     }
 
     /** Asks a random reachable peer, since either may be the one that has the customer. */
@@ -100,6 +103,8 @@ public final class CatchUp {
     public void tick() {
         senders.values().forEach(CopySender::tick);
         windows.values().forEach(CopyWindow::tick);
+        // It precedes the merge, which would otherwise keep asking only its own, damaged peer.
+        repair.tick();
         if (merge == null && !queuedMerges.isEmpty()) {
             Map.Entry<Partition, MergeRequest> next = queuedMerges.pollFirstEntry();
             LOG.info("{}: merges partition {}", context, next.getKey().getIndex());
@@ -140,7 +145,7 @@ public final class CatchUp {
     }
 
     private CopyWindow getWindow(Partition partition) {
-        return windows.computeIfAbsent(partition, _ -> new CopyWindow(context, partition, customers));
+        return windows.computeIfAbsent(partition, _ -> new CopyWindow(context, partition, customers, repair));
     }
 
     private CopySender getSender(Partition partition, RemoteReplica peer, int slot) {

@@ -1,6 +1,7 @@
 package io.domicile.core.merge;
 
 import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.Damage;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
@@ -38,6 +39,7 @@ final class CopyReceiver {
     private final ShardContext context;
     private final Partition partition;
     private final Customers customers;
+    private final Repair repair;
     private final LinkedHashMap<Digest, Need> needs = new LinkedHashMap<>();
     private final ReplyTimer flightTimer = new ReplyTimer();
     private final ReplyTimer resendTimer = new ReplyTimer();
@@ -48,7 +50,8 @@ final class CopyReceiver {
     /** The customer that the last reply left incomplete. */
     private @Nullable Digest importing;
 
-    CopyReceiver(ShardContext context, Partition partition, Customers customers, int slot) {
+    CopyReceiver(ShardContext context, Partition partition, Customers customers, Repair repair, int slot) {
+        this.repair = repair;
         this.slot = slot;
         this.context = context;
         this.partition = partition;
@@ -81,6 +84,7 @@ final class CopyReceiver {
         flight = null;
         context.count(Counter.COPY_BYTES_RECEIVED, reply.getSerializedSize());
         for (int index = 0; index < reply.getChunksCount(); index++) {
+            repair.recordAnswer(partition, from, answered.digests().get(index), reply.getChunks(index));
             receiveChunk(answered.digests().get(index), reply.getChunks(index));
         }
     }
@@ -113,8 +117,9 @@ final class CopyReceiver {
             Map.Entry<Digest, Need> entry = iterator.next();
             Digest digest = entry.getKey();
             Need need = entry.getValue();
-            long sequence = customers.getHeader(digest).getSequence();
-            if (sequence >= need.minSequence() || !need.peer().isReachable()) {
+            long sequence = getUselessSequence(digest);
+            if ((sequence >= need.minSequence() && !customers.isDamaged(digest))
+                    || !need.peer().isReachable()) {
                 iterator.remove();
             } else if (peer == null || peer.equals(need.peer())) {
                 peer = need.peer();
@@ -133,6 +138,12 @@ final class CopyReceiver {
             flightTimer.start(context.getNowMillis(), TIMEOUT_MILLIS);
             sendRequest(flight);
         }
+    }
+
+    /** Returns the highest sequence number of a copy that this replica would not install. */
+    private long getUselessSequence(Digest digest) {
+        Damage damage = customers.findDamage(digest);
+        return damage == null ? customers.getHeader(digest).getSequence() : damage.getBaseSequence() - 1;
     }
 
     private void sendRequest(Flight sent) {

@@ -19,6 +19,7 @@ import io.domicile.protocol.wire.CustomerPosition;
 import io.domicile.protocol.wire.ListReply;
 import io.domicile.protocol.wire.ListRequest;
 import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +109,7 @@ final class CopySender {
                 CopyReply.newBuilder().setRequestId(lastRequestId).setSlot(request.getSlot());
         long remainingBytes = context.getSettings().chunkBytes();
         for (CustomerPosition position : request.getCustomersList()) {
-            CustomerChunk chunk = readChunk(position, continues, remainingBytes);
+            CustomerChunk chunk = readChunkOrDamage(position, continues, remainingBytes);
             reply.addChunks(chunk);
             continues = false;
             remainingBytes -= chunk.getSerializedSize();
@@ -141,6 +142,22 @@ final class CopySender {
             remainingBytes -= customers.tryScan(
                     Positions.getDigest(request.getCustomers(index)), ByteString.EMPTY, remainingBytes);
         }
+    }
+
+    private CustomerChunk readChunkOrDamage(CustomerPosition position, boolean continues, long remainingBytes) {
+        Digest digest = Positions.getDigest(position);
+        try {
+            if (!customers.isDamaged(digest)) {
+                return readChunk(position, continues, remainingBytes);
+            }
+        } catch (DamagedCustomerException _) {
+            // The store has just marked the customer.
+        }
+        closeExport();
+        return CustomerChunk.newBuilder()
+                .setUnavailable(true)
+                .setDamagedHeader(customers.getHeader(digest))
+                .build();
     }
 
     private CustomerChunk readChunk(CustomerPosition position, boolean continues, long remainingBytes) {

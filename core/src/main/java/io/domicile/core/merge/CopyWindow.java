@@ -23,10 +23,10 @@ final class CopyWindow {
     private final List<CopyReceiver> receivers;
     private int firstSlot;
 
-    CopyWindow(ShardContext context, Partition partition, Customers customers) {
+    CopyWindow(ShardContext context, Partition partition, Customers customers, Repair repair) {
         this.context = context;
         receivers = IntStream.range(0, SLOT_COUNT)
-                .mapToObj(slot -> new CopyReceiver(context, partition, customers, slot))
+                .mapToObj(slot -> new CopyReceiver(context, partition, customers, repair, slot))
                 .toList();
     }
 

@@ -23,6 +23,7 @@ import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.MoveStatus;
 import io.domicile.protocol.wire.Residence;
+import io.domicile.storage.DamagedCustomerException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -205,7 +206,12 @@ public final class MoveDriver {
     /** Takes the scheduled steps. */
     public void runReady() {
         while (!ready.isEmpty()) {
-            takeStep(ready.removeFirst());
+            Digest digest = ready.removeFirst();
+            try {
+                takeStep(digest);
+            } catch (DamagedCustomerException _) {
+                wake(digest);
+            }
         }
     }
 
@@ -214,7 +220,10 @@ public final class MoveDriver {
         otherSteps.cancelStep(digest);
         CustomerHeader header = customers.getHeader(digest);
         Partition partition = partitions.find(digest);
-        Leader leader = partition == null ? null : partition.getOwner(header).getLeader();
+        // The repair or the erasure of a damaged customer wakes it again.
+        Leader leader = partition == null || customers.isDamaged(digest)
+                ? null
+                : partition.getOwner(header).getLeader();
         Progress progress = progressByCustomer.computeIfAbsent(digest, _ -> new Progress());
         Move undecided = leader == null ? null : Moves.findUndecided(header.getPlacement());
         slotsByDestination.forEach((destination, slots) -> {

@@ -14,12 +14,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The applied state of a shard's customers. Every change goes through here, so that copies in progress see it. */
 public final class Customers {
+    /** The changes that a shard retains for all its damaged customers together. */
+    private static final long MAX_RETAINED_BYTES = 16 << 20;
+
+    private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
+
     private final RecordStore store;
-    private final Map<Digest, List<Export>> exports = new HashMap<>();
+    private final Map<Digest, List<ChangeObserver>> observers = new HashMap<>();
+    private final Map<Digest, Damage> damages = new HashMap<>();
     private final Map<Digest, OpenImport> imports = new HashMap<>();
+
+    private long retainedBytes;
 
     private record OpenImport(int generation, RecordStore.Import records) {}
 
@@ -34,7 +45,20 @@ public final class Customers {
 
     /** Returns whether {@code record} has expired by the customer's watermark. */
     public static boolean isExpired(StoredRecord record, CustomerHeader header) {
-        return record.getExpiresAtMillis() != 0 && record.getExpiresAtMillis() <= header.getWatermarkMillis();
+        return isExpired(record, header.getWatermarkMillis());
+    }
+
+    static boolean isExpired(StoredRecord record, long watermarkMillis) {
+        return record.getExpiresAtMillis() != 0 && record.getExpiresAtMillis() <= watermarkMillis;
+    }
+
+    static boolean isBefore(ByteString key, ByteString otherKey) {
+        return ByteString.unsignedLexicographicalComparator().compare(key, otherKey) < 0;
+    }
+
+    /** Returns the least key that is greater than {@code key}. */
+    static ByteString getSuccessor(ByteString key) {
+        return key.concat(ZERO_BYTE);
     }
 
     public RecordStore getStore() {
@@ -64,16 +88,39 @@ public final class Customers {
         return byteCount[0];
     }
 
-    public Export openExport(Digest digest) {
-        Export export = new Export(this, digest);
-        exports.computeIfAbsent(digest, _ -> new ArrayList<>()).add(export);
-        return export;
+    public boolean isDamaged(Digest digest) {
+        return store.isCustomerDamaged(digest);
     }
 
-    void closeExport(Digest digest, Export export) {
-        List<Export> open = exports.get(digest);
-        if (open != null && open.remove(export) && open.isEmpty()) {
-            exports.remove(digest);
+    /** Returns null if the customer is not damaged. */
+    public @Nullable Damage findDamage(Digest digest) {
+        return isDamaged(digest)
+                ? damages.computeIfAbsent(
+                        digest, _ -> new Damage(getHeader(digest).getSequence()))
+                : null;
+    }
+
+    /** Counts those that the repair has noticed, which leaves out any of a partition that has left this shard. */
+    public int countDamagedCustomers() {
+        return damages.size();
+    }
+
+    public int countUnrepairableCustomers() {
+        return (int) damages.values().stream().filter(Damage::isUnrepairable).count();
+    }
+
+    public Export openExport(Digest digest) {
+        return addObserver(digest, new Export(this, digest));
+    }
+
+    public ContentHash openContentHash(Digest digest, ToLongFunction<StoredRecord> recordHasher, long horizonMillis) {
+        return addObserver(digest, new ContentHash(this, digest, recordHasher, horizonMillis));
+    }
+
+    void removeObserver(Digest digest, ChangeObserver observer) {
+        List<ChangeObserver> open = observers.get(digest);
+        if (open != null && open.remove(observer) && open.isEmpty()) {
+            observers.remove(digest);
         }
     }
 
@@ -108,20 +155,52 @@ public final class Customers {
         if (open == null || open.generation() != header.getGeneration()) {
             throw new IllegalStateException("customer " + digest + " has no import of the header's generation");
         }
-        invalidateExports(digest);
+        forgetRecords(digest);
         open.records().install(header);
+    }
+
+    /**
+     * Repairs a damaged customer with its import, a copy at {@code header} that is not ahead of this replica. Returns
+     * false if the changes between the two are no longer known.
+     */
+    boolean tryInstallRepair(Digest digest, CustomerHeader header) {
+        Damage damage = findDamage(digest);
+        if (damage == null || header.getSequence() < damage.getBaseSequence()) {
+            return false;
+        }
+        addToImport(digest, damage.listMutationsAfter(header.getSequence()));
+        installImport(digest, getHeader(digest));
+        return true;
+    }
+
+    /** Advances to the header of a damaged peer. The records stay unless it erases them, but they no longer match it. */
+    void adoptDamagedHeader(Digest digest, CustomerHeader header) {
+        boolean erases = header.getGeneration() > getHeader(digest).getGeneration();
+        store.markCustomerDamaged(digest);
+        apply(
+                digest,
+                header,
+                Change.newBuilder().setHeader(header).setClear(erases).build());
+        forgetRecords(digest);
+        store.markCustomerDamaged(digest);
     }
 
     void apply(Digest digest, CustomerHeader header, Change change) {
         if (change.getClear()) {
-            invalidateExports(digest);
+            forgetRecords(digest);
             OpenImport open = imports.get(digest);
             if (open != null && open.generation() < header.getGeneration()) {
                 discardImport(digest);
             }
-        } else if (!exports.isEmpty()) {
-            for (Export export : exports.getOrDefault(digest, List.of())) {
-                export.observe(change.getMutationsList());
+        } else {
+            if (!observers.isEmpty()) {
+                listObservers(digest).forEach(observer -> observer.observe(change));
+            }
+            Damage damage = findDamage(digest);
+            if (damage != null) {
+                retainedBytes -= damage.getRetainedBytes();
+                damage.retainChange(change, MAX_RETAINED_BYTES - retainedBytes);
+                retainedBytes += damage.getRetainedBytes();
             }
         }
         store.apply(digest, header, change.getClear(), change.getMutationsList());
@@ -129,12 +208,30 @@ public final class Customers {
 
     void removeRange(Digest first, Digest last) {
         Predicate<Digest> inRange = digest -> digest.compareTo(first) >= 0 && digest.compareTo(last) <= 0;
-        exports.keySet().stream().filter(inRange).sorted().toList().forEach(this::invalidateExports);
+        Stream.concat(observers.keySet().stream(), damages.keySet().stream())
+                .filter(inRange)
+                .sorted()
+                .toList()
+                .forEach(this::forgetRecords);
         imports.keySet().stream().filter(inRange).sorted().toList().forEach(this::discardImport);
         store.removeCustomers(first, last);
     }
 
-    private void invalidateExports(Digest digest) {
-        List.copyOf(exports.getOrDefault(digest, List.of())).forEach(Export::close);
+    private <T extends ChangeObserver> T addObserver(Digest digest, T observer) {
+        observers.computeIfAbsent(digest, _ -> new ArrayList<>()).add(observer);
+        return observer;
+    }
+
+    private List<ChangeObserver> listObservers(Digest digest) {
+        return List.copyOf(observers.getOrDefault(digest, List.of()));
+    }
+
+    /** Drops everything that was derived from the customer's records, which are being replaced. */
+    private void forgetRecords(Digest digest) {
+        listObservers(digest).forEach(ChangeObserver::close);
+        Damage damage = damages.remove(digest);
+        if (damage != null) {
+            retainedBytes -= damage.getRetainedBytes();
+        }
     }
 }

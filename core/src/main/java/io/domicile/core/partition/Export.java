@@ -3,8 +3,10 @@ package io.domicile.core.partition;
 import com.google.protobuf.ByteString;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.DamagedCustomerException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,8 +15,7 @@ import java.util.List;
  * Reads a customer in chunks while it keeps changing, for catch-up and for moves. It scans the records once, then sends
  * again the keys that changed behind the scan. When it is complete, its chunks add up to the current state.
  */
-public final class Export {
-    private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
+public final class Export implements ChangeObserver {
 
     private final Customers customers;
     private final Digest digest;
@@ -34,9 +35,9 @@ public final class Export {
         this.digest = digest;
     }
 
-    /** Returns false once the export was closed, or the customer's records were replaced. */
+    /** Returns false once the export was closed, or the customer's records were replaced or found damaged. */
     public boolean isOpen() {
-        return open;
+        return open && !customers.isDamaged(digest);
     }
 
     public boolean isScanned() {
@@ -63,7 +64,11 @@ public final class Export {
         }
     }
 
-    /** Returns the next mutations, ending with the one that reaches {@code chunkBytes}. */
+    /**
+     * Returns the next mutations, ending with the one that reaches {@code chunkBytes}.
+     *
+     * @throws DamagedCustomerException if it meets damage, which ends the export
+     */
     public List<StoredRecord> readChunk(long chunkBytes) {
         List<StoredRecord> chunk = new ArrayList<>();
         remainingBytes = chunkBytes;
@@ -88,16 +93,18 @@ public final class Export {
         return chunk;
     }
 
+    @Override
     public void close() {
         open = false;
         changedKeys.clear();
         nextKey = ByteString.EMPTY;
-        customers.closeExport(digest, this);
+        customers.removeObserver(digest, this);
     }
 
-    void observe(List<StoredRecord> mutations) {
-        for (StoredRecord mutation : mutations) {
-            if (scanned || ByteString.unsignedLexicographicalComparator().compare(mutation.getKey(), nextKey) < 0) {
+    @Override
+    public void observe(Change change) {
+        for (StoredRecord mutation : change.getMutationsList()) {
+            if (scanned || Customers.isBefore(mutation.getKey(), nextKey)) {
                 Integer previousSize = changedKeys.put(mutation.getKey(), mutation.getSerializedSize());
                 changedBytes += mutation.getSerializedSize() - (previousSize == null ? 0 : previousSize);
             }
@@ -111,7 +118,7 @@ public final class Export {
         remainingBytes -= record.getSerializedSize();
         if (remainingBytes <= 0) {
             scanned = false;
-            nextKey = record.getKey().concat(ZERO_BYTE);
+            nextKey = Customers.getSuccessor(record.getKey());
         }
         return remainingBytes > 0;
     }

@@ -23,9 +23,19 @@ public final class OwnedCustomer {
     private final Leader leader;
     private final Customers customers;
     private final CustomerHeader appliedHeader;
+    /** No replica has intact records, so an erasure must be evaluated without the stored results. */
+    private final boolean recordsLost;
+
     private final Proposals.@Nullable PendingCustomer pending;
 
-    OwnedCustomer(Digest digest, Partition partition, Leader leader, Customers customers, CustomerHeader header) {
+    OwnedCustomer(
+            Digest digest,
+            Partition partition,
+            Leader leader,
+            Customers customers,
+            CustomerHeader header,
+            boolean recordsLost) {
+        this.recordsLost = recordsLost;
         this.digest = digest;
         this.partition = partition;
         this.leader = leader;
@@ -65,7 +75,7 @@ public final class OwnedCustomer {
     }
 
     public @Nullable StoredRecord getAppliedRecord(ByteString key) {
-        return customers.getStore().getRecord(digest, key);
+        return recordsLost ? null : customers.getStore().getRecord(digest, key);
     }
 
     /** Returns the record as of the last proposal. */

@@ -144,17 +144,32 @@ public final class Partition implements StateMachine {
         listener.requestCopy(this, digest, minSequence);
     }
 
-    /** Installs the customer's open import, unless this replica has meanwhile reached that sequence number. */
+    /** Installs the customer's open import if it is newer than this replica's state, or can repair that. */
     public void installImport(Digest digest, CustomerHeader header) {
         CustomerHeader previous = customers.getHeader(digest);
         if (header.getSequence() > previous.getSequence()) {
+            context.count(Counter.CUSTOMERS_REPAIRED, customers.isDamaged(digest) ? 1 : 0);
             customers.installImport(digest, header);
             context.count(Counter.CUSTOMERS_COPIED);
             handlePlacementChange(digest, previous, header);
             applyHeld(digest);
+        } else if (customers.tryInstallRepair(digest, header)) {
+            context.count(Counter.CUSTOMERS_REPAIRED);
+            context.count(Counter.REPAIRS_ROLLED_FORWARD, header.getSequence() < previous.getSequence() ? 1 : 0);
+            handlePlacementChange(digest, previous, previous);
+            waitList.wake(digest);
         } else {
             customers.discardImport(digest);
         }
+    }
+
+    /** Advances the customer to {@code header}, which is newer and which only damaged replicas have, as damaged. */
+    public void adoptDamagedHeader(Digest digest, CustomerHeader header) {
+        CustomerHeader previous = customers.getHeader(digest);
+        context.count(Counter.DAMAGED_HEADERS_ADOPTED);
+        customers.adoptDamagedHeader(digest, header);
+        handlePlacementChange(digest, previous, header);
+        applyHeld(digest);
     }
 
     /** Asks for copies of the customers whose gaps have stayed open. */

@@ -38,6 +38,14 @@ public abstract class RoutedTask {
     /** Makes the reads that {@link #execute} will probably make, and ignores their results. */
     protected void tryReads(RecordStore store) {}
 
+    /**
+     * Returns whether the task must wait while this replica's records of the customer are damaged. A task that need not
+     * wait sees no records at all once no replica has intact ones.
+     */
+    protected boolean needsIntactRecords(CustomerHeader header) {
+        return true;
+    }
+
     /** Runs the task, or returns false to wait for the customer's next change. */
     protected abstract boolean execute(OwnedCustomer customer);
 
@@ -50,6 +58,11 @@ public abstract class RoutedTask {
 
     /** The task has waited too long, or too many are waiting. It had no effect. */
     protected abstract void refuse(CustomerHeader header, boolean overloaded);
+
+    /** The task needs records that are damaged here, and on every replica if {@code unrepairable}. It had no effect. */
+    protected void refuseDamaged(CustomerHeader header, boolean unrepairable) {
+        refuse(header, false);
+    }
 
     /** This shard has no replica of the customer's partition. */
     protected abstract void reportNotHosted();

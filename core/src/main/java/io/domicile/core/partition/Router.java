@@ -9,6 +9,7 @@ import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ public final class Router {
         RaftGroup group = partition.getOwner(header);
         Leader leader = group.getLeader();
         return leader != null && leader.isServing() && leader.hasLease() && !isBlocked(partition, group, digest)
-                ? new OwnedCustomer(digest, partition, leader, customers, header)
+                ? new OwnedCustomer(digest, partition, leader, customers, header, false)
                 : null;
     }
 
@@ -80,11 +81,28 @@ public final class Router {
             defer(task, group, header);
         } else if (!isLoaded(task)) {
             defer(task, task, header);
-        } else if (isBlocked(partition, group, digest)
-                || !task.execute(new OwnedCustomer(digest, partition, leader, customers, header))) {
+        } else if (isBlocked(partition, group, digest) || !tryExecute(task, partition, leader, header)) {
             defer(task, digest, header);
         } else {
             partition.countWork();
+        }
+    }
+
+    /** Returns false if the task must wait for the customer's next change or its repair. */
+    private boolean tryExecute(RoutedTask task, Partition partition, Leader leader, CustomerHeader header) {
+        Damage damage = customers.findDamage(task.digest);
+        boolean unrepairable = damage != null && damage.isUnrepairable();
+        if (damage != null && task.needsIntactRecords(header)) {
+            if (unrepairable) {
+                task.refuseDamaged(header, true);
+            }
+            return unrepairable;
+        }
+        try {
+            return task.execute(new OwnedCustomer(task.digest, partition, leader, customers, header, unrepairable));
+        } catch (DamagedCustomerException _) {
+            // A task reads before it proposes or answers, so it has had no effect.
+            return false;
         }
     }
 
@@ -126,7 +144,12 @@ public final class Router {
     private void resume(RoutedTask task) {
         if (getWaitedMillis(task) >= Limits.MAX_SERVER_WAIT_MILLIS) {
             context.count(Counter.REQUESTS_EXPIRED);
-            task.refuse(customers.getHeader(task.digest), false);
+            CustomerHeader header = customers.getHeader(task.digest);
+            if (customers.isDamaged(task.digest)) {
+                task.refuseDamaged(header, false);
+            } else {
+                task.refuse(header, false);
+            }
         } else {
             dispatch(task);
         }

@@ -14,6 +14,9 @@ final class Changes {
     @Nullable
     CustomerHeader header;
 
+    /** {@link Customer#damaged} when a step took these changes. */
+    boolean damaged;
+
     Memtable memtable;
 
     /** The part of an import that the running step writes out. It is older than {@link #memtable}. */

@@ -6,6 +6,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -16,36 +18,41 @@ import org.jspecify.annotations.Nullable;
 /** Reclaims one segment at a time: copies its live data, commits without it, and overwrites it with zeros. */
 final class Cleaner implements Job {
     /** A segment to reclaim, with the customers that may still refer to it. */
-    static final class Victim {
+    private static final class Victim {
         final Segment segment;
         final Queue<Digest> digests;
+        final boolean damaged;
+        /** The customers whose descriptors must be written from memory before the evacuation reads them. */
+        Iterator<Customer> customersToFlush = Collections.emptyIterator();
+
         boolean removed;
         long zeroedBytes;
 
-        Victim(Segment segment, Collection<Digest> digests) {
+        Victim(Segment segment, Collection<Digest> digests, boolean damaged) {
             this.segment = segment;
             this.digests = new ArrayDeque<>(digests);
+            this.damaged = damaged;
         }
     }
 
     private final Storage storage;
     private final CustomerIndex index;
     private final CleaningPolicy policy;
-    /** Segments with a corrupt footer, whose dead extents cannot be attributed and so must all be overwritten. */
-    private final Queue<Victim> damagedVictims;
-
+    private final DamageTracker damage;
+    private final Flusher flusher;
     private @Nullable Victim current;
-    private boolean currentDamaged;
 
-    Cleaner(Storage storage, CustomerIndex index, CleaningPolicy policy, List<Victim> damagedVictims) {
+    Cleaner(Storage storage, CustomerIndex index, CleaningPolicy policy, DamageTracker damage, Flusher flusher) {
         this.storage = storage;
         this.index = index;
         this.policy = policy;
-        this.damagedVictims = new ArrayDeque<>(damagedVictims);
+        this.damage = damage;
+        this.flusher = flusher;
     }
 
+    /** An open cannot attribute the dead extents of a segment with a damaged footer, so they must all be overwritten. */
     boolean hasDamagedSegments() {
-        return currentDamaged || !damagedVictims.isEmpty();
+        return (current != null && current.damaged) || damage.findReclaimableSegment() != null;
     }
 
     /** Returns whether some segment holds extents that their customer's entry no longer tracks. */
@@ -55,14 +62,18 @@ final class Cleaner implements Job {
 
     @Override
     public @Nullable Step planStep() {
-        if (current == null) {
-            current = damagedVictims.poll();
-            currentDamaged = current != null;
+        Segment damagedSegment = current == null ? damage.findReclaimableSegment() : null;
+        if (damagedSegment != null) {
+            current = listCustomersFromIndex(damagedSegment);
         }
         Victim victim = current;
         if (victim == null) {
             Segment segment = policy.selectVictim();
             return segment == null ? null : () -> listCustomers(segment);
+        }
+        List<Changes> batch = flusher.freezeChanges(victim.customersToFlush);
+        if (!batch.isEmpty()) {
+            return () -> flusher.writeChanges(batch);
         }
         if (victim.digests.isEmpty()) {
             return () -> overwriteSegment(victim);
@@ -76,12 +87,33 @@ final class Cleaner implements Job {
 
     private Runnable listCustomers(Segment segment) {
         Set<Digest> digests = new LinkedHashSet<>();
-        byte[] footer = storage.files().readFooter(segment);
-        if (!FooterEntry.parseFooter(footer, segment.id, entry -> digests.add(entry.getDigest()))) {
-            throw storage.files().reportCorruption("footer", Address.pack(false, segment.slot, segment.footerStart, 0));
+        FooterEntry.Integrity integrity = storage.salvageReader()
+                .readFooter(segment, SalvageReader.Source.PAGE_CACHE, entry -> digests.add(entry.getDigest()));
+        if (integrity != FooterEntry.Integrity.INTACT) {
+            return () -> damage.markSegment(segment);
         }
-        current = new Victim(segment, digests);
+        current = new Victim(segment, digests, false);
         return () -> {};
+    }
+
+    /** Visits every customer on the shard's thread, which is affordable only because damage is rare. */
+    private Victim listCustomersFromIndex(Segment segment) {
+        storage.log().sealSegment(segment);
+        List<Digest> digests = new ArrayList<>();
+        List<Customer> customersToFlush = new ArrayList<>();
+        index.visitFrom(Digest.MIN, customer -> {
+            if (containsSlot(customer.deadExtents, segment.slot) || refersToSlot(customer, segment.slot)) {
+                digests.add(customer.getDigest());
+            }
+            if (customer.descriptor != Address.NONE && Address.getSlot(customer.descriptor) == segment.slot) {
+                damage.queueDescriptor(customer);
+                customersToFlush.add(customer);
+            }
+            return true;
+        });
+        Victim victim = new Victim(segment, digests, true);
+        victim.customersToFlush = customersToFlush.iterator();
+        return victim;
     }
 
     private Runnable evacuateCustomers(Victim victim, List<Customer> customers) {
@@ -90,7 +122,16 @@ final class Cleaner implements Job {
         for (Customer customer : customers) {
             customer.deadExtents = Runs.removeSlot(customer.deadExtents, victim.segment.slot);
             if (refersToSlot(customer, victim.segment.slot)) {
-                publications.add(evacuateCustomer(customer, victim.segment, targetLiveBytes));
+                try {
+                    publications.add(evacuateCustomer(customer, victim.segment, targetLiveBytes));
+                } catch (CorruptDataException e) {
+                    publications.add(() -> {
+                        damage.markSegment(storage.log().getSegment(e.address));
+                        damage.queueDescriptor(customer);
+                        victim.customersToFlush = List.of(customer).iterator();
+                    });
+                    break;
+                }
             }
             if (victim.segment.liveBytes <= targetLiveBytes) {
                 // The customer may have more extents here, so the next step visits it again.
@@ -102,33 +143,46 @@ final class Cleaner implements Job {
     }
 
     /** Returns whether the customer's descriptor or a live extent is in the segment at {@code slot}. */
-    static boolean refersToSlot(Customer customer, int slot) {
-        for (long extent : customer.extents) {
+    private static boolean refersToSlot(Customer customer, int slot) {
+        return containsSlot(customer.extents, slot)
+                || (customer.descriptor != Address.NONE && Address.getSlot(customer.descriptor) == slot);
+    }
+
+    private static boolean containsSlot(long[] extents, int slot) {
+        for (long extent : extents) {
             if (Address.getSlot(extent) == slot) {
                 return true;
             }
         }
-        return customer.descriptor != Address.NONE && Address.getSlot(customer.descriptor) == slot;
+        return false;
     }
 
-    /** Copies extents with their checksums and without verifying them, so corruption stays detectable. */
+    /** Copies extents with their checksums, so corruption stays detectable. */
     private Runnable evacuateCustomer(Customer customer, Segment segment, long targetLiveBytes) {
-        Descriptor descriptor = storage.files().readDescriptor(customer.descriptor);
+        Descriptor descriptor = storage.salvageReader().readDescriptor(customer.descriptor);
         int generation = descriptor.header() == null ? 0 : descriptor.header().getGeneration();
         long[] extents = descriptor.extents();
         long[] moved = new long[extents.length];
         int movedCount = 0;
+        boolean intact = true;
         for (int extentIndex = 0; extentIndex < extents.length && segment.liveBytes > targetLiveBytes; extentIndex++) {
             long address = extents[extentIndex];
             if (Address.getSlot(address) == segment.slot) {
-                byte[] bytes = storage.files().readBytes(address, 0, Address.getLength(address));
+                byte[] bytes = storage.salvageReader().readAddress(address).bytes();
+                intact &= Extent.isIntact(bytes, 0, bytes.length, true);
                 extents[extentIndex] =
                         storage.log().appendExtent(descriptor.digest(), generation, bytes, Address.startsRun(address));
                 segment.countExtent(address, -1);
                 moved[movedCount++] = address;
             }
         }
-        return storage.writeDescriptor(customer, descriptor, Arrays.copyOf(moved, movedCount));
+        Runnable publication = storage.writeDescriptor(customer, descriptor, Arrays.copyOf(moved, movedCount));
+        return intact
+                ? publication
+                : () -> {
+                    publication.run();
+                    damage.markExtents(customer);
+                };
     }
 
     private Runnable overwriteSegment(Victim victim) {
@@ -153,7 +207,7 @@ final class Cleaner implements Job {
         if (toOffset == file.getSizeBytes()) {
             storage.files().releaseFile(segment.slot);
             current = null;
-            currentDamaged = false;
+            return () -> damage.forgetSegment(segment);
         }
         return () -> {};
     }

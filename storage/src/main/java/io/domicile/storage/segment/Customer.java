@@ -50,6 +50,9 @@ final class Customer {
     /** Generations restart after a removal, so they do not tell which dead extents must be erased. */
     boolean everRemoved;
 
+    /** Only the shard's thread uses it. */
+    boolean damaged;
+
     boolean changeQueued;
     boolean erasureQueued;
 

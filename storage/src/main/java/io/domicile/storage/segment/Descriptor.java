@@ -12,15 +12,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Body: shadowed bytes (8), extent count (4), header length (4; -1 for none), flags (4), extent addresses, header.
  *
- * @param header null for a customer that was removed, or dropped by recovery
+ * @param header null for a customer that was removed
  * @param everRemoved see {@link Customer#everRemoved}
+ * @param damaged the extents do not hold the records that belong to the header
  */
 // The array is immutable by convention, and descriptors are never compared.
 @SuppressWarnings("ArrayRecordComponent")
 record Descriptor(
-        Digest digest, @Nullable CustomerHeader header, long[] extents, long shadowedBytes, boolean everRemoved) {
+        Digest digest,
+        @Nullable CustomerHeader header,
+        long[] extents,
+        long shadowedBytes,
+        boolean everRemoved,
+        boolean damaged) {
     private static final int FIXED_BODY_BYTES = 20;
     private static final int EVER_REMOVED = 1;
+    private static final int DAMAGED = 2;
     private static final int NO_HEADER = -1;
 
     static Descriptor decode(FooterEntry entry) {
@@ -28,7 +35,7 @@ record Descriptor(
         long shadowedBytes = body.getLong();
         int extentCount = body.getInt();
         int headerBytes = body.getInt();
-        boolean everRemoved = (body.getInt() & EVER_REMOVED) != 0;
+        int flags = body.getInt();
         long[] extents = extentCount == 0 ? Runs.EMPTY : new long[extentCount];
         for (int index = 0; index < extentCount; index++) {
             extents[index] = body.getLong();
@@ -37,7 +44,13 @@ record Descriptor(
             CustomerHeader header = headerBytes == NO_HEADER
                     ? null
                     : CustomerHeader.parser().parseFrom(body.array(), body.position(), headerBytes);
-            return new Descriptor(entry.getDigest(), header, extents, shadowedBytes, everRemoved);
+            return new Descriptor(
+                    entry.getDigest(),
+                    header,
+                    extents,
+                    shadowedBytes,
+                    (flags & EVER_REMOVED) != 0,
+                    (flags & DAMAGED) != 0);
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("A descriptor with a valid checksum has an undecodable header", e);
         }
@@ -52,7 +65,7 @@ record Descriptor(
                 header == null ? 0 : header.getGeneration(),
                 FIXED_BODY_BYTES + Long.BYTES * extents.length + headerBytes.length);
         entry.putLong(shadowedBytes).putInt(extents.length).putInt(header == null ? NO_HEADER : headerBytes.length);
-        entry.putInt(everRemoved ? EVER_REMOVED : 0);
+        entry.putInt((everRemoved ? EVER_REMOVED : 0) | (damaged ? DAMAGED : 0));
         for (long extent : extents) {
             entry.putLong(extent);
         }

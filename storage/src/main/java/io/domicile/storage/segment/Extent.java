@@ -96,6 +96,16 @@ final class Extent {
                         == Bytes.computeChecksum(bytes, offset + DIGEST_OFFSET, offset + metadataBytes);
     }
 
+    /** Returns whether an extent of {@code lengthBytes} starts at {@code offset}, and matches its checksums. */
+    static boolean isIntact(byte[] bytes, int offset, int lengthBytes, boolean checksBlocks) {
+        Extent extent = new Extent(bytes, offset, 0);
+        boolean intact = hasValidMetadata(bytes, offset) && extent.getLengthBytes() == lengthBytes;
+        for (int blockIndex = 0; intact && checksBlocks && blockIndex < extent.getBlockCount(); blockIndex++) {
+            intact = extent.isBlockIntact(blockIndex, bytes, offset + extent.getBlockStart(blockIndex));
+        }
+        return intact;
+    }
+
     /** Returns the block if it was loaded with the metadata. */
     @Nullable
     Block findLoadedBlock(int blockIndex) {

@@ -13,14 +13,13 @@ final class ExtentReader {
     /** The first read of a large extent, which covers the metadata of an ordinary customer. */
     private static final int METADATA_PREFETCH_BYTES = 512;
 
-    private final SegmentFiles files;
     private final ExtentSource source;
     private final SegmentStoreSettings settings;
     private final ExtentCache cache;
 
-    ExtentReader(SegmentFiles files, ExtentSource source, SegmentStoreSettings settings) {
+    ExtentReader(ExtentSource source, SegmentStoreSettings settings) {
         this.source = source;
-        this.files = files;
+
         this.settings = settings;
         this.cache = new ExtentCache(settings.cacheBytes());
     }
@@ -88,7 +87,7 @@ final class ExtentReader {
         int endOffset = extent.getBlockEnd(blockIndex);
         byte[] bytes = source.readBytes(address, startOffset, endOffset - startOffset);
         if (!extent.isBlockIntact(blockIndex, bytes, 0)) {
-            throw files.reportCorruption("block", address);
+            throw new CorruptDataException("block", address);
         }
         return new Block(bytes, 0, bytes.length);
     }
@@ -111,14 +110,8 @@ final class ExtentReader {
                     ? Arrays.copyOf(bytes, metadataBytes)
                     : source.readBytes(address, 0, metadataBytes);
         }
-        Extent extent = new Extent(bytes);
-        if (!Extent.hasValidMetadata(bytes, 0) || extent.getLengthBytes() != lengthBytes) {
-            throw files.reportCorruption("extent", address);
-        }
-        for (int blockIndex = 0; loadsBlocks && blockIndex < extent.getBlockCount(); blockIndex++) {
-            if (!extent.isBlockIntact(blockIndex, bytes, extent.getBlockStart(blockIndex))) {
-                throw files.reportCorruption("block", address);
-            }
+        if (!Extent.isIntact(bytes, 0, lengthBytes, loadsBlocks)) {
+            throw new CorruptDataException("extent", address);
         }
         return bytes;
     }

@@ -1,6 +1,7 @@
 package io.domicile.storage.segment;
 
 import io.domicile.storage.disk.DiskFile;
+import io.domicile.storage.disk.UnreadableRangeException;
 import java.nio.ByteBuffer;
 
 /**
@@ -59,10 +60,14 @@ final class ExtentSource {
             }
         }
         byte[] bytes = new byte[lengthBytes];
-        if (isCold()) {
-            file.read(fileOffset, ByteBuffer.wrap(bytes));
-        } else {
-            file.readCached(fileOffset, ByteBuffer.wrap(bytes));
+        try {
+            if (isCold()) {
+                file.read(fileOffset, ByteBuffer.wrap(bytes));
+            } else {
+                file.readCached(fileOffset, ByteBuffer.wrap(bytes));
+            }
+        } catch (UnreadableRangeException e) {
+            throw new CorruptDataException("extent", address, e);
         }
         return bytes;
     }

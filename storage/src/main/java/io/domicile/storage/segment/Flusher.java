@@ -13,11 +13,18 @@ final class Flusher {
     /** Below this many blocks, the size ratio alone bounds what overwrites leave in a customer's oldest run. */
     private static final int LARGE_RUN_BLOCKS = 32;
 
+    /** A run that replaces the customer's extents from {@code firstIndex} on. */
+    // Runs are never compared.
+    @SuppressWarnings("ArrayRecordComponent")
+    private record NewRun(int firstIndex, long[] extents, long shadowedBytes) {}
+
     private final Storage storage;
     private final ChangeBuffer buffer;
     private final Merger merger;
+    private final DamageTracker damage;
 
-    Flusher(Storage storage, ChangeBuffer buffer, Merger merger) {
+    Flusher(Storage storage, ChangeBuffer buffer, Merger merger, DamageTracker damage) {
+        this.damage = damage;
         this.storage = storage;
         this.buffer = buffer;
         this.merger = merger;
@@ -38,6 +45,7 @@ final class Flusher {
             }
             customer.flushing = changes;
             changes.header = customer.present ? Objects.requireNonNull(HeaderCache.findHeader(customer)) : null;
+            changes.damaged = customer.damaged;
             batch.add(changes);
             estimatedBytes += Math.max(
                     changes.memtable.getEncodedBytes(),
@@ -61,6 +69,9 @@ final class Flusher {
         return () -> {
             publications.forEach(Runnable::run);
             for (Changes changes : batch) {
+                if (changes.damaged) {
+                    damage.markExtents(changes.customer);
+                }
                 changes.customer.flushing = null;
                 merger.considerCustomer(changes.customer);
             }
@@ -76,7 +87,6 @@ final class Flusher {
 
     private Runnable writeCustomer(Changes changes, ExtentReader reader) {
         Customer customer = changes.customer;
-        SegmentStoreSettings settings = storage.settings();
         long[] extents = customer.extents;
         long[] replaced = Runs.EMPTY;
         long shadowedBytes = customer.shadowedBytes;
@@ -90,27 +100,52 @@ final class Flusher {
         Digest digest = customer.getDigest();
         CustomerHeader header = changes.header;
         if (header != null && !changes.memtable.isEmpty()) {
-            shadowedBytes += measureShadowedBytes(changes.memtable, extents, reader);
-            int firstIndex = MergePolicy.selectFirstExtent(
-                    settings,
-                    extents,
-                    shadowedBytes,
-                    merger.getLockedExtentCount(customer),
-                    changes.memtable.getEncodedBytes(),
-                    computeMaxInputBytes(changes));
+            NewRun run = writeRun(changes, header, extents, shadowedBytes, reader);
+            int firstIndex = run.firstIndex;
+            replaced = Runs.concatenate(replaced, Arrays.copyOfRange(extents, firstIndex, extents.length));
+            extents = Runs.replaceRange(extents, firstIndex, extents.length, run.extents);
+            shadowedBytes = firstIndex == 0 ? 0 : run.shadowedBytes;
+        }
+        storage.log().retireExtents(customer, replaced);
+        return storage.writeDescriptor(
+                customer,
+                new Descriptor(digest, header, extents, shadowedBytes, customer.everRemoved, changes.damaged),
+                replaced);
+    }
+
+    /** Writes the memtable, merged with the newest of {@code extents} unless some of them are damaged. */
+    private NewRun writeRun(
+            Changes changes, CustomerHeader header, long[] extents, long oldShadowedBytes, ExtentReader reader) {
+        RunWriter writer = null;
+        try {
+            long shadowedBytes = oldShadowedBytes;
+            int firstIndex = extents.length;
+            if (!changes.damaged) {
+                shadowedBytes += measureShadowedBytes(changes.memtable, extents, reader);
+                firstIndex = MergePolicy.selectFirstExtent(
+                        storage.settings(),
+                        extents,
+                        shadowedBytes,
+                        merger.getLockedExtentCount(changes.customer),
+                        changes.memtable.getEncodedBytes(),
+                        computeMaxInputBytes(changes));
+            }
             MergingCursor cursor = new MergingCursor(reader, MergingCursor.MIN_KEY, false);
             cursor.addMemtable(changes.memtable);
             cursor.addRuns(extents, firstIndex, extents.length);
             RunWriter.Target target = new RunWriter.Target(
-                    digest, header.getGeneration(), header.getWatermarkMillis(), firstIndex == 0, false);
-            long[] written = new RunWriter(storage.log(), settings, target).writeRecords(cursor);
-            replaced = Runs.concatenate(replaced, Arrays.copyOfRange(extents, firstIndex, extents.length));
-            extents = Runs.replaceRange(extents, firstIndex, extents.length, written);
-            shadowedBytes = firstIndex == 0 ? 0 : shadowedBytes;
+                    changes.customer.getDigest(),
+                    header.getGeneration(),
+                    header.getWatermarkMillis(),
+                    firstIndex == 0,
+                    false);
+            writer = new RunWriter(storage.log(), storage.settings(), target);
+            return new NewRun(firstIndex, writer.writeRecords(cursor), shadowedBytes);
+        } catch (CorruptDataException _) {
+            storage.log().retireExtents(changes.customer, writer == null ? Runs.EMPTY : writer.abandonRun());
+            changes.damaged = true;
+            return writeRun(changes, header, extents, oldShadowedBytes, reader);
         }
-        storage.log().retireExtents(customer, replaced);
-        return storage.writeDescriptor(
-                customer, new Descriptor(digest, header, extents, shadowedBytes, customer.everRemoved), replaced);
     }
 
     /**

@@ -12,10 +12,21 @@ import org.jspecify.annotations.Nullable;
  * 8. The checksum includes the segment's id, so an entry is invalid in any other segment.
  */
 final class FooterEntry {
+    /** The condition of a footer. */
+    enum Integrity {
+        INTACT,
+        /** Every entry is known, but the bytes on the device are damaged. */
+        CORRECTED,
+        ENTRIES_LOST
+    }
+
     static final int HEADER_BYTES = 32;
     static final int EXTENT_ENTRY_BYTES = HEADER_BYTES + Long.BYTES;
     static final int KIND_EXTENT = 1;
     static final int KIND_DESCRIPTOR = 2;
+
+    /** The generator of CRC32C, in the bit order of its shift register. */
+    private static final int POLYNOMIAL = 0x82F63B78;
 
     private static final int LENGTH_OFFSET = 4;
     private static final int KIND_OFFSET = 8;
@@ -49,26 +60,50 @@ final class FooterEntry {
         FooterEntry entry = new FooterEntry(bytes, offset);
         int lengthBytes = entry.getLengthBytes();
         boolean intact = (entry.getKind() == KIND_EXTENT || entry.getKind() == KIND_DESCRIPTOR)
-                && lengthBytes >= EXTENT_ENTRY_BYTES
-                && lengthBytes <= bytes.length - offset
+                && entry.hasValidLength()
                 && Bytes.getInt(bytes, offset) == computeChecksum(bytes, offset, lengthBytes, segmentId);
         return intact ? entry : null;
     }
 
-    /** Passes the intact entries to {@code consumer}, newest first, and returns whether all entries were intact. */
-    static boolean parseFooter(byte[] footer, long segmentId, Consumer<FooterEntry> consumer) {
-        boolean intact = true;
+    /**
+     * Does the same as {@link #parseAt} where an entry is known to start, and corrects one flipped bit in {@code bytes}.
+     * The Hamming distance of CRC32C is at least 4, so two flipped bits of the checksummed range never appear as one.
+     */
+    static @Nullable FooterEntry parseOrCorrectAt(byte[] bytes, int offset, long segmentId) {
+        FooterEntry entry = parseAt(bytes, offset, segmentId);
+        if (entry != null || bytes.length - offset < HEADER_BYTES) {
+            return entry;
+        }
+        int bitIndex = new FooterEntry(bytes, offset).locateFlippedBit(segmentId);
+        entry = bitIndex < 0 ? null : parseWithFlippedBit(bytes, offset, segmentId, bitIndex);
+        // A wrong length changes the checksummed range, so the checksum does not locate it.
+        for (int index = 0; entry == null && index < Integer.SIZE; index++) {
+            entry = parseWithFlippedBit(bytes, offset, segmentId, LENGTH_OFFSET * Byte.SIZE + index);
+        }
+        return entry;
+    }
+
+    /** Passes the intact and the corrected entries to {@code consumer}, newest first. */
+    static Integrity parseFooter(byte[] footer, long segmentId, Consumer<FooterEntry> consumer) {
+        Integrity integrity = Integrity.INTACT;
+        boolean startsEntry = true;
         for (int offset = 0; offset < footer.length; ) {
             FooterEntry entry = parseAt(footer, offset, segmentId);
+            if (entry == null && startsEntry) {
+                entry = parseOrCorrectAt(footer, offset, segmentId);
+                integrity = entry == null || integrity == Integrity.ENTRIES_LOST
+                        ? Integrity.ENTRIES_LOST
+                        : Integrity.CORRECTED;
+            }
+            startsEntry = entry != null;
             if (entry == null) {
-                intact = false;
                 offset += Address.ALIGNMENT_BYTES;
             } else {
                 consumer.accept(entry);
                 offset += entry.getLengthBytes();
             }
         }
-        return intact;
+        return integrity;
     }
 
     /** Returns the entry's offset in the array from which it was parsed. */
@@ -100,6 +135,44 @@ final class FooterEntry {
 
     ByteBuffer getBody() {
         return ByteBuffer.wrap(bytes, offset + HEADER_BYTES, getLengthBytes() - HEADER_BYTES);
+    }
+
+    private boolean hasValidLength() {
+        return getLengthBytes() >= EXTENT_ENTRY_BYTES && getLengthBytes() <= bytes.length - offset;
+    }
+
+    /**
+     * Returns the index in the entry of the one bit that explains its checksum mismatch, or -1. A CRC is linear, so the
+     * syndrome of a flipped bit is the value of a register that held only that bit, after all remaining shifts.
+     */
+    private int locateFlippedBit(long segmentId) {
+        if (!hasValidLength()) {
+            return -1;
+        }
+        int syndrome = Bytes.getInt(bytes, offset) ^ computeChecksum(bytes, offset, getLengthBytes(), segmentId);
+        if (Integer.bitCount(syndrome) == 1) {
+            return Integer.numberOfTrailingZeros(Integer.reverseBytes(syndrome));
+        }
+        int register = 1;
+        for (int bitIndex = getLengthBytes() * Byte.SIZE - 1; bitIndex >= KIND_OFFSET * Byte.SIZE; bitIndex--) {
+            register = (register >>> 1) ^ ((register & 1) == 0 ? 0 : POLYNOMIAL);
+            if (register == syndrome) {
+                return bitIndex;
+            }
+        }
+        return -1;
+    }
+
+    /** Leaves the bit flipped only if the entry is then intact. Bit 0 is the lowest of the entry's first byte. */
+    private static @Nullable FooterEntry parseWithFlippedBit(byte[] bytes, int offset, long segmentId, int bitIndex) {
+        int byteOffset = offset + bitIndex / Byte.SIZE;
+        byte originalByte = bytes[byteOffset];
+        bytes[byteOffset] = (byte) (originalByte ^ (1 << (bitIndex % Byte.SIZE)));
+        FooterEntry entry = parseAt(bytes, offset, segmentId);
+        if (entry == null) {
+            bytes[byteOffset] = originalByte;
+        }
+        return entry;
     }
 
     private static int computeChecksum(byte[] bytes, int offset, int lengthBytes, long segmentId) {

@@ -44,6 +44,17 @@ final class HeaderCache {
                         .build();
     }
 
+    /** Returns the header of a customer that is present, from its descriptor if the template was evicted. */
+    CustomerHeader loadHeader(Customer customer, SalvageReader reader) {
+        CustomerHeader header = findHeader(customer);
+        if (header == null) {
+            header = Objects.requireNonNull(
+                    reader.readDescriptor(customer.descriptor).header());
+            putHeader(customer, header);
+        }
+        return header;
+    }
+
     /** Sets the customer's header. It is not evicted while the customer has unsaved changes. */
     void putHeader(Customer customer, CustomerHeader header) {
         customer.present = true;

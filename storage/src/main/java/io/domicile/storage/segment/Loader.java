@@ -1,5 +1,6 @@
 package io.domicile.storage.segment;
 
+import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore.LoadStatus;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.WorkQueue;
@@ -48,6 +49,8 @@ final class Loader implements AutoCloseable {
         source.setInTrial(true);
         try {
             reads.run();
+        } catch (DamagedCustomerException _) {
+            // The real reads throw it again.
         } finally {
             source.setInTrial(false);
         }

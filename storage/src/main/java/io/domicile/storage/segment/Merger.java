@@ -35,10 +35,12 @@ final class Merger implements Job {
 
     private final Storage storage;
     private final CleaningPolicy cleaningPolicy;
+    private final DamageTracker damage;
     private final SequencedSet<Customer> candidates = new LinkedHashSet<>();
     private @Nullable Merge current;
 
-    Merger(Storage storage, CleaningPolicy cleaningPolicy) {
+    Merger(Storage storage, CleaningPolicy cleaningPolicy, DamageTracker damage) {
+        this.damage = damage;
         this.cleaningPolicy = cleaningPolicy;
         this.storage = storage;
     }
@@ -75,8 +77,10 @@ final class Merger implements Job {
     }
 
     private int selectFirstExtent(Customer customer) {
-        return MergePolicy.selectFirstExtent(
-                storage.settings(), customer.extents, customer.shadowedBytes, 0, 0, Long.MAX_VALUE);
+        return customer.damaged
+                ? customer.extents.length
+                : MergePolicy.selectFirstExtent(
+                        storage.settings(), customer.extents, customer.shadowedBytes, 0, 0, Long.MAX_VALUE);
     }
 
     /** Selects the smallest window of consecutive runs among those that the policy names. */
@@ -104,8 +108,14 @@ final class Merger implements Job {
 
     private Runnable continueMerge(Merge merge) {
         Customer customer = merge.customer;
-        CustomerHeader header = Objects.requireNonNull(
-                storage.files().readDescriptor(customer.descriptor).header());
+        Descriptor descriptor;
+        try {
+            descriptor = storage.salvageReader().readDescriptor(customer.descriptor);
+        } catch (CorruptDataException e) {
+            cancelMerge(customer);
+            return () -> damage.markSegment(storage.log().getSegment(e.address));
+        }
+        CustomerHeader header = Objects.requireNonNull(descriptor.header());
         RunWriter writer = new RunWriter(
                 storage.log(),
                 storage.settings(),
@@ -116,7 +126,27 @@ final class Merger implements Job {
                         merge.fromIndex == 0,
                         merge.output.length > 0));
         MergingCursor cursor = new MergingCursor(storage.createStepReader(), merge.resumeKey, false);
-        cursor.addRuns(customer.extents, merge.fromIndex, merge.toIndex);
+        EncodedRecord record;
+        try {
+            cursor.addRuns(customer.extents, merge.fromIndex, merge.toIndex);
+            record = copyRecords(cursor, writer);
+        } catch (CorruptDataException _) {
+            storage.log().retireExtents(customer, writer.abandonRun());
+            cancelMerge(customer);
+            return () -> damage.markExtents(customer);
+        }
+        long[] written = writer.finishRun();
+        storage.log().changePins(written, 1);
+        merge.output = Runs.concatenate(merge.output, written);
+        if (record == null) {
+            return finishMerge(merge, descriptor);
+        }
+        merge.resumeKey = record.copyKey();
+        return () -> {};
+    }
+
+    /** Copies one step's share, and returns the first record that remains. */
+    private @Nullable EncodedRecord copyRecords(MergingCursor cursor, RunWriter writer) {
         EncodedRecord record = cursor.readNext();
         while (record != null) {
             writer.addRecord(record);
@@ -125,17 +155,10 @@ final class Merger implements Job {
                 break;
             }
         }
-        long[] written = writer.finishRun();
-        storage.log().changePins(written, 1);
-        merge.output = Runs.concatenate(merge.output, written);
-        if (record == null) {
-            return finishMerge(merge, header);
-        }
-        merge.resumeKey = record.copyKey();
-        return () -> {};
+        return record;
     }
 
-    private Runnable finishMerge(Merge merge, CustomerHeader header) {
+    private Runnable finishMerge(Merge merge, Descriptor previous) {
         Customer customer = merge.customer;
         long[] input = Arrays.copyOfRange(customer.extents, merge.fromIndex, merge.toIndex);
         long[] extents = Runs.replaceRange(customer.extents, merge.fromIndex, merge.toIndex, merge.output);
@@ -144,7 +167,13 @@ final class Merger implements Job {
         storage.log().retireExtents(customer, input);
         Runnable publication = storage.writeDescriptor(
                 customer,
-                new Descriptor(customer.getDigest(), header, extents, shadowedBytes, customer.everRemoved),
+                new Descriptor(
+                        customer.getDigest(),
+                        previous.header(),
+                        extents,
+                        shadowedBytes,
+                        customer.everRemoved,
+                        previous.damaged()),
                 input);
         current = null;
         return () -> {

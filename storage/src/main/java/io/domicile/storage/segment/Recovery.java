@@ -4,7 +4,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -19,7 +19,7 @@ final class Recovery {
             HeaderCache headerCache,
             ChangeBuffer buffer,
             NavigableSet<Digest> unfinishedMoves,
-            List<Cleaner.Victim> damagedVictims) {}
+            DamageTracker damage) {}
 
     private final Storage storage;
     private final SegmentFiles files;
@@ -30,7 +30,7 @@ final class Recovery {
     private final HeaderCache headerCache;
     private final ChangeBuffer buffer;
     private final NavigableSet<Digest> unfinishedMoves = new TreeSet<>();
-    private final List<Cleaner.Victim> damagedVictims = new ArrayList<>();
+    private final DamageTracker damage;
     private @Nullable Customer lastCustomer;
 
     private Recovery(Storage storage, DamageMarker damageMarker, long purgedSegmentId) {
@@ -39,6 +39,7 @@ final class Recovery {
         this.log = storage.log();
         this.headerCache = new HeaderCache(storage.settings());
         this.buffer = new ChangeBuffer(storage.settings());
+        this.damage = new DamageTracker(storage, headerCache, buffer);
         this.damageMarker = damageMarker;
         this.purgedSegmentId = purgedSegmentId;
     }
@@ -62,22 +63,23 @@ final class Recovery {
         Storage storage = new Storage(
                 settings,
                 files,
+                new SalvageReader(files, disk.getBlockBytes()),
                 log,
                 space,
-                new ExtentReader(files, new ExtentSource(files), settings),
+                new ExtentReader(new ExtentSource(files), settings),
                 new ExtentSource(files));
         Recovery recovery = new Recovery(storage, damageMarker, manifest.purgedSegmentId());
         recovery.openSegments(disk, slots);
         recovery.rebuildIndex();
         space.measureSpace();
-        damageMarker.allowRemoval();
+
         return new Result(
                 storage,
                 recovery.index,
                 recovery.headerCache,
                 recovery.buffer,
                 recovery.unfinishedMoves,
-                recovery.damagedVictims);
+                recovery.damage);
     }
 
     private void openSegments(Disk disk, NavigableSet<Integer> unlistedSlots) {
@@ -105,19 +107,22 @@ final class Recovery {
 
     private void rebuildIndex() {
         for (Segment segment : List.copyOf(log.getSegments()).reversed()) {
-            byte[] footer = files.readFooter(segment);
-            if (!FooterEntry.parseFooter(footer, segment.id, entry -> loadEntry(segment, entry))) {
+            FooterEntry.Integrity integrity = storage.salvageReader()
+                    .readFooter(segment, SalvageReader.Source.PAGE_CACHE, entry -> loadEntry(segment, entry));
+            if (integrity == FooterEntry.Integrity.ENTRIES_LOST) {
                 damageMarker.create();
-                damagedVictims.add(new Cleaner.Victim(segment, List.of()));
+            }
+            if (integrity != FooterEntry.Integrity.INTACT) {
+                damage.markSegment(segment);
             } else if (segment.id == log.getHeadId()) {
                 files.clearRange(segment.slot, segment.dataEnd, segment.footerStart);
                 log.resumeHead(segment);
             }
         }
         if (damageMarker.isPresent()) {
-            ExtentReader reader = storage.createStepReader();
+
             index.visitFrom(Digest.MIN, customer -> {
-                inspectCustomer(customer, reader);
+                inspectCustomer(customer);
                 return true;
             });
         }
@@ -164,69 +169,47 @@ final class Recovery {
         if (header == null) {
             return;
         }
-        for (long extent : descriptor.extents()) {
-            Segment extentSegment = log.findSegment(extent);
-            // A segment that is newer than the descriptor has reused the slot of the one that the descriptor names.
-            if (extentSegment == null || extentSegment.id > segment.id) {
-                damageMarker.create();
-                dropCustomer(customer);
-                return;
+        if (Arrays.stream(descriptor.extents()).allMatch(extent -> existsBefore(extent, segment))) {
+            customer.extents = descriptor.extents();
+            customer.shadowedBytes = descriptor.shadowedBytes();
+            for (long extent : customer.extents) {
+                log.getSegment(extent).countExtent(extent, 1);
             }
-        }
-        for (long extent : descriptor.extents()) {
-            log.getSegment(extent).countExtent(extent, 1);
+            if (descriptor.damaged()) {
+                damage.setDamaged(customer, true);
+            }
+        } else {
+            damageMarker.create();
+            buffer.setPending(buffer.createChanges(customer, header.getGeneration(), true));
+            buffer.queueErasure(customer);
+            damage.setDamaged(customer, true);
         }
         headerCache.putHeader(customer, header);
-        customer.extents = descriptor.extents();
-        customer.shadowedBytes = descriptor.shadowedBytes();
         if (header.getHasUnfinishedMoves()) {
             unfinishedMoves.add(descriptor.digest());
         }
     }
 
-    /** Drops the customer unless all its live bytes are intact, and lists it with the damaged segments that it uses. */
-    private void inspectCustomer(Customer customer, ExtentReader reader) {
-        if (!isIntact(customer, reader)) {
-            log.retireExtents(customer, customer.extents);
-            dropCustomer(customer);
-        }
+    /** A segment that is newer than the descriptor's has reused the slot of the one that the descriptor names. */
+    private boolean existsBefore(long extent, Segment descriptorSegment) {
+        Segment extentSegment = log.findSegment(extent);
+        return extentSegment != null && extentSegment.id <= descriptorSegment.id;
+    }
+
+    /** A customer whose newest descriptor is lost has an older one, whose extents an erasure may have overwritten. */
+    private void inspectCustomer(Customer customer) {
         if (customer.pending != null) {
-            // The cleaner must not copy the descriptor of a dropped customer.
+            // The cleaner must not copy a descriptor that names a missing segment.
             log.getSegment(customer.descriptor).countDescriptor(customer.descriptor, -1);
             customer.descriptor = Address.NONE;
-        }
-        for (Cleaner.Victim victim : damagedVictims) {
-            customer.deadExtents = Runs.removeSlot(customer.deadExtents, victim.segment.slot);
-            if (Cleaner.refersToSlot(customer, victim.segment.slot)) {
-                victim.digests.add(customer.getDigest());
-            }
+        } else if (!Arrays.stream(customer.extents).allMatch(address -> isIntact(address, customer))) {
+            damage.markCustomer(customer);
         }
     }
 
-    private static boolean isIntact(Customer customer, ExtentReader reader) {
-        try {
-            for (long address : customer.extents) {
-                Extent extent = reader.getExtent(address);
-                if (!extent.getDigest().equals(customer.getDigest())) {
-                    return false;
-                }
-                for (int blockIndex = 0; blockIndex < extent.getBlockCount(); blockIndex++) {
-                    reader.readBlock(address, extent, blockIndex);
-                }
-            }
-            return true;
-        } catch (CorruptDataException e) {
-            return false;
-        }
-    }
-
-    /** The next checkpoint writes a descriptor without a header, so that the older descriptors stay superseded. */
-    private void dropCustomer(Customer customer) {
-        customer.present = false;
-        customer.everRemoved = true;
-        customer.extents = Runs.EMPTY;
-        unfinishedMoves.remove(customer.getDigest());
-        buffer.setPending(buffer.createChanges(customer, 0, true));
-        buffer.queueErasure(customer);
+    private boolean isIntact(long address, Customer customer) {
+        byte[] bytes = storage.salvageReader().readAddress(address).bytes();
+        return Extent.isIntact(bytes, 0, bytes.length, true)
+                && new Extent(bytes).getDigest().equals(customer.getDigest());
     }
 }

@@ -64,6 +64,11 @@ final class RunWriter {
         return addresses.toLongArray();
     }
 
+    /** Returns the addresses of the extents that were written before the input failed. */
+    long[] abandonRun() {
+        return addresses.toLongArray();
+    }
+
     private void appendExtent() {
         if (!blocks.isEmpty()) {
             byte[] extent = Extent.encode(target.digest, target.generation, blocks);

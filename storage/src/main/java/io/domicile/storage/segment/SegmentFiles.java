@@ -30,7 +30,7 @@ final class SegmentFiles implements AutoCloseable {
     }
 
     private final Disk disk;
-    private final DamageMarker damageMarker;
+
     private final Map<Integer, Handle> handles = new ConcurrentHashMap<>();
 
     /** Keeps a file open during {@link #loadRange}. */
@@ -40,9 +40,8 @@ final class SegmentFiles implements AutoCloseable {
     /** Slots whose file is all zeros. */
     private final BitSet spareSlots = new BitSet();
 
-    SegmentFiles(Disk disk, DamageMarker damageMarker) {
+    SegmentFiles(Disk disk) {
         this.disk = disk;
-        this.damageMarker = damageMarker;
     }
 
     static String getFileName(int slot) {
@@ -60,10 +59,8 @@ final class SegmentFiles implements AutoCloseable {
         return getHandle(slot).file;
     }
 
-    byte[] readBytes(long address, int offset, int lengthBytes) {
-        byte[] bytes = new byte[lengthBytes];
-        getFile(Address.getSlot(address)).read(Address.getOffset(address) + (long) offset, ByteBuffer.wrap(bytes));
-        return bytes;
+    long getSegmentId(int slot) {
+        return getHandle(slot).segmentId;
     }
 
     /** Brings a range into the page cache. Its segment may have been released, or its slot reused, since it was live. */
@@ -75,31 +72,11 @@ final class SegmentFiles implements AutoCloseable {
             if (handle != null && fileOffset + lengthBytes <= handle.sizeBytes) {
                 handle.file.read(fileOffset, ByteBuffer.allocate(lengthBytes));
             }
+        } catch (UnreadableRangeException _) {
+            // The read that needs the range fails too, and identifies the customer.
         } finally {
             releaseLock.readLock().unlock();
         }
-    }
-
-    byte[] readFooter(Segment segment) {
-        byte[] footer = new byte[segment.sizeBytes - segment.footerStart];
-        getFile(segment.slot).read(segment.footerStart, ByteBuffer.wrap(footer));
-        return footer;
-    }
-
-    Descriptor readDescriptor(long address) {
-        byte[] bytes = readBytes(address, 0, Address.getLength(address));
-        FooterEntry entry = FooterEntry.parseAt(bytes, 0, getHandle(Address.getSlot(address)).segmentId);
-        if (entry == null) {
-            throw reportCorruption("footer entry", address);
-        }
-        return Descriptor.decode(entry);
-    }
-
-    /** Records the damage durably, and returns the exception to throw. */
-    CorruptDataException reportCorruption(String structureName, long address) {
-        damageMarker.create();
-        return new CorruptDataException("Corrupt " + structureName + " near offset " + Address.getOffset(address)
-                + " of " + getFileName(Address.getSlot(address)));
     }
 
     DiskFile openFile(int slot, long segmentId) {

@@ -85,6 +85,17 @@ final class SegmentLog {
         return segments.get(Address.getSlot(address));
     }
 
+    boolean containsSegment(Segment segment) {
+        return segment.equals(segments.get(segment.slot));
+    }
+
+    /** Appends nothing more to {@code segment}. */
+    void sealSegment(Segment segment) {
+        if (segment.equals(head)) {
+            head = null;
+        }
+    }
+
     Segment getSegment(long address) {
         return Objects.requireNonNull(findSegment(address), "segment");
     }

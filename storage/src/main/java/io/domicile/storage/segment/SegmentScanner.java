@@ -4,7 +4,6 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -64,17 +63,9 @@ public final class SegmentScanner {
     private long scannedBytes;
 
     /** A part of a file, large enough for any segment. */
-    private static final class Window {
-        final String fileName;
-        final long fileOffset;
-        final byte[] bytes;
-
-        Window(String fileName, long fileOffset, int lengthBytes) {
-            this.fileName = fileName;
-            this.fileOffset = fileOffset;
-            this.bytes = new byte[lengthBytes];
-        }
-    }
+    // Windows are never compared.
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Window(String fileName, long fileOffset, byte[] bytes) {}
 
     private SegmentScanner() {}
 
@@ -86,7 +77,7 @@ public final class SegmentScanner {
         }
         for (String fileName : disk.listFiles()) {
             try (DiskFile file = disk.openFile(fileName)) {
-                scanner.scanFile(fileName, file);
+                scanner.scanFile(fileName, file, disk.getBlockBytes());
             }
         }
         return new Report(
@@ -97,12 +88,17 @@ public final class SegmentScanner {
                 scanner.scannedBytes);
     }
 
-    private void scanFile(String fileName, DiskFile file) {
+    private void scanFile(String fileName, DiskFile file, int blockBytes) {
         long sizeBytes = file.getSizeBytes();
         for (long offset = 0; offset < sizeBytes; offset += Address.MAX_SEGMENT_BYTES) {
-            Window window = new Window(fileName, offset, (int) Math.min(Address.MAX_SEGMENT_BYTES, sizeBytes - offset));
-            file.read(offset, ByteBuffer.wrap(window.bytes));
-            scanWindow(window);
+            int lengthBytes = (int) Math.min(Address.MAX_SEGMENT_BYTES, sizeBytes - offset);
+            SalvageReader.Range range =
+                    SalvageReader.readRange(file, blockBytes, offset, lengthBytes, SalvageReader.Source.PAGE_CACHE);
+            if (!range.isReadable()) {
+                // An unreadable block may hold anything.
+                addRange(new UnattributedRange(fileName, offset, lengthBytes));
+            }
+            scanWindow(new Window(fileName, offset, range.bytes()));
         }
         scannedBytes += sizeBytes;
     }

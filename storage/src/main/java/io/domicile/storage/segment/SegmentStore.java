@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.segment.ExtentSource.MissException;
@@ -12,8 +13,8 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,8 @@ public final class SegmentStore implements RecordStore {
     private final Checkpointer purger;
     private final Pipeline pipeline;
     private final Loader loader;
+    private final DamageTracker damage;
+    private final SegmentVerifier verifier;
     private boolean damaged;
     private boolean damageCleared;
 
@@ -56,16 +59,18 @@ public final class SegmentStore implements RecordStore {
         loader = new Loader(disk, storage.files(), storage.shardReader().getSource());
         spiller = new Spiller(storage, buffer);
         cleaningPolicy = new CleaningPolicy(storage.log(), storage.settings());
-        Merger merger = new Merger(storage, cleaningPolicy);
-        Cleaner cleaner = new Cleaner(storage, index, cleaningPolicy, recovered.damagedVictims());
-        Flusher flusher = new Flusher(storage, buffer, merger);
+        damage = recovered.damage();
+        verifier = new SegmentVerifier(storage, index, damage);
+        Merger merger = new Merger(storage, cleaningPolicy, damage);
+        Flusher flusher = new Flusher(storage, buffer, merger, damage);
+        Cleaner cleaner = new Cleaner(storage, index, cleaningPolicy, damage, flusher);
         checkpointer = new Checkpointer(storage, flusher, spiller, cleaner);
         purger = new Checkpointer(storage, flusher, spiller, cleaner);
         pipeline = new Pipeline(
                 disk.openQueue("store"),
                 storage.log(),
                 storage.space(),
-                List.of(cleaner, spiller, checkpointer, purger, merger, new SpareAllocator(storage)));
+                List.of(cleaner, spiller, checkpointer, purger, merger, verifier, new SpareAllocator(storage)));
         index.visitFrom(Digest.MIN, customer -> {
             merger.considerCustomer(customer);
             return true;
@@ -78,7 +83,7 @@ public final class SegmentStore implements RecordStore {
      */
     public static SegmentStore open(Disk disk, SegmentStoreSettings settings) {
         DamageMarker damageMarker = new DamageMarker(disk, disk.listFiles().contains(DamageMarker.NAME));
-        SegmentFiles files = new SegmentFiles(disk, damageMarker);
+        SegmentFiles files = new SegmentFiles(disk);
         try {
             return new SegmentStore(disk, damageMarker, Recovery.recoverStore(disk, settings, files, damageMarker));
         } catch (RuntimeException e) {
@@ -105,15 +110,7 @@ public final class SegmentStore implements RecordStore {
     @Override
     public @Nullable CustomerHeader getHeader(Digest digest) {
         Customer customer = index.find(digest);
-        if (customer == null || !customer.present) {
-            return null;
-        }
-        CustomerHeader header = HeaderCache.findHeader(customer);
-        if (header == null) {
-            header = storage.files().readDescriptor(customer.descriptor).header();
-            headerCache.putHeader(customer, Objects.requireNonNull(header));
-        }
-        return header;
+        return customer == null || !customer.present ? null : headerCache.loadHeader(customer, storage.salvageReader());
     }
 
     @Override
@@ -122,6 +119,7 @@ public final class SegmentStore implements RecordStore {
         if (customer == null) {
             return null;
         }
+        checkIntact(customer);
         byte[] keyBytes = key.toByteArray();
         Page page = buffer.findPage(customer);
         EncodedRecord record = page == null ? null : page.findRecord(keyBytes);
@@ -130,6 +128,8 @@ public final class SegmentStore implements RecordStore {
                 record = customer.findRecord(storage.shardReader(), keyBytes);
             } catch (MissException miss) {
                 loader.addMiss(customer, miss, false);
+            } catch (CorruptDataException e) {
+                throw markDamaged(customer, e);
             }
         }
         return record == null || record.isDeleted() ? null : record.decode();
@@ -146,6 +146,7 @@ public final class SegmentStore implements RecordStore {
         if (customer == null) {
             return;
         }
+        checkIntact(customer);
         byte[] lowerBound = fromKey.toByteArray();
         byte[] upperBound = toKey == null ? null : toKey.toByteArray();
         MergingCursor cursor = new MergingCursor(storage.shardReader(), reverse ? upperBound : lowerBound, reverse);
@@ -165,6 +166,8 @@ public final class SegmentStore implements RecordStore {
             }
         } catch (MissException miss) {
             loader.addMiss(customer, miss, true);
+        } catch (CorruptDataException e) {
+            throw markDamaged(customer, e);
         }
     }
 
@@ -271,6 +274,30 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public boolean isCustomerDamaged(Digest digest) {
+        return damage.isDamaged(digest);
+    }
+
+    @Override
+    public List<Digest> listDamagedCustomers(Digest first, Digest last, int limit) {
+        return damage.listCustomers(first, last, limit);
+    }
+
+    @Override
+    public void markCustomerDamaged(Digest digest) {
+        Customer customer = index.find(digest);
+        if (customer != null) {
+            damage.markCustomer(customer);
+        }
+    }
+
+    @Override
+    public void verifySlice(int maxBytes, Consumer<VerifiedSlice> onVerified) {
+        verifier.startRequest(maxBytes, onVerified);
+        pipeline.startNextStep();
+    }
+
+    @Override
     public boolean isDamaged() {
         return damaged;
     }
@@ -287,7 +314,22 @@ public final class SegmentStore implements RecordStore {
         storage.files().close();
     }
 
+    private static void checkIntact(Customer customer) {
+        if (customer.damaged) {
+            throw new DamagedCustomerException();
+        }
+    }
+
+    private DamagedCustomerException markDamaged(Customer customer, CorruptDataException cause) {
+        damage.markCustomer(customer);
+        return new DamagedCustomerException(cause);
+    }
+
+    /** Sets changes that hide all earlier records, damaged ones included. */
     private void replacePending(Changes changes) {
+        if (changes.customer.damaged) {
+            damage.setDamaged(changes.customer, false);
+        }
         Changes replaced = changes.customer.pending;
         if (replaced != null) {
             spiller.abandonChanges(replaced);

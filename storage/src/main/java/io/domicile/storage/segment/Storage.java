@@ -8,13 +8,14 @@ package io.domicile.storage.segment;
 record Storage(
         SegmentStoreSettings settings,
         SegmentFiles files,
+        SalvageReader salvageReader,
         SegmentLog log,
         DiskSpace space,
         ExtentReader shardReader,
         ExtentSource stepSource) {
     /** Creates a reader for one step, so that its cache never needs invalidation. */
     ExtentReader createStepReader() {
-        return new ExtentReader(files, stepSource, settings);
+        return new ExtentReader(stepSource, settings);
     }
 
     /**

@@ -8,39 +8,167 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.storage.segment.RecordedWorkload.State;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentStoreCorruptionTest {
     /** Coprime with the alignment, so that the flips reach every field of the formats. */
     private static final int STRIDE_BYTES = 7;
+
+    private static final StoredRecord SECRET = createRecord("key", "secret".repeat(20));
 
     private final SimulatedStore simulation = new SimulatedStore(1, SimulatedStore.TINY_SETTINGS);
     private final SimulatedDisk disk = simulation.disk;
     private final RecordedWorkload workload = new RecordedWorkload(simulation, 1);
 
     @Test
-    void flippedBitNeverYieldsWrongAnswer() {
+    void flippedBitDamagesAtMostOneIdentifiedCustomer() {
+        int damagedCount = damageEachOffset(STRIDE_BYTES, disk::corruptBit, store -> {
+            assertThat(store.isDamaged()).isFalse();
+            return checkRecovery(store, 1);
+        });
+
+        assertThat(damagedCount).isGreaterThan(200);
+    }
+
+    @Test
+    void unreadableSectorNeverYieldsWrongAnswer() {
+        int damagedCount = damageEachOffset(
+                SimulatedDisk.Settings.DEFAULT.sectorBytes(),
+                disk::makeSectorUnreadable,
+                store -> checkRecovery(store, RecordedWorkload.DIGESTS.size()));
+
+        assertThat(damagedCount).isGreaterThan(5);
+    }
+
+    @Test
+    void twoFlippedBitsNeverYieldWrongAnswer() {
+        ObjIntConsumer<String> damage = (path, offset) -> {
+            disk.corruptBit(path, offset);
+            disk.corruptBit(path, Math.max(0, offset - 1));
+        };
+
+        assertThat(damageEachOffset(5 * STRIDE_BYTES, damage, store -> checkRecovery(store, 2)))
+                .isGreaterThan(100);
+    }
+
+    @Test
+    void everyFlippedBitOfFooterEntryIsCorrected() {
+        byte[] entry =
+                new Descriptor(createDigest(1), createHeader(7, 3), new long[] {1, 2, 3}, 4, true, true).encode();
+        FooterEntry.setChecksum(entry, 9);
+        for (int bitIndex = 0; bitIndex < entry.length * Byte.SIZE; bitIndex++) {
+            byte[] footer = Arrays.copyOf(entry, 2 * entry.length);
+            System.arraycopy(entry, 0, footer, entry.length, entry.length);
+            footer[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+            List<FooterEntry> entries = new ArrayList<>();
+
+            assertThat(FooterEntry.parseFooter(footer, 9, entries::add)).isEqualTo(FooterEntry.Integrity.CORRECTED);
+            assertThat(entries).hasSize(2);
+            assertThat(footer).startsWith(entry);
+        }
+    }
+
+    @Test
+    void verificationFindsLatentDamageAndRewritesFooters() {
         workload.run(simulation.openStore());
         SimulatedDisk.Snapshot snapshot = disk.takeSnapshot();
+        List<State> expected = readStates(simulation.openStore());
         int damagedCount = 0;
-        for (String path : disk.listPaths()) {
+        for (String path : disk.listPaths().stream()
+                .filter(each -> each.contains("segment"))
+                .toList()) {
             disk.restoreSnapshot(snapshot);
-            int sizeBytes = disk.getFileSizeBytes(path);
-            for (int offset = 0; offset < sizeBytes; offset += STRIDE_BYTES) {
+            for (int offset = disk.getFileSizeBytes(path) - 1; offset >= 0; offset -= 5 * STRIDE_BYTES) {
                 disk.restoreSnapshot(snapshot);
+                RecordStore store = simulation.openStore();
+                if (!disk.listPaths().contains(path)) {
+                    // The open has deleted a surplus spare.
+                    break;
+                }
                 disk.corruptBit(path, offset);
-                damagedCount += checkRecovery(1) ? 1 : 0;
+                verifyWholeStore(store);
+                List<Digest> damaged = listDamagedCustomers(store);
+                simulation.awaitCallback(store::checkpoint);
+
+                store = simulation.reopenAfterCrash();
+                assertThat(listDamagedCustomers(store)).isEqualTo(damaged);
+                List<State> states = readStates(store);
+                assertThat(listDamagedCustomers(store)).isEqualTo(damaged);
+                assertThat(states)
+                        .filteredOn(state -> !expected.contains(state))
+                        .hasSameSizeAs(damaged);
+                damagedCount += damaged.size();
             }
         }
-        assertThat(damagedCount).isGreaterThan(500);
+        assertThat(damagedCount).isGreaterThan(30);
+    }
+
+    @Test
+    void unreadableFooterIsRewrittenFromMemory() {
+        RecordStore store = openWithTwoCustomers();
+        disk.makeSectorUnreadable("store/segment-0", simulation.settings.segmentBytes() - 1);
+        verifyWholeStore(store);
+        simulation.awaitCallback(store::checkpoint);
+
+        store = simulation.reopenAfterCrash();
+        assertThat(store.isDamaged()).isFalse();
+        assertThat(readRecords(store, createDigest(1))).containsExactly(SECRET);
+    }
+
+    @Test
+    void damagedCustomerKeepsItsHeaderAndChangesUntilAnImportReplacesIt() {
+        RecordStore first = openWithTwoCustomers();
+        disk.corruptBit("store/segment-0", 120);
+        first.apply(createDigest(1), createHeader(2, 0), false, List.of(createRecord("later", "x".repeat(100))));
+        simulation.awaitCallback(first::checkpoint);
+        assertThat(listDamagedCustomers(first)).containsExactly(createDigest(1));
+
+        RecordStore second = simulation.reopenAfterCrash();
+        assertThat(second.isDamaged()).isFalse();
+        assertThat(listDamagedCustomers(second)).containsExactly(createDigest(1));
+        assertThat(second.getHeader(createDigest(1))).isEqualTo(createHeader(2, 0));
+        assertThatThrownBy(() -> second.getRecord(createDigest(1), ByteString.copyFromUtf8("later")))
+                .isInstanceOf(DamagedCustomerException.class);
+        assertThat(readRecords(second, createDigest(2))).containsExactly(createRecord("key", "intact"));
+        RecordStore.Import repair = second.beginImport(createDigest(1), 0);
+        repair.add(List.of(SECRET));
+        repair.install(createHeader(2, 0));
+        simulation.awaitCallback(second::checkpoint);
+
+        assertThat(readRecords(simulation.reopenAfterCrash(), createDigest(1))).containsExactly(SECRET);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damagedBytesAreErased(boolean unreadable) {
+        RecordStore store = openWithTwoCustomers();
+        ObjIntConsumer<String> damage = unreadable ? disk::makeSectorUnreadable : disk::corruptBit;
+        damage.accept("store/segment-0", 120);
+        assertThatThrownBy(() -> readRecords(store, createDigest(1))).isInstanceOf(DamagedCustomerException.class);
+
+        store.apply(createDigest(1), createHeader(2, 1), true, List.of());
+        simulation.awaitCallback(store::purge);
+
+        assertThat(disk.containsBytes("secret".getBytes(UTF_8))).isFalse();
+        assertThat(store.isCustomerDamaged(createDigest(1))).isFalse();
     }
 
     @Test
@@ -51,7 +179,7 @@ class SegmentStoreCorruptionTest {
         for (String fileName : simulation.openDirectory().listFiles()) {
             disk.restoreSnapshot(snapshot);
             zeroAndDeleteFile(fileName);
-            damagedCount += checkRecovery(RecordedWorkload.DIGESTS.size()) ? 1 : 0;
+            damagedCount += checkRecovery(simulation.openStore(), RecordedWorkload.DIGESTS.size()) ? 1 : 0;
         }
         assertThat(damagedCount).isGreaterThan(2);
     }
@@ -70,19 +198,20 @@ class SegmentStoreCorruptionTest {
     }
 
     @Test
-    void damageLastsUntilCheckpointAfterClearDamage() {
-        RecordStore corrupt = simulation.openStore();
-        corrupt.apply(createDigest(1), createHeader(1, 0), false, List.of(createRecord("key", "secret".repeat(20))));
-        corrupt.apply(createDigest(2), createHeader(1, 0), false, List.of(createRecord("key", "intact")));
-        simulation.awaitCallback(corrupt::checkpoint);
-        disk.corruptBit("store/segment-0", 120);
-        assertThatThrownBy(() -> readRecords(corrupt, createDigest(1)))
-                .isInstanceOf(CorruptDataException.class)
-                .hasMessage("Corrupt block near offset 16 of segment-0");
-
-        RecordStore store = simulation.reopenAfterCrash();
+    void lostTombstoneIsReportedUntilCheckpointAfterClearDamage() {
+        RecordStore store = openWithTwoCustomers();
+        store.apply(createDigest(1), createHeader(2, 1), true, List.of());
         simulation.awaitCallback(store::purge);
-        assertThat(disk.containsBytes("secret".getBytes(UTF_8))).isFalse();
+        int tombstoneOffset = new ManifestFiles(simulation.openDirectory())
+                .readManifest(ManifestFiles.NAMES)
+                .segments()
+                .getFirst()
+                .footerStart;
+        disk.corruptBit("store/segment-0", tombstoneOffset + 16);
+        disk.corruptBit("store/segment-0", tombstoneOffset + 17);
+
+        store = simulation.reopenAfterCrash();
+        assertThat(listDamagedCustomers(store)).containsExactly(createDigest(1));
         store.clearDamage();
         assertThat(store.isDamaged()).isTrue();
         store = simulation.reopenAfterCrash();
@@ -93,7 +222,7 @@ class SegmentStoreCorruptionTest {
 
         store = simulation.reopenAfterCrash();
         assertThat(store.isDamaged()).isFalse();
-        assertThat(store.getHeader(createDigest(1))).isNull();
+        assertThat(listDamagedCustomers(store)).containsExactly(createDigest(1));
         assertThat(readRecords(store, createDigest(2))).containsExactly(createRecord("key", "intact"));
     }
 
@@ -110,24 +239,66 @@ class SegmentStoreCorruptionTest {
         assertThatThrownBy(simulation::reopenAfterCrash).hasMessageContaining("format version 2");
     }
 
-    /** Opens the store as a node would, restarting on corruption, and returns whether it reported damage. */
-    private boolean checkRecovery(int maxAffectedCount) {
-        RecordStore store = simulation.openStore();
-        try {
-            readStates(store);
-        } catch (CorruptDataException _) {
-            store = simulation.reopenAfterCrash();
-            assertThat(store.isDamaged()).isTrue();
+    /** Damages one offset of one file at a time, and counts the opened stores for which {@code check} is true. */
+    private int damageEachOffset(int strideBytes, ObjIntConsumer<String> damage, Predicate<RecordStore> check) {
+        workload.run(simulation.openStore());
+        SimulatedDisk.Snapshot snapshot = disk.takeSnapshot();
+        int count = 0;
+        for (String path : disk.listPaths()) {
+            disk.restoreSnapshot(snapshot);
+            int sizeBytes = disk.getFileSizeBytes(path);
+            for (int offset = 0; offset < sizeBytes; offset += strideBytes) {
+                disk.restoreSnapshot(snapshot);
+                damage.accept(path, offset);
+                count += check.test(simulation.openStore()) ? 1 : 0;
+            }
         }
-        boolean damaged = store.isDamaged();
+        return count;
+    }
+
+    private RecordStore openWithTwoCustomers() {
+        RecordStore store = simulation.openStore();
+        store.apply(createDigest(1), createHeader(1, 0), false, List.of(SECRET));
+        store.apply(createDigest(2), createHeader(1, 0), false, List.of(createRecord("key", "intact")));
+        simulation.awaitCallback(store::checkpoint);
+        return store;
+    }
+
+    private void verifyWholeStore(RecordStore store) {
+        AtomicBoolean ended = new AtomicBoolean();
+        while (!ended.get()) {
+            simulation.awaitCallback(onVerified -> store.verifySlice(700, slice -> {
+                ended.set(slice.endsPass());
+                onVerified.run();
+            }));
+        }
+    }
+
+    private static List<Digest> listDamagedCustomers(RecordStore store) {
+        return store.listDamagedCustomers(Digest.MIN, Digest.MAX, Integer.MAX_VALUE);
+    }
+
+    /** Checks each customer's state, erasure and a restart, and returns whether the store noticed any damage. */
+    private boolean checkRecovery(RecordStore openedStore, int maxAffectedCount) {
+        RecordStore store = openedStore;
+        boolean lostMetadata = store.isDamaged();
         List<State> states = readStates(store);
         int affectedCount = 0;
         for (int index = 0; index < states.size(); index++) {
-            List<State> history = workload.getAllStates(RecordedWorkload.DIGESTS.get(index));
-            assertThat(states.get(index)).isIn(history);
+            Digest digest = RecordedWorkload.DIGESTS.get(index);
+            List<State> history = workload.getAllStates(digest);
+            List<State> allowed = lostMetadata ? history : List.of(history.getLast());
+            if (store.isCustomerDamaged(digest)) {
+                assertThat(allowed)
+                        .map(State::header)
+                        .contains(states.get(index).header());
+            } else {
+                assertThat(states.get(index)).isIn(allowed);
+            }
             affectedCount += states.get(index).equals(history.getLast()) ? 0 : 1;
         }
-        assertThat(affectedCount).isLessThanOrEqualTo(damaged ? maxAffectedCount : 0);
+        assertThat(affectedCount).isLessThanOrEqualTo(maxAffectedCount);
+        boolean damaged = lostMetadata || affectedCount > 0;
 
         store.clearDamage();
         workload.purgeAndCheckErasure(store);
@@ -138,10 +309,17 @@ class SegmentStoreCorruptionTest {
         return damaged;
     }
 
+    /** A damaged customer has its header and null for its records. */
     private static List<State> readStates(RecordStore store) {
-        return RecordedWorkload.DIGESTS.stream()
-                .map(digest -> State.read(store, digest))
-                .toList();
+        List<State> states = new ArrayList<>();
+        for (Digest digest : RecordedWorkload.DIGESTS) {
+            try {
+                states.add(State.read(store, digest));
+            } catch (DamagedCustomerException _) {
+                states.add(new State(store.getHeader(digest), null));
+            }
+        }
+        return states;
     }
 
     /** The simulated disk would otherwise keep the deleted file's bytes searchable. */

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.util.ArrayList;
@@ -101,7 +102,8 @@ class SegmentStoreSpaceTest {
         }
 
         // A merge would have met the corrupt document.
-        assertThatThrownBy(() -> readRecords(store, CUSTOMER)).isInstanceOf(CorruptDataException.class);
+        assertThat(store.isCustomerDamaged(CUSTOMER)).isFalse();
+        assertThatThrownBy(() -> readRecords(store, CUSTOMER)).isInstanceOf(DamagedCustomerException.class);
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.DamagedCustomerException;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.ArrayList;
@@ -251,14 +252,18 @@ final class LivenessChecker {
             List<StoredRecord> records = new ArrayList<>();
             boolean[] hasExpectedHeader = {false};
             if (shard != null) {
-                // A read of a corrupt disk stops the process, like one that the shard makes.
+                // A read of a lost header stops the process, like one that the shard makes.
                 shard.execute(() -> {
-                    shard.store.scanRecords(customer.digest(), ByteString.EMPTY, null, false, records::add);
+                    try {
+                        shard.store.scanRecords(customer.digest(), ByteString.EMPTY, null, false, records::add);
+                    } catch (DamagedCustomerException _) {
+                        return;
+                    }
                     hasExpectedHeader[0] = Objects.equals(shard.store.getHeader(customer.digest()), expected);
                 });
             }
             if (!hasExpectedHeader[0]) {
-                return node.machine + " lacks the latest header of " + customer;
+                return node.machine + " lacks the latest header or intact records of " + customer;
             }
             records.removeIf(record ->
                     record.getExpiresAtMillis() != 0 && record.getExpiresAtMillis() <= expected.getWatermarkMillis());

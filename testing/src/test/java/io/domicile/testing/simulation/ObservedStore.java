@@ -9,6 +9,7 @@ import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -110,6 +111,26 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
+    public boolean isCustomerDamaged(Digest digest) {
+        return delegate.isCustomerDamaged(digest);
+    }
+
+    @Override
+    public List<Digest> listDamagedCustomers(Digest first, Digest last, int limit) {
+        return delegate.listDamagedCustomers(first, last, limit);
+    }
+
+    @Override
+    public void markCustomerDamaged(Digest digest) {
+        delegate.markCustomerDamaged(digest);
+    }
+
+    @Override
+    public void verifySlice(int maxBytes, Consumer<VerifiedSlice> onVerified) {
+        delegate.verifySlice(maxBytes, onVerified);
+    }
+
+    @Override
     public boolean isDamaged() {
         return delegate.isDamaged();
     }
@@ -124,12 +145,16 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
         delegate.close();
     }
 
-    /** Only a change that replaces all records may skip sequence numbers, and none may go back. */
+    /**
+     * Only a change that replaces all records, or one to damaged records, may skip sequence numbers. None may go back,
+     * and only a repair may stay at the same one.
+     */
     private void checkOrder(Digest digest, CustomerHeader header, boolean replacesRecords) {
         CustomerHeader previous = delegate.getHeader(digest);
-        long nextSequence = previous == null ? 1 : previous.getSequence() + 1;
+        boolean damaged = delegate.isCustomerDamaged(digest);
+        long nextSequence = previous == null ? 1 : previous.getSequence() + (damaged && replacesRecords ? 0 : 1);
         Environment.require(
-                replacesRecords || allowsGaps.getAsBoolean()
+                replacesRecords || damaged || allowsGaps.getAsBoolean()
                         ? header.getSequence() >= nextSequence
                         : header.getSequence() == nextSequence,
                 Invariant.ONE_HOME,

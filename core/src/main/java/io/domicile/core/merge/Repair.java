@@ -1,0 +1,118 @@
+package io.domicile.core.merge;
+
+import io.domicile.core.partition.Checkpointer;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.Damage;
+import io.domicile.core.partition.Partition;
+import io.domicile.core.partition.Partitions;
+import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerChunk;
+import io.domicile.protocol.wire.CustomerHeader;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks the peers for copies of the shard's damaged customers.
+ *
+ * <p>A merge or a gap can also need a customer that only damaged peers have at that sequence number. Waiting would block
+ * the log for all other customers. So this replica then adopts the peer's header, and repairs the customer likewise.
+ */
+final class Repair {
+    private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
+    private static final int CUSTOMERS_PER_TICK = 256;
+    private static final long RETRY_MILLIS = 50;
+    private static final long UNREPAIRABLE_RETRY_MILLIS = 1_000;
+    /** How long an intact peer or the log may take to deliver a customer before a damaged header is adopted. */
+    private static final long ADOPTION_DELAY_MILLIS = 2_000;
+
+    private record Adoption(Partition partition, CustomerHeader header, long dueMillis) {}
+
+    private final ShardContext context;
+    private final Partitions partitions;
+    private final Customers customers;
+    private final Checkpointer checkpointer;
+    private final Map<Digest, Adoption> adoptions = new LinkedHashMap<>();
+    private Digest nextDigest = Digest.MIN;
+
+    Repair(ShardContext context, Partitions partitions, Customers customers, Checkpointer checkpointer) {
+        this.context = context;
+        this.partitions = partitions;
+        this.customers = customers;
+        this.checkpointer = checkpointer;
+    }
+
+    /** Notes what a peer has answered to a request for the customer. */
+    void recordAnswer(Partition partition, RemoteReplica from, Digest digest, CustomerChunk chunk) {
+        Damage damage = customers.findDamage(digest);
+        if (damage != null) {
+            boolean wasUnrepairable = damage.isUnrepairable();
+            damage.recordAnswer(
+                    from.id(),
+                    chunk.hasDamagedHeader(),
+                    partition.getReplicas().getListedOthers().stream()
+                            .map(RemoteReplica::id)
+                            .toList());
+            if (damage.isUnrepairable() && !wasUnrepairable) {
+                LOG.error(
+                        "{}: customer {} is damaged on every replica, and is unavailable until it is erased",
+                        context,
+                        digest);
+            }
+        }
+        if (chunk.hasDamagedHeader()) {
+            adoptions.putIfAbsent(
+                    digest,
+                    new Adoption(partition, chunk.getDamagedHeader(), context.getNowMillis() + ADOPTION_DELAY_MILLIS));
+        }
+    }
+
+    void tick() {
+        for (Digest digest : List.copyOf(adoptions.keySet())) {
+            advanceAdoption(digest, Objects.requireNonNull(adoptions.get(digest)));
+        }
+        List<Digest> digests = customers.getStore().listDamagedCustomers(nextDigest, Digest.MAX, CUSTOMERS_PER_TICK);
+        nextDigest = digests.size() < CUSTOMERS_PER_TICK
+                ? Digest.MIN
+                : digests.getLast().getSuccessor();
+        digests.forEach(this::requestRepair);
+    }
+
+    private void requestRepair(Digest digest) {
+        Partition partition = partitions.find(digest);
+        Damage damage = partition == null ? null : customers.findDamage(digest);
+        if (partition == null || damage == null || context.getNowMillis() < damage.getNextRequestMillis()) {
+            return;
+        }
+        if (damage.getNextRequestMillis() < 0) {
+            LOG.warn("{}: customer {} is damaged, and will be repaired from another replica", context, digest);
+            context.count(Counter.CUSTOMERS_DAMAGED);
+            checkpointer.requestCheckpoint(() -> {});
+        }
+        damage.setNextRequestMillis(
+                context.getNowMillis() + (damage.isUnrepairable() ? UNREPAIRABLE_RETRY_MILLIS : RETRY_MILLIS));
+        partition.requestCopy(digest, damage.getBaseSequence());
+    }
+
+    private void advanceAdoption(Digest digest, Adoption adoption) {
+        Partition partition = adoption.partition();
+        long sequence = adoption.header().getSequence();
+        boolean blocksLog = partition.equals(partitions.find(digest))
+                && (partition.isHeld(digest) || partition.isMergeRunning())
+                && customers.getHeader(digest).getSequence() < sequence;
+        if (!blocksLog) {
+            adoptions.remove(digest);
+        } else if (context.getNowMillis() < adoption.dueMillis()) {
+            partition.requestCopy(digest, sequence);
+        } else {
+            adoptions.remove(digest);
+            partition.adoptDamagedHeader(digest, adoption.header());
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.domicile.core.partition;
+
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.StoredRecord;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What a shard remembers about one damaged customer until its records are replaced. The log keeps applying changes to
+ * it, so a peer's copy can be behind when it arrives. The latest changes are retained to roll such a copy forward.
+ */
+public final class Damage {
+    private final ArrayDeque<Change> retainedChanges = new ArrayDeque<>();
+    private final Set<Integer> damagedReplicaIds = new HashSet<>();
+    private long baseSequence;
+    private long retainedBytes;
+    private long nextRequestMillis = -1;
+    private boolean unrepairable;
+
+    Damage(long sequence) {
+        baseSequence = sequence;
+    }
+
+    /** Returns the lowest sequence number of a copy that can repair the customer. */
+    public long getBaseSequence() {
+        return baseSequence;
+    }
+
+    /** Returns whether every other replica has answered that its records of the customer are damaged too. */
+    public boolean isUnrepairable() {
+        return unrepairable;
+    }
+
+    /** Returns when to ask for a copy, or -1 before the first request. */
+    public long getNextRequestMillis() {
+        return nextRequestMillis;
+    }
+
+    public void setNextRequestMillis(long millis) {
+        nextRequestMillis = millis;
+    }
+
+    public void recordAnswer(int replicaId, boolean damaged, List<Integer> otherReplicaIds) {
+        if (damaged) {
+            damagedReplicaIds.add(replicaId);
+        } else {
+            damagedReplicaIds.remove(replicaId);
+        }
+        unrepairable = damagedReplicaIds.containsAll(otherReplicaIds);
+    }
+
+    long getRetainedBytes() {
+        return retainedBytes;
+    }
+
+    /** Adds the change that is applied next, and drops the oldest ones beyond {@code maxBytes}. */
+    void retainChange(Change change, long maxBytes) {
+        retainedChanges.add(change);
+        retainedBytes += change.getSerializedSize();
+        while (retainedBytes > maxBytes) {
+            Change dropped = retainedChanges.remove();
+            retainedBytes -= dropped.getSerializedSize();
+            baseSequence = dropped.getHeader().getSequence();
+        }
+    }
+
+    /** Lists the mutations that follow {@code sequence}, which is at least {@link #getBaseSequence}. */
+    List<StoredRecord> listMutationsAfter(long sequence) {
+        return retainedChanges.stream()
+                .filter(change -> change.getHeader().getSequence() > sequence)
+                .flatMap(change -> change.getMutationsList().stream())
+                .toList();
+    }
+}

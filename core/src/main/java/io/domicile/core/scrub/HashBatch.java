@@ -1,0 +1,115 @@
+package io.domicile.core.scrub;
+
+import io.domicile.core.merge.Positions;
+import io.domicile.core.partition.ContentHash;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.RecordLoad;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.wire.CustomerHash;
+import io.domicile.protocol.wire.HashReply;
+import io.domicile.protocol.wire.HashRequest;
+import io.domicile.protocol.wire.StoredRecord;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongBiFunction;
+
+/**
+ * One replica's content hashes of the customers of a request. The key travels with them, so they are contents: they stay
+ * in memory, go only to holders, and are never logged.
+ */
+final class HashBatch {
+    /** A slice is this fraction of a chunk, or 32 KiB by default, because it runs on the shard's thread. */
+    private static final int SLICES_PER_CHUNK = 16;
+    /** What a customer counts for besides its records: about its metadata in the store. */
+    private static final int CUSTOMER_BYTES = 256;
+
+    private final ShardContext context;
+    private final HashRequest request;
+    private final List<ContentHash> hashes;
+    private final RecordLoad recordLoad = new RecordLoad();
+    private final MessageDigest sha256;
+    private long scannedBytes;
+
+    HashBatch(ShardContext context, Customers customers, HashRequest request) {
+        this.context = context;
+        this.request = request;
+        try {
+            sha256 = MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("the JDK lacks SHA-256", e);
+        }
+        hashes = request.getCustomersList().stream()
+                .map(position -> customers.openContentHash(
+                        Positions.getDigest(position), this::hashRecord, request.getHorizonMillis()))
+                .toList();
+    }
+
+    HashRequest getRequest() {
+        return request;
+    }
+
+    /** Returns the hashes in the order of the request. */
+    List<ContentHash> getHashes() {
+        return hashes;
+    }
+
+    long getScannedBytes() {
+        return scannedBytes;
+    }
+
+    boolean isScanning() {
+        return hashes.stream().anyMatch(ContentHash::isScanning);
+    }
+
+    /** Scans one slice if it is in memory, and otherwise starts to load it. */
+    void scanSlice() {
+        if (recordLoad.isReady(context, () -> readSlice(ContentHash::trySlice), () -> {})) {
+            scannedBytes += readSlice(ContentHash::scanSlice);
+        }
+    }
+
+    HashReply createReply() {
+        HashReply.Builder reply = HashReply.newBuilder().setKey(request.getKey());
+        for (ContentHash hash : isScanning() ? List.<ContentHash>of() : hashes) {
+            Map.Entry<Long, Long> latest = hash.findLatestValue();
+            CustomerHash.Builder result = reply.addHashesBuilder();
+            if (latest != null) {
+                result.setSequence(latest.getKey()).setHash(latest.getValue());
+            }
+        }
+        return reply.build();
+    }
+
+    void close() {
+        hashes.forEach(ContentHash::close);
+    }
+
+    private long readSlice(ToLongBiFunction<ContentHash, Long> reader) {
+        long maxBytes = context.getSettings().chunkBytes() / SLICES_PER_CHUNK;
+        long byteCount = 0;
+        for (ContentHash hash : hashes) {
+            if (byteCount < maxBytes && hash.isScanning()) {
+                byteCount += reader.applyAsLong(hash, maxBytes - byteCount) + CUSTOMER_BYTES;
+            }
+        }
+        return byteCount;
+    }
+
+    private long hashRecord(StoredRecord record) {
+        sha256.update(ByteBuffer.allocate(4 * Long.BYTES)
+                .putLong(request.getKey())
+                .putLong(record.getVersion())
+                .putLong(record.getExpiresAtMillis())
+                .putLong(record.getKey().size())
+                .flip());
+        sha256.update(record.getKey().toByteArray());
+        long hash =
+                ByteBuffer.wrap(sha256.digest(record.getValue().toByteArray())).getLong();
+        // Until it is reset, the JDK's implementation keeps the last block of its input, which an erasure would miss.
+        sha256.reset();
+        return hash;
+    }
+}

@@ -1,0 +1,89 @@
+package io.domicile.storage.segment;
+
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds, on the shard's thread, the damaged customers, and the segments that the cleaner must reclaim because their
+ * footer is damaged or a block is unreadable. A damaged customer keeps its extents: the fault may be transient, and
+ * another replica may be damaged too.
+ */
+final class DamageTracker {
+    private final Storage storage;
+    private final HeaderCache headerCache;
+    private final ChangeBuffer buffer;
+    private final NavigableSet<Digest> damagedDigests = new TreeSet<>();
+    private final Set<Segment> damagedSegments = new LinkedHashSet<>();
+
+    DamageTracker(Storage storage, HeaderCache headerCache, ChangeBuffer buffer) {
+        this.storage = storage;
+        this.headerCache = headerCache;
+        this.buffer = buffer;
+    }
+
+    boolean isDamaged(Digest digest) {
+        return !damagedDigests.isEmpty() && damagedDigests.contains(digest);
+    }
+
+    List<Digest> listCustomers(Digest first, Digest last, int limit) {
+        return damagedDigests.subSet(first, true, last, true).stream()
+                .limit(limit)
+                .toList();
+    }
+
+    /** Sets the mark in memory. The caller makes it durable. */
+    void setDamaged(Customer customer, boolean damaged) {
+        customer.damaged = damaged;
+        if (damaged) {
+            damagedDigests.add(customer.getDigest());
+        } else {
+            damagedDigests.remove(customer.getDigest());
+        }
+    }
+
+    void markCustomer(Customer customer) {
+        if (customer.present && !customer.damaged) {
+            queueDescriptor(customer);
+            setDamaged(customer, true);
+        }
+    }
+
+    /** Marks a customer whose extents a step found damaged, unless a newer change has replaced them all. */
+    void markExtents(Customer customer) {
+        if (customer.pending == null || !customer.pending.cleared) {
+            markCustomer(customer);
+        }
+    }
+
+    /** Makes the customer's next flush write a descriptor from memory. */
+    void queueDescriptor(Customer customer) {
+        CustomerHeader header = customer.present ? headerCache.loadHeader(customer, storage.salvageReader()) : null;
+        buffer.applyMutations(customer, List.of());
+        if (header != null) {
+            headerCache.putHeader(customer, header);
+        }
+    }
+
+    void markSegment(Segment segment) {
+        damagedSegments.add(segment);
+    }
+
+    /** Returns a damaged segment that the cleaner can reclaim now. No step may be in progress. */
+    @Nullable
+    Segment findReclaimableSegment() {
+        return damagedSegments.stream()
+                .filter(segment -> segment.pinCount == 0)
+                .findFirst()
+                .orElse(null);
+    }
+
+    void forgetSegment(Segment segment) {
+        damagedSegments.remove(segment);
+    }
+}
