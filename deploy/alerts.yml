@@ -142,3 +142,13 @@ groups:
         annotations:
           summary: "The node cannot write its audit log, and refuses moves and erasures."
           action: "Free space in audit_directory, or correct its permissions."
+
+      - alert: DomicileCustomersDamaged
+        expr: >-
+          domicile_damaged_customers > 0
+          or increase(domicile_shard_events_total{event="scrub_mismatches_without_majority"}[10m]) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has customers that it cannot repair from another replica."
+          action: "Run domicile status, and start any node that is down. The log names each customer's digest."

@@ -7,6 +7,7 @@ import io.domicile.core.move.Border;
 import io.domicile.core.move.BorderInbox;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.Witnesses;
 import io.domicile.core.raft.LogEntry;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BorderMessage;
@@ -55,7 +56,7 @@ final class FrameDecoder {
     BorderMessage decodeBorderFrame(int fromNodeId, ByteString encoded) {
         try {
             BorderMessage message = BorderMessage.parseFrom(encoded);
-            if (message.getOriginNodeId() != fromNodeId || !isValid(message)) {
+            if (message.getOriginNodeId() != fromNodeId || !(Witnesses.isWitnessMessage(message) || isValid(message))) {
                 throw new MalformedFrameException(
                         "invalid " + message.getBodyCase() + " border message from node id " + fromNodeId);
             }
@@ -81,6 +82,8 @@ final class FrameDecoder {
     }
 
     private boolean isValid(BorderMessage message) {
-        return partitions.belongsToShard(Border.getDigest(message)) && borderInbox.isValid(message);
+        return !Witnesses.isWitnessMessage(message)
+                && partitions.belongsToShard(Border.getDigest(message))
+                && borderInbox.isValid(message);
     }
 }

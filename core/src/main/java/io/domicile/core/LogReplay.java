@@ -25,6 +25,10 @@ final class LogReplay {
                 session.restoreLineage(record.getLineage());
                 return;
             }
+            if (record.hasWitnessedDisk()) {
+                peers.getWitnessedDisks().restoreDisk(record.getWitnessedDisk());
+                return;
+            }
             if (record.hasPeerDisk()) {
                 peers.get(record.getPeerDisk().getNodeId()).restoreDisk(record.getPeerDisk());
                 return;

@@ -1,6 +1,9 @@
 package io.domicile.core;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
+import io.domicile.core.host.DiskListener;
 import io.domicile.core.host.Host;
 import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardIdentity;
@@ -11,6 +14,7 @@ import io.domicile.core.move.Border;
 import io.domicile.core.move.BorderInbox;
 import io.domicile.core.move.Locator;
 import io.domicile.core.move.MoveDriver;
+import io.domicile.core.partition.Bootstrap;
 import io.domicile.core.partition.Checkpointer;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.HolderRegistry;
@@ -24,6 +28,7 @@ import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.Session;
+import io.domicile.core.peer.Witnesses;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.recovery.RecoveryCoordinator;
@@ -34,12 +39,16 @@ import io.domicile.core.scrub.Scrubber;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.BorderMessage;
+import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.PeerFrame;
 import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.protocol.wire.RejectionReason;
 import io.domicile.protocol.wire.RelayedBorderMessage;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.ShardStatus;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +71,8 @@ public final class Shard {
     private final ReplicaLifecycle lifecycle;
     private final Border border;
     private final Heartbeats heartbeats;
+    private final Witnesses witnesses;
+    private final Bootstrap bootstrap;
     private final HolderRegistry holders;
     private final RecoveryCoordinator recovery;
     private final Checkpointer checkpointer;
@@ -73,7 +84,7 @@ public final class Shard {
     private final OperatorCommands operatorCommands;
     private final RequestHandler requests;
     private final FrameDecoder decoder;
-    private Runnable oldDiskListener = () -> {};
+    private @Nullable DiskListener diskListener;
     private long tickCount;
 
     /** Builds the shard and replays its write-ahead log. */
@@ -94,12 +105,14 @@ public final class Shard {
                 checkpointer,
                 wiring,
                 replicas -> new Partition(context, replicas, customers, waitList, wiring));
+        bootstrap = new Bootstrap(context, session, partitions);
         holders = new HolderRegistry(context, partitions, peers, lifecycle);
-        
+
         catchUp = new CatchUp(context, partitions, customers, checkpointer);
         scrubber = new Scrubber(context, partitions, customers);
         Router router = new Router(context, partitions, customers, waitList, heartbeats);
         border = new Border(context);
+        witnesses = new Witnesses(context, session, peers, border::sendToNode, wiring::distrustDisk);
         moveDriver = new MoveDriver(context, partitions, customers, router, border, peers, checkpointer);
         locator = new Locator(context, border);
         recovery = new RecoveryCoordinator(context, session, partitions, customers, catchUp, border);
@@ -112,14 +125,9 @@ public final class Shard {
         lifecycle.finishReplay();
     }
 
-    /**
-     * Starts the shard.
-     *
-     * @param onStartDurable from then on, the shard remembers by itself that its disk is untrusted
-     * @param onOldDisk a peer has recognized an old disk; the host calls {@link #distrustDisk} on the node's other shards
-     */
-    public void start(Runnable onStartDurable, Runnable onOldDisk) {
-        oldDiskListener = onOldDisk;
+    /** Starts the shard. It precedes every other event. */
+    public void start(DiskListener listener) {
+        diskListener = listener;
         Host host = context.getHost();
         boolean storeDamaged = host.store().isDamaged();
         boolean damaged = storeDamaged || host.log().isDamaged();
@@ -134,7 +142,7 @@ public final class Shard {
             host.store().clearDamage();
             // A crash may have interrupted a purge.
             checkpointer.requestPurge();
-            onStartDurable.run();
+            listener.handleDurableStart();
         });
     }
 
@@ -168,9 +176,14 @@ public final class Shard {
     }
 
     public void receiveBorderFrame(int fromNodeId, ByteString encoded) {
-        borderInbox.receive(RelayedBorderMessage.newBuilder()
-                .setMessage(decoder.decodeBorderFrame(fromNodeId, encoded))
-                .build());
+        BorderMessage message = decoder.decodeBorderFrame(fromNodeId, encoded);
+        if (Witnesses.isWitnessMessage(message)) {
+            borderInbox.observeIncarnations(message);
+            witnesses.receiveMessage(message, border.getJurisdiction(fromNodeId));
+        } else {
+            borderInbox.receive(
+                    RelayedBorderMessage.newBuilder().setMessage(message).build());
+        }
     }
 
     /** Runs the timers. The host calls it every {@link #TICK_MILLIS}. */
@@ -185,6 +198,7 @@ public final class Shard {
         }
         if (session.isOpen()) {
             checkpointer.tick();
+            witnesses.tick();
         }
         if (++tickCount % TICKS_PER_SWEEP == 0) {
             sweep();
@@ -215,13 +229,16 @@ public final class Shard {
     public void updateTopology(Topology topology) {
         context.mergeTopology(topology);
         border.refresh();
+        witnesses.updateWitnesses();
         lifecycle.reconcile();
     }
 
     /** Stops voting until the shard has recovered, unless it already started that way. */
     public void distrustDisk() {
         if (!session.isUntrusted()) {
-            LOG.warn("{}: a peer has seen a newer state of this disk, so the shard recovers before it votes", context);
+            LOG.warn(
+                    "{}: another node has seen a newer state of this disk, so the shard recovers before it votes",
+                    context);
             partitions.getGroups().forEach(RaftGroup::distrust);
             session.begin(true, () -> {});
         }
@@ -243,6 +260,7 @@ public final class Shard {
     private void sweep() {
         waitList.wakeAll();
         heartbeats.updateLinks();
+        bootstrap.tick();
         holders.tick();
         recovery.admitEmptyDisks();
         locator.tick();
@@ -278,6 +296,8 @@ public final class Shard {
         switch (body.getBodyCase()) {
             case LIST_REQUEST, LIST_REPLY, COPY_REQUEST, COPY_REPLY -> catchUp.receive(partition, from, body);
             case HASH_REQUEST, HASH_REPLY, COMPARISON_REQUEST -> scrubber.receive(partition, from, body);
+            case BOOTSTRAP_QUERY -> bootstrap.receiveQuery(partition, from, body.getBootstrapQuery());
+            case BOOTSTRAP_REPLY -> bootstrap.receiveReply(partition, from, body.getBootstrapReply());
             case ERASURE_REQUEST -> moveDriver.receiveErasureRequest(from, body.getErasureRequest());
             case ERASURE_REPLY ->
                 moveDriver.receiveStatement(from.id(), from.peer().getDiskId(), body.getErasureReply());
@@ -316,12 +336,12 @@ public final class Shard {
         }
 
         @Override
-        public void observeIncarnations(PeerFrame reply) {
+        public void observeIncarnations(Peer peer, PeerFrame reply) {
             context.getIncarnations().raiseHighest(reply.getHeartbeatReply().getHighestIncarnation());
             reply.getHeartbeatReply().getForeignIncarnationsMap().forEach(moveDriver::observeIncarnation);
             if (reply.getIncarnation() > context.getIncarnations().getCurrent()
                     && !recovery.tryJoin(reply.getIncarnation())) {
-                throw new IllegalStateException("REJECT");
+                rejectDisk(peer, RejectionReason.REJECTION_REASON_OLD_INCARNATION);
             }
         }
 
@@ -353,12 +373,19 @@ public final class Shard {
         @Override
         public void distrustDisk() {
             Shard.this.distrustDisk();
-            oldDiskListener.run();
+            requireNonNull(diskListener).handleOldDisk();
         }
 
         @Override
-        public boolean isRetired(int nodeId, long diskId) {
-            return holders.isRetiredAnywhere(nodeId, diskId);
+        public @Nullable RejectionReason findRejectionReason(int nodeId, HeartbeatReply reply) {
+            return holders.isRetiredAnywhere(nodeId, reply.getDiskId())
+                    ? RejectionReason.REJECTION_REASON_RETIRED
+                    : null;
+        }
+
+        @Override
+        public void rejectDisk(Peer peer, RejectionReason reason) {
+            requireNonNull(diskListener).handleRejectedDisk(DiskRejections.describeRejection(context, peer, reason));
         }
 
         @Override

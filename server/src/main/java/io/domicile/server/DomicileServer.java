@@ -3,11 +3,14 @@ package io.domicile.server;
 import static java.util.Objects.requireNonNullElse;
 
 import io.domicile.client.DomicileClient;
+import io.domicile.core.host.DiskListener;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.server.audit.AuditLog;
 import io.domicile.server.audit.RequestAuditor;
 import io.domicile.server.http.HttpApi;
+import io.domicile.server.limits.ConnectionLimit;
+import io.domicile.server.limits.PortLimits;
 import io.domicile.server.metrics.Logging;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.server.metrics.NodeMonitor;
@@ -31,7 +34,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -65,6 +70,7 @@ public final class DomicileServer implements AutoCloseable {
     private final EventLoopGroup httpLoops;
     private final List<ShardRunner> shards = new ArrayList<>();
     private final CountDownLatch terminated = new CountDownLatch(1);
+    private final AtomicReference<String> stopReason = new AtomicReference<>();
     private @Nullable HttpApi httpApi;
     private @Nullable NodeMonitor monitor;
     private @Nullable DomicileClient gatewayClient;
@@ -139,11 +145,14 @@ public final class DomicileServer implements AutoCloseable {
     /**
      * Waits until the node has stopped.
      *
-     * @throws IllegalArgumentException if it stopped because it was removed from the cluster
+     * @throws IllegalArgumentException if it stopped because it was removed from the cluster, or its disk was rejected
      */
     public void awaitTermination() throws InterruptedException {
         terminated.await();
-        TopologyHolder.requireNotRemoved(holder.getTopology(), setup.node.id());
+        String reason = stopReason.get();
+        if (reason != null) {
+            throw new IllegalArgumentException(reason);
+        }
     }
 
     /** Hands the leaderships over, waiting at most 2 s, finishes the HTTP requests, and stops the node. */
@@ -213,12 +222,14 @@ public final class DomicileServer implements AutoCloseable {
             shards.forEach(shard -> shard.updateTopology(topology, dialTopology));
         });
         holder.addListener(this::handleTopologyChange);
-        Runnable onOldDisk = () -> shards.forEach(ShardRunner::distrustDisk);
-        shards.stream().map(shard -> shard.start(onOldDisk)).toList().forEach(CompletableFuture::join);
+        ShardDiskListener listener = new ShardDiskListener();
+        shards.forEach(shard -> shard.start(listener));
+        listener.durableStarts.acquireUninterruptibly(shards.size());
         directory.markTrusted();
     }
 
-    private void startServices() throws IOException {
+    /** Holds the lock of {@link #close}, since a peer can stop the node as soon as the first port listens. */
+    private synchronized void startServices() throws IOException {
         monitor = new NodeMonitor(
                 setup.location.regionIndex(),
                 shards.stream()
@@ -235,10 +246,21 @@ public final class DomicileServer implements AutoCloseable {
         holder.addListener(topology -> client.updateTopology(setup.applyDialOverrides(topology)));
         metrics.setMapVersions(holder.getTopology());
 
-        bindShardPort("port", setup.node.port(), tls.local(), ShardConnections::acceptLocalConnection);
+        PortLimits limits = PortLimits.createForProcess("port");
+        bindShardPort(
+                "port",
+                setup.node.port(),
+                tls.local(),
+                limits.handshakes(),
+                (shard, connection) -> shard.acceptLocalConnection(connection, limits));
         TlsContexts borderTls = tls.border();
         if (borderTls != null) {
-            bindShardPort("border_port", setup.node.borderPort(), borderTls, ShardConnections::acceptBorderConnection);
+            bindShardPort(
+                    "border_port",
+                    setup.node.borderPort(),
+                    borderTls,
+                    PortLimits.createForProcess("border_port").handshakes(),
+                    ShardConnections::acceptBorderConnection);
         }
         HttpApi api = new HttpApi(tls.local(), revocations, client, setup.clusterSecret, auditLog, monitor, metrics);
         httpApi = api;
@@ -253,8 +275,14 @@ public final class DomicileServer implements AutoCloseable {
         revocations.closeRevoked(topology);
         gossip.announceChange();
         if (topology.getNode(setup.node.id()).state() == Topology.NodeState.REMOVED) {
-            LOG.error("Stopping: {}", TopologyHolder.describeRemoval(setup.node));
-            Thread.ofPlatform().name("removal").start(this::close);
+            stopWithReason(TopologyHolder.describeRemoval(setup.node));
+        }
+    }
+
+    private void stopWithReason(String reason) {
+        if (stopReason.compareAndSet(null, reason)) {
+            LOG.error("Stopping: {}", reason);
+            Thread.ofPlatform().name("stop").start(this::close);
         }
     }
 
@@ -262,6 +290,7 @@ public final class DomicileServer implements AutoCloseable {
             String name,
             int port,
             TlsContexts contexts,
+            ConnectionLimit handshakes,
             BiFunction<ShardConnections, Connection, ConnectionListener> accept)
             throws IOException {
         Acceptor acceptor = new Acceptor(
@@ -270,6 +299,7 @@ public final class DomicileServer implements AutoCloseable {
                 setup.clusterSecret,
                 shardIndex -> shards.get(shardIndex).getLoop(),
                 connection -> {
+                    handshakes.removeChannel(connection.getChannel());
                     if (!revocations.admitChannel(connection.getChannel(), connection.getPeer())) {
                         throw new IllegalStateException(connection.getPeer().describeRevocation());
                     }
@@ -278,7 +308,7 @@ public final class DomicileServer implements AutoCloseable {
                 },
                 (connection, activation) ->
                         shards.get(connection.getHello().getShardIndex()).admitConnection(connection, activation));
-        bindPort(name, port, address -> acceptor.bind(handshakeLoops, address));
+        bindPort(name, port, address -> acceptor.bind(handshakeLoops, address, handshakes::addAnonymousChannel));
     }
 
     private void bindPort(String name, int port, Function<InetSocketAddress, ChannelFuture> binder) throws IOException {
@@ -326,5 +356,24 @@ public final class DomicileServer implements AutoCloseable {
     private static boolean stopLoops(EventLoopGroup loops, long quietPeriodMillis) {
         return loops.shutdownGracefully(quietPeriodMillis, LOOP_STOP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .awaitUninterruptibly(LOOP_STOP_TIMEOUT_MILLIS);
+    }
+
+    private final class ShardDiskListener implements DiskListener {
+        final Semaphore durableStarts = new Semaphore(0);
+
+        @Override
+        public void handleDurableStart() {
+            durableStarts.release();
+        }
+
+        @Override
+        public void handleOldDisk() {
+            shards.forEach(ShardRunner::distrustDisk);
+        }
+
+        @Override
+        public void handleRejectedDisk(String reason) {
+            stopWithReason(reason);
+        }
     }
 }

@@ -3,6 +3,7 @@ package io.domicile.server;
 import com.google.protobuf.ByteString;
 import io.domicile.core.MalformedFrameException;
 import io.domicile.core.Shard;
+import io.domicile.core.host.DiskListener;
 import io.domicile.core.host.Host;
 import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardIdentity;
@@ -109,17 +110,15 @@ final class ShardRunner implements ShardInput {
         return connections;
     }
 
-    /** Starts the shard and its timer. The future completes once the boot state is durable. */
+    /** Starts the shard and its timer. */
     @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with the loop, and runEvent handles its errors.
-    CompletableFuture<Boolean> start(Runnable onOldDisk) {
-        CompletableFuture<Boolean> durable = new CompletableFuture<>();
+    void start(DiskListener listener) {
         postEvent(() -> {
-            shard.start(() -> durable.complete(true), onOldDisk);
+            shard.start(listener);
             // A fixed rate would run a burst of ticks after a pause.
             loop.scheduleWithFixedDelay(
                     () -> runEvent(this::tick), Shard.TICK_MILLIS, Shard.TICK_MILLIS, TimeUnit.MILLISECONDS);
         });
-        return durable;
     }
 
     /** Completes a handshake now or later. It must be called on the loop. */

@@ -39,8 +39,8 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 public final class DataDirectory implements AutoCloseable {
-    /** The id of a disk that was formatted with its cluster. */
-    public static final long INITIAL_DISK_ID = 1;
+    /** Release 0.1.0 gave id 1 to every disk of a new cluster. */
+    private static final long MIN_RANDOM_DISK_ID = 2;
 
     static final String LABEL_NAME = "label";
     static final String LOCK_NAME = "lock";
@@ -125,11 +125,11 @@ public final class DataDirectory implements AutoCloseable {
         this.untrusted = untrusted;
     }
 
-    /** Makes an empty or missing directory a trusted disk of a new cluster. */
+    /** Makes an empty or missing directory a trusted disk of a new cluster, with a random id. */
     public static void format(Path path, Stamp stamp) {
         runOperation(path, () -> {
             try (DirectoryLock lock = lockEmptyDirectory(path)) {
-                createLayout(lock.directory, new DiskLabel(stamp, INITIAL_DISK_ID, List.of()));
+                createLayout(lock.directory, new DiskLabel(stamp, generateDiskId(), List.of()));
                 for (int shardIndex = 0; shardIndex < stamp.shardCount(); shardIndex++) {
                     Path logDirectory = getLogDirectory(lock.directory, shardIndex);
                     // Formatting runs no background work, so neither callback is used.
@@ -338,7 +338,7 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     private static long generateDiskId() {
-        return new SecureRandom().nextLong(INITIAL_DISK_ID + 1, Long.MAX_VALUE);
+        return new SecureRandom().nextLong(MIN_RANDOM_DISK_ID, Long.MAX_VALUE);
     }
 
     static <T> T runOperation(Path path, FileOperation<T> operation) {

@@ -40,7 +40,6 @@ class DataDirectoryTest {
                 SegmentedLog log = SegmentedLog.open(
                         new ShardThread().openDisk(directory.getLogDirectory(1)), LogSettings.DEFAULT)) {
             assertThat(directory.isUntrusted()).isFalse();
-            assertThat(directory.getDiskId()).isEqualTo(DataDirectory.INITIAL_DISK_ID);
             assertThat(directory.getStoreDirectory(1)).isDirectory();
             assertThat(log.isDamaged()).isFalse();
         }
@@ -54,11 +53,19 @@ class DataDirectoryTest {
         long diskId = DataDirectory.readDiskId(newPath).orElseThrow();
 
         try (DataDirectory directory = DataDirectory.open(newPath, STAMP, false)) {
-            assertThat(directory.getDiskId()).isEqualTo(diskId).isNotEqualTo(DataDirectory.INITIAL_DISK_ID);
+            assertThat(directory.getDiskId()).isEqualTo(diskId).isGreaterThan(1);
             assertThat(directory.isUntrusted()).isTrue();
             directory.markTrusted();
         }
         assertThat(isUntrusted(newPath)).isFalse();
+    }
+
+    @Test
+    void secondFormatForTheSameNodeGetsAnotherId() {
+        DataDirectory.format(root.resolve("second"), STAMP);
+
+        assertThat(DataDirectory.readDiskId(root.resolve("second")).orElseThrow())
+                .isNotIn(1L, DataDirectory.readDiskId(path).orElseThrow());
     }
 
     @Test
@@ -137,7 +144,7 @@ class DataDirectoryTest {
     @Test
     void newerOrCorruptLabelIsRefused() throws IOException {
         Path label = path.resolve("label");
-        Files.writeString(label, Files.readString(label).replace("disk_id=0", "disk_id=1"));
+        Files.writeString(label, Files.readString(label).replace("disk_id=", "disk_id=1"));
         assertThatThrownBy(() -> isUntrusted(path)).hasMessageContaining("checksum does not match");
 
         Files.writeString(label, DiskLabel.appendChecksum("format_version=2\n"));

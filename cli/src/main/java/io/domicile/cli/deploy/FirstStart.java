@@ -13,8 +13,8 @@ import java.nio.file.Path;
  * Formats the data directory of a new cluster's node, once, on the node's own machine.
  *
  * <p>{@code init} cannot do it, because a node distrusts a data directory that was copied. It leaves a marker file
- * instead. The marker alone is not enough to format: the same files may be deployed again after a disk is lost, and
- * that empty disk must not vote.
+ * instead. The marker alone is not enough to format: the same files may be deployed again after the disks of a whole
+ * jurisdiction are lost, and those must not start it again without data.
  */
 public final class FirstStart {
     private final Path configFile;

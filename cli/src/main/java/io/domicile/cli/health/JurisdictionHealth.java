@@ -97,6 +97,10 @@ public record JurisdictionHealth(
         List<String> problems = new ArrayList<>();
         nodes.stream().filter(node -> !node.isUp()).forEach(node -> problems.add(node.name() + " " + node.state()));
         nodes.stream().filter(NodeHealth::diskFull).forEach(node -> problems.add(node.name() + " has a full disk"));
+        nodes.stream()
+                .filter(node -> node.damagedCustomerCount() > 0)
+                .forEach(node -> problems.add("%s has %d damaged customers, %d of them on every replica"
+                        .formatted(node.name(), node.damagedCustomerCount(), node.unrepairableCustomerCount())));
         if (needsRecovery) {
             problems.add("two regions may have lost state, so service needs 'region recover' to finish");
         }

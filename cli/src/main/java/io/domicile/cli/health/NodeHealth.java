@@ -12,6 +12,8 @@ import java.util.List;
  *
  * @param state {@code up}, {@code catching_up}, {@code recovering} or {@code unreachable}
  * @param diskFull the data volume has no space left
+ * @param damagedCustomerCount the customers whose records the node is repairing from another replica
+ * @param unrepairableCustomerCount those of them that are damaged on every replica
  * @param draining the operator has ordered the node's replicas to move away
  * @param replicaCount the partitions in which the node votes
  * @param leaderCount the groups that the node leads
@@ -23,6 +25,8 @@ public record NodeHealth(
         String endpoint,
         String state,
         boolean diskFull,
+        int damagedCustomerCount,
+        int unrepairableCustomerCount,
         boolean draining,
         int replicaCount,
         int leaderCount) {
@@ -52,6 +56,10 @@ public record NodeHealth(
                 NetUtil.toSocketAddressString(node.host(), node.port()),
                 state,
                 shards.stream().anyMatch(ShardStatus::getDiskFull),
+                shards.stream().mapToInt(ShardStatus::getDamagedCustomerCount).sum(),
+                shards.stream()
+                        .mapToInt(ShardStatus::getUnrepairableCustomerCount)
+                        .sum(),
                 node.state() == Topology.NodeState.DRAINING,
                 topology.countVotingReplicas(node.id()),
                 (int) groups.stream().filter(GroupStatus::getLeading).count());

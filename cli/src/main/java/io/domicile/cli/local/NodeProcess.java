@@ -45,8 +45,7 @@ final class NodeProcess {
      * @param diskIds every disk that the node has run with, in hexadecimal
      */
     private record LaunchRecord(int formatVersion, @Nullable ProcessIdentity process, List<String> diskIds) {
-        static final LaunchRecord EMPTY =
-                new LaunchRecord(1, null, List.of(HexFormat.of().toHexDigits(DataDirectory.INITIAL_DISK_ID)));
+        static final LaunchRecord EMPTY = new LaunchRecord(1, null, List.of());
     }
 
     NodeProcess(ClusterDirectory cluster, Topology.Node node) {

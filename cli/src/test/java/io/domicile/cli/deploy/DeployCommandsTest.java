@@ -119,7 +119,7 @@ class DeployCommandsTest {
         Path dataDirectory = configFile.resolveSibling("data");
 
         new FirstStart(configFile).prepareDataDirectory(true, false);
-        assertThat(DataDirectory.readDiskId(dataDirectory)).hasValue(DataDirectory.INITIAL_DISK_ID);
+        assertThat(DataDirectory.readDiskId(dataDirectory)).isPresent();
 
         CommandFiles.clearDirectory(dataDirectory);
         new FirstStart(configFile).prepareDataDirectory(true, false);

@@ -58,13 +58,15 @@ class LocalCommandTest {
         CommandResult.runCommand("local", "pause", "eu", "--dir", root).assertFailure("unavailable", "is down");
 
         Path dataDirectory = Path.of(node.get("data_directory").asText());
+        long firstDiskId = DataDirectory.readDiskId(dataDirectory).orElseThrow();
+        Path otherDataDirectory = root.resolve("nodes/eu-2-0/data");
+        long otherDiskId = DataDirectory.readDiskId(otherDataDirectory).orElseThrow();
         Path storedFile = Files.writeString(dataDirectory.resolve("shard-0/store/segment"), "contents");
         CommandResult.runCommand("local", "wipe", "eu-1", "--dir", root).assertSuccess();
         assertThat(storedFile).doesNotExist();
         long secondDiskId = DataDirectory.readDiskId(dataDirectory).orElseThrow();
         CommandResult.runCommand("local", "wipe", "eu-1-0", "--dir", root).assertSuccess();
-        assertThat(DataDirectory.readRetiredDiskIds(dataDirectory))
-                .containsExactly(DataDirectory.INITIAL_DISK_ID, secondDiskId);
-        assertThat(DataDirectory.readDiskId(root.resolve("nodes/eu-2-0/data"))).hasValue(DataDirectory.INITIAL_DISK_ID);
+        assertThat(DataDirectory.readRetiredDiskIds(dataDirectory)).containsExactly(firstDiskId, secondDiskId);
+        assertThat(DataDirectory.readDiskId(otherDataDirectory)).hasValue(otherDiskId);
     }
 }

@@ -10,9 +10,11 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.wire.Claim;
 import io.domicile.protocol.wire.ClaimReply;
+import io.domicile.protocol.wire.DiskRejection;
 import io.domicile.protocol.wire.Heartbeat;
 import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.PeerFrame;
+import io.domicile.protocol.wire.RejectionReason;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,9 +39,14 @@ public final class Heartbeats {
         void distrustDisk();
 
         /** A peer has answered a heartbeat of this session, with the incarnations that it has and knows. */
-        void observeIncarnations(PeerFrame reply);
+        void observeIncarnations(Peer peer, PeerFrame reply);
 
-        boolean isRetired(int nodeId, long diskId);
+        /** Returns why a node must never run on the disk that {@code reply} describes, or null if it may. */
+        @Nullable
+        RejectionReason findRejectionReason(int nodeId, HeartbeatReply reply);
+
+        /** A trustworthy peer has rejected this shard's disk. */
+        void rejectDisk(Peer peer, RejectionReason reason);
 
         /** Returns whether the holder sets show that a node had {@code diskId} before {@code otherDiskId}. */
         boolean isEarlierDisk(int nodeId, long diskId, long otherDiskId);
@@ -64,6 +71,9 @@ public final class Heartbeats {
 
         /** The peer needs a session for its own reasons, and a session needs heartbeats in both directions. */
         long answerUntilMillis;
+
+        @Nullable
+        DiskRejection rejection;
 
         long staleSession;
         long lastReceivedRound;
@@ -123,9 +133,19 @@ public final class Heartbeats {
         if (heartbeat.getNeedsContact()) {
             link.answerUntilMillis = context.getNowMillis() + Peer.CONTACT_MILLIS;
         }
+        // A sender with an established session runs neither on an old disk nor on a rejected one.
+        if (heartbeat.getDiskRejection().getSession() == session.getId()
+                && from.getSession() != 0
+                && from.getSession() == frame.getSession()) {
+            listener.rejectDisk(from, heartbeat.getDiskRejection().getReason());
+            return;
+        }
         if (heartbeat.getStaleSession() == session.getId()) {
             listener.distrustDisk();
             return;
+        }
+        if (heartbeat.getTrusted() && from.acceptFrame(frame)) {
+            session.confirmDisk();
         }
         from.recordHeartbeat(heartbeat);
         HeartbeatReply.Builder reply = HeartbeatReply.newBuilder()
@@ -168,7 +188,7 @@ public final class Heartbeats {
         if (frame.getPeerSession() != session.getId()) {
             return;
         }
-        listener.observeIncarnations(frame);
+        listener.observeIncarnations(from, frame);
         if (frame.getIncarnation() != context.getIncarnations().getCurrent()) {
             return;
         }
@@ -199,13 +219,21 @@ public final class Heartbeats {
         link.lastReceivedRound = 0;
         peer.closeSession();
         groups.getGroups().forEach(group -> group.resetPeer(peer));
-        if (listener.isRetired(peer.getNodeId(), reply.getDiskId())) {
-            LOG.debug("{}: ignores node id {}, which runs on a retired disk", context, peer.getNodeId());
+        RejectionReason reason = listener.findRejectionReason(peer.getNodeId(), reply);
+        if (reason != null) {
+            if (link.rejection == null || link.rejection.getSession() != newSession) {
+                LOG.warn("{}: rejects the disk of node id {}: {}", context, peer.getNodeId(), reason);
+            }
+            link.rejection = DiskRejection.newBuilder()
+                    .setSession(newSession)
+                    .setReason(reason)
+                    .build();
         } else if (peer.isStale(newSession, reply) && !hasLaterDisk(peer, reply)) {
             LOG.warn("{}: node id {} started from an old disk state and must recover", context, peer.getNodeId());
             context.count(Counter.STALE_DISKS_DETECTED);
             link.staleSession = newSession;
         } else {
+            link.rejection = null;
             peer.establishSession(newSession, reply);
         }
     }
@@ -224,8 +252,14 @@ public final class Heartbeats {
                 .setSupportMillis(context.getSettings().supportMillis())
                 .setBacklogMillis(context.getHost().network().getBacklogMillis(peer.getNodeId()))
                 .setStaleSession(link.staleSession)
+                .setTrusted(link.sharesPartition
+                        && session.isSettled()
+                        && groups.getGroups().stream().noneMatch(RaftGroup::isRecovering))
                 .setNeedsContact(link.sharesPartition || peer.isInContact())
                 .addAllRetiredDiskIds(context.getIdentity().retiredDiskIds());
+        if (link.rejection != null && session.isSettled()) {
+            heartbeat.setDiskRejection(link.rejection);
+        }
         for (RaftGroup group : groups.getGroups()) {
             Leader leader = group.getLeader();
             if (leader != null) {

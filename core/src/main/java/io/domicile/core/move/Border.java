@@ -110,6 +110,12 @@ public final class Border {
         }
     }
 
+    /** Sends a message that concerns no customer and has no contents. */
+    public void sendToNode(int nodeId, BorderMessage.Builder message) {
+        requireNoChunk(message);
+        send(nodeId, Digest.MIN, message);
+    }
+
     public void sendReply(BorderMessage request, BorderMessage.Builder reply) {
         requireNoChunk(reply);
         send(request.getOriginNodeId(), getDigest(request), reply.setAttempt(request.getAttempt()));

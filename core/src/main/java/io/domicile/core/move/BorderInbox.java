@@ -61,9 +61,7 @@ public final class BorderInbox {
         return message.getBodyCase() != BorderMessage.BodyCase.BODY_NOT_SET
                 && message.getDecision().getDecision() != Decision.UNRECOGNIZED
                 && (!message.hasChunk() || (message.getChunk().getStream() > 0 && isWithinLimits(message.getChunk())))
-                && isIncarnation(message.getSenderIncarnation())
-                && isIncarnation(message.getHighestIncarnation())
-                && isIncarnation(message.getDecision().getIncarnation())
+                && hasValidIncarnations(message)
                 && home >= 0
                 && home < Topology.REGION_COUNT
                 && (!needsAttempt || (message.getAttempt() > 0 && message.getAttempt() < Integer.MAX_VALUE));
@@ -75,8 +73,7 @@ public final class BorderInbox {
             // The origin is newer than this shard's topology, and repeats the message.
             return;
         }
-        context.getIncarnations().raiseHighest(message.getHighestIncarnation());
-        driver.observeIncarnation(border.getJurisdiction(message.getOriginNodeId()), message.getSenderIncarnation());
+        observeIncarnations(message);
         // A jurisdiction whose disks are all older than its last recovery asks for the highest incarnation too.
         if (!message.hasIncarnationNotice() && isObsolete(message)) {
             return;
@@ -89,6 +86,15 @@ public final class BorderInbox {
         }
     }
 
+    /** Notes the incarnations that every border message carries. */
+    public void observeIncarnations(BorderMessage message) {
+        if (hasValidIncarnations(message)) {
+            context.getIncarnations().raiseHighest(message.getHighestIncarnation());
+            driver.observeIncarnation(
+                    border.getJurisdiction(message.getOriginNodeId()), message.getSenderIncarnation());
+        }
+    }
+
     /** Returns whether a recovery has replaced the history that sent {@code message}. */
     private boolean isObsolete(BorderMessage message) {
         boolean isObsolete = context.getIncarnations()
@@ -97,8 +103,10 @@ public final class BorderInbox {
         return isObsolete;
     }
 
-    private static boolean isIncarnation(int incarnation) {
-        return incarnation >= 0 && incarnation <= Limits.MAX_INCARNATION;
+    private static boolean hasValidIncarnations(BorderMessage message) {
+        return Integer.compareUnsigned(message.getSenderIncarnation(), Limits.MAX_INCARNATION) <= 0
+                && Integer.compareUnsigned(message.getHighestIncarnation(), Limits.MAX_INCARNATION) <= 0
+                && Integer.compareUnsigned(message.getDecision().getIncarnation(), Limits.MAX_INCARNATION) <= 0;
     }
 
     /** A chunk that was committed but cannot be stored or replicated would stop every replica. */

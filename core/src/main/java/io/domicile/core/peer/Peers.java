@@ -5,15 +5,17 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Every peer that this shard has had contact with. */
+/** Every peer that this shard has had contact with, and the disks abroad of which it is a witness. */
 public final class Peers {
     private final ShardContext context;
     private final Session session;
+    private final WitnessedDisks witnessedDisks;
     private final Map<Integer, Peer> peersByNodeId = new LinkedHashMap<>();
 
     public Peers(ShardContext context, Session session) {
         this.context = context;
         this.session = session;
+        witnessedDisks = new WitnessedDisks(context);
     }
 
     public Peer get(int nodeId) {
@@ -24,9 +26,14 @@ public final class Peers {
         return peersByNodeId.values();
     }
 
-    /** Appends what must survive a truncation of the log to recognize an old disk, this shard's own or a peer's. */
+    public WitnessedDisks getWitnessedDisks() {
+        return witnessedDisks;
+    }
+
+    /** Appends what must survive a truncation of the log to recognize an old disk, this shard's own or another's. */
     public void persistDisks() {
         session.persistLineage();
         getAll().forEach(Peer::persistDisk);
+        witnessedDisks.persistAll();
     }
 }

@@ -9,12 +9,16 @@ import io.domicile.protocol.wire.LogRecord;
  * acknowledgement from before a disk loss cannot count after it.
  */
 public final class Session {
+    /** How long a start waits for witnesses, so that no jurisdiction depends on another. */
+    private static final long WITNESS_TIMEOUT_MILLIS = 2_500;
+
     private final ShardContext context;
     private Lineage lineage = Lineage.getDefaultInstance();
     private long id;
     private long startPosition;
     private long startMillis;
     private boolean untrusted;
+    private boolean confirmed;
     private boolean open;
 
     public Session(ShardContext context) {
@@ -26,9 +30,12 @@ public final class Session {
         long newId = context.getHost().random().nextLong(1, Long.MAX_VALUE);
         id = newId;
         untrusted = diskUntrusted;
+        // A rollback cannot make an untrusted disk less trustworthy.
+        confirmed = diskUntrusted;
         if (untrusted) {
             lineage = Lineage.newBuilder()
                     .setId(newId)
+                    .setParentId(lineage.getId())
                     .setRecoveryCount(lineage.getRecoveryCount() + 1)
                     .build();
             persistLineage();
@@ -73,12 +80,19 @@ public final class Session {
         return open;
     }
 
+    /** Notes that all witnesses, or a trusted peer, found no sign of an old disk. */
+    public void confirmDisk() {
+        confirmed = true;
+    }
+
     /**
      * Returns whether the shard may take part in Raft. By then the support that an earlier process promised has run out,
-     * and every reachable peer has had time to report an old disk.
+     * and every reachable peer and witness has had time to report an old disk.
      */
     public boolean isSettled() {
+        long ageMillis = context.getNowMillis() - startMillis;
         return open
-                && context.getNowMillis() - startMillis >= context.getSettings().supportMillis();
+                && ageMillis >= context.getSettings().supportMillis()
+                && (confirmed || ageMillis >= WITNESS_TIMEOUT_MILLIS);
     }
 }

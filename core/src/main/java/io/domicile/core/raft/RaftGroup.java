@@ -1,17 +1,13 @@
 package io.domicile.core.raft;
 
-import io.domicile.core.host.ShardIdentity;
 import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.runtime.ShardContext;
-import io.domicile.protocol.Topology;
-import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.LogBase;
 import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.Trust;
-import io.domicile.protocol.wire.Voter;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -150,13 +146,13 @@ public final class RaftGroup {
      * @param incomplete the store may lack the effect of applied entries. The log is kept: it can be the last copy.
      */
     public void start(boolean untrusted, boolean incomplete) {
-        boolean replacementDisk = context.getIdentity().diskId() != ShardIdentity.INITIAL_DISK_ID;
+
         if (!state.hasBase() || (incomplete && log.getLastIndex() == 0)) {
             state.setTrust(Trust.TRUST_EMPTY);
             state.resetLog(LogBase.getDefaultInstance());
         } else if (incomplete
-                || (log.getLastIndex() == 0
-                        && (replacementDisk || context.getHost().log().isDamaged() || !tryBootstrap()))) {
+                || isEmpty()
+                || (log.getLastIndex() == 0 && context.getHost().log().isDamaged())) {
             state.setTrust(Trust.TRUST_EMPTY);
         } else if (untrusted) {
             distrust();
@@ -168,6 +164,18 @@ public final class RaftGroup {
         log.filterEntries(stateMachine::filterErased);
         commitIndex = log.getBaseIndex();
         recovery.requireMerge(state.getTrust() == Trust.TRUST_EMPTY ? log.getBaseIndex() : 0);
+    }
+
+    /** Returns whether this replica has neither a membership nor an entry. */
+    public boolean isEmpty() {
+        return log.getLastIndex() == 0 && state.getMembership().getVersion() == 0;
+    }
+
+    /** Makes an empty replica a first voter of a new group. A crash between the two records leaves it empty. */
+    public void bootstrap(LogBase base) {
+        state.setTrust(Trust.TRUST_FULL);
+        state.resetLog(base);
+        recovery.reset();
     }
 
     /** Stops voting until this replica has recovered with both peers. */
@@ -280,36 +288,6 @@ public final class RaftGroup {
 
     PeerMessage.Builder createMessage() {
         return PeerMessage.newBuilder().setHome(home);
-    }
-
-    /** Gives an initial replica the initial membership and holders. Any other replica learns them from a leader. */
-    private boolean tryBootstrap() {
-        if (state.getMembership().getVersion() > 0) {
-            return true;
-        }
-        List<Topology.Replica> initial = replicas.getListed().stream()
-                .filter(replica -> replica.id() <= Topology.REGION_COUNT)
-                .toList();
-        if (state.getTrust() == Trust.TRUST_EMPTY
-                || getReplicaId() > Topology.REGION_COUNT
-                || initial.size() < Topology.REGION_COUNT) {
-            return false;
-        }
-        LogBase.Builder base = LogBase.newBuilder();
-        base.getMembershipBuilder().setVersion(1);
-        for (Topology.Replica replica : initial) {
-            base.getMembershipBuilder()
-                    .addVoters(Voter.newBuilder()
-                            .setReplicaId(replica.id())
-                            .setNodeId(replica.nodeId())
-                            .setRegion(replica.region()));
-            base.addHolders(Holder.newBuilder()
-                    .setReplicaId(replica.id())
-                    .setNodeId(replica.nodeId())
-                    .setDiskId(ShardIdentity.INITIAL_DISK_ID));
-        }
-        state.resetLog(base.build());
-        return true;
     }
 
     @Override

@@ -69,8 +69,15 @@ public final class RecoveryProcedure {
                             .computeIfAbsent(new GroupId(group), _ -> new HashSet<>())
                             .add(report.region()));
         }
-        return untrustedRegions.values().stream().anyMatch(regions -> regions.size() > 1)
-                || streamGroups(reports).anyMatch(GroupStatus::getReconciling);
+        // The replicas of a new cluster are untrusted too, until they have met.
+        return streamGroups(reports)
+                .anyMatch(group -> group.getReconciling()
+                        || (group.getElectable()
+                                && (group.getTerm() > 0 || group.getRecovering())
+                                && untrustedRegions
+                                                .getOrDefault(new GroupId(group), Set.of())
+                                                .size()
+                                        > 1));
     }
 
     /** Returns the order that every shard must get next, or null if none is due. */

@@ -251,6 +251,20 @@ public final class RequestHandler {
             }
         }
 
+        /** An erasure, and the status of one, need no records. */
+        @Override
+        protected boolean needsIntactRecords(CustomerHeader header) {
+            return !Requests.isErase(request) && !request.hasGetMove() && !request.hasLocate() && !request.hasProbe();
+        }
+
+        @Override
+        protected void refuseDamaged(CustomerHeader header, boolean unrepairable) {
+            accept(Failures.createUnavailable(
+                    unrepairable
+                            ? "the customer's records are damaged on every replica; it can only be erased"
+                            : "the customer's records are damaged, and are being repaired from another replica"));
+        }
+
         /** Contents are forwarded only under the same residence check that a client makes. */
         private boolean mayRelay(Partition partition, CustomerHeader header) {
             boolean hasContents = Requests.needsResidence(request) || request.hasCreateCustomer();

@@ -15,6 +15,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.IntStream;
 
 /**
  * One replica's content hashes of the customers of a request. The key travels with them, so they are contents: they stay
@@ -41,9 +42,11 @@ final class HashBatch {
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("the JDK lacks SHA-256", e);
         }
-        hashes = request.getCustomersList().stream()
-                .map(position -> customers.openContentHash(
-                        Positions.getDigest(position), this::hashRecord, request.getHorizonMillis()))
+        hashes = IntStream.range(0, request.getCustomersCount())
+                .mapToObj(index -> customers.openContentHash(
+                        Positions.getDigest(request.getCustomers(index)),
+                        this::hashRecord,
+                        request.getHorizonsMillis(index)))
                 .toList();
     }
 

@@ -8,7 +8,6 @@ import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.wire.CustomerPosition;
 import io.domicile.protocol.wire.HashRequest;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.storage.RecordStore;
@@ -68,7 +67,7 @@ public final class Scrubber {
             if (suspects.size() < MAX_BATCH_CUSTOMERS) {
                 suspects.add(Positions.getDigest(message.getComparisonRequest()));
             }
-        } else if (isValid(partition, message.getHashRequest().getCustomersList())) {
+        } else if (isValid(partition, message.getHashRequest())) {
             responder.receiveRequest(from, message.getHashRequest());
         }
     }
@@ -148,17 +147,18 @@ public final class Scrubber {
             context.count(Counter.SCRUB_CUSTOMERS_SKIPPED, digests.size());
             return;
         }
-        HashRequest.Builder request = HashRequest.newBuilder()
-                .setKey(context.getHost().random().nextLong())
-                .setHorizonMillis(context.getWallMillis() + HORIZON_MILLIS);
-        digests.forEach(digest -> request.addCustomers(Positions.create(digest, 0)));
+        HashRequest.Builder request =
+                HashRequest.newBuilder().setKey(context.getHost().random().nextLong());
+        digests.forEach(digest -> request.addCustomers(Positions.create(digest, 0))
+                .addHorizonsMillis(customers.getHeader(digest).getWatermarkMillis() + HORIZON_MILLIS));
         comparisonStartMillis = context.getNowMillis();
         comparison = new Comparison(context, customers, peers, request.build());
     }
 
-    private boolean isValid(Partition partition, List<CustomerPosition> positions) {
-        return positions.size() <= MAX_BATCH_CUSTOMERS
-                && positions.stream()
+    private boolean isValid(Partition partition, HashRequest request) {
+        return request.getCustomersCount() <= MAX_BATCH_CUSTOMERS
+                && request.getHorizonsMillisCount() == request.getCustomersCount()
+                && request.getCustomersList().stream()
                         .allMatch(position -> partition.equals(partitions.find(Positions.getDigest(position))));
     }
 

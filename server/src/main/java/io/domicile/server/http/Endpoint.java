@@ -62,6 +62,10 @@ enum Endpoint {
         return methodName.equals(GET.name());
     }
 
+    boolean changesPlacement() {
+        return this == REHOME || this == START_MOVE || this == ERASE_CUSTOMER;
+    }
+
     boolean hasBody() {
         return this == CREATE_CUSTOMER
                 || this == PUT_RECORD

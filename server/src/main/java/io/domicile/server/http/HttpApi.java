@@ -3,6 +3,7 @@ package io.domicile.server.http;
 import io.domicile.client.DomicileClient;
 import io.domicile.server.audit.AuditLog;
 import io.domicile.server.http.HttpConnection.Drain;
+import io.domicile.server.limits.PortLimits;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.server.metrics.NodeMonitor;
 import io.domicile.server.net.RevocationFilter;
@@ -26,7 +27,6 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,9 +37,6 @@ public final class HttpApi {
     public static final Duration REQUEST_TIMEOUT = Duration.ofMillis(4_300);
 
     private static final long DRAIN_TIMEOUT_MILLIS = 5_000;
-    private static final int MAX_CONNECTIONS = 10_000;
-    private static final int MAX_BUFFERED_BODY_BYTES =
-            Math.clamp(Runtime.getRuntime().maxMemory() / 16, 2 * Endpoint.MAX_TRANSACTION_BODY_BYTES, 1 << 30);
     private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
 
     private final TlsContexts tls;
@@ -48,8 +45,7 @@ public final class HttpApi {
     private final NodeMetrics metrics;
     private final ChannelGroup listeners = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
-    private final Semaphore connectionBudget = new Semaphore(MAX_CONNECTIONS);
-    private final Semaphore bodyByteBudget = new Semaphore(MAX_BUFFERED_BODY_BYTES);
+    private final PortLimits limits = PortLimits.createForProcess("http_port");
 
     /** Creates the API of a node, whose {@code client} has the node's certificate. */
     public HttpApi(
@@ -97,14 +93,9 @@ public final class HttpApi {
     }
 
     private void acceptChannel(Channel channel) {
-        if (!connectionBudget.tryAcquire()) {
-            LOG.warn("Refused an HTTP connection: {} are open", MAX_CONNECTIONS);
-            channel.close();
-            return;
-        }
         connections.add(channel);
-        channel.closeFuture().addListener(closed -> connectionBudget.release());
         channel.pipeline().addLast(tls.getServerContext().newHandler(channel.alloc()), new Authenticator());
+        limits.handshakes().addAnonymousChannel(channel);
     }
 
     /** Replaces itself with the HTTP handlers once the TLS handshake has identified the caller. */
@@ -117,7 +108,9 @@ public final class HttpApi {
                     throw new HandshakeException(caller.describeRevocation());
                 }
                 ExpiryTimer.closeAtExpiry(context.channel());
-                new HttpConnection(caller, gateway, bodyByteBudget, metrics).addToPipeline(context.pipeline());
+                limits.handshakes().removeChannel(context.channel());
+                new HttpConnection(context.channel(), caller, gateway, limits, metrics)
+                        .addToPipeline(context.pipeline());
                 context.pipeline().remove(this);
             } else if (event == Drain.CLOSE_IF_IDLE) {
                 context.close();

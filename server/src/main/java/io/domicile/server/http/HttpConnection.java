@@ -3,8 +3,13 @@ package io.domicile.server.http;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.protocol.Permission;
+import io.domicile.server.limits.ConnectionLimit;
+import io.domicile.server.limits.MemoryBudget;
+import io.domicile.server.limits.PortLimits;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.transport.Identity;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
@@ -12,20 +17,18 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,15 +44,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     static final int BODY_TIMEOUT_SECONDS = 4;
     static final int IDLE_TIMEOUT_SECONDS = 120;
     private static final int LINGER_SECONDS = 5;
-    private static final int MAX_PIPELINED_REQUESTS = 4096;
-    private static final int MAX_LINE_BYTES = 8 << 10;
-    private static final int MAX_HEADER_BYTES = 16 << 10;
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
     private final Identity caller;
     private final RequestExecutor executor;
-    private final Semaphore bodyByteBudget;
     private final NodeMetrics metrics;
+    private final RequestDecoder decoder = new RequestDecoder();
+    private final ConnectionLimit.Entry limitEntry;
+
+    /** Holds the request's body until the response exists, and then the response until it is written. */
+    private final MemoryBudget.Account account;
 
     /** The request whose body is arriving. */
     private @Nullable Exchange receiving;
@@ -72,6 +76,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final class Exchange {
         final long startNanos = System.nanoTime();
         String label = "unknown";
+        boolean isHead;
         boolean keepAlive;
         boolean keepAliveByDefault = true;
 
@@ -83,28 +88,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
         @Nullable
         RuntimeException refusal;
-
-        void releaseBody() {
-            if (body != null) {
-                body.releaseBudget();
-            }
-        }
     }
 
-    HttpConnection(Identity caller, RequestExecutor executor, Semaphore bodyByteBudget, NodeMetrics metrics) {
+    HttpConnection(Channel channel, Identity caller, RequestExecutor executor, PortLimits limits, NodeMetrics metrics) {
         this.caller = caller;
         this.executor = executor;
-        this.bodyByteBudget = bodyByteBudget;
         this.metrics = metrics;
+        this.limitEntry = limits.addClient(channel, caller);
+        this.account = limits.openAccount(channel, caller);
     }
 
     /** Appends the HTTP codec and this handler to {@code pipeline}. */
     void addToPipeline(ChannelPipeline pipeline) {
-        HttpDecoderConfig limits =
-                new HttpDecoderConfig().setMaxInitialLineLength(MAX_LINE_BYTES).setMaxHeaderSize(MAX_HEADER_BYTES);
         pipeline.addLast(
-                new HttpServerCodec(limits, MAX_PIPELINED_REQUESTS),
-                new FlowControlHandler(),
+                decoder,
+                new HttpResponseEncoder(),
                 new IdleStateHandler(true, BODY_TIMEOUT_SECONDS, 0, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS),
                 this);
     }
@@ -151,7 +149,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     public void channelInactive(ChannelHandlerContext context) {
         closing = true;
         if (receiving != null) {
-            receiving.releaseBody();
+            account.close();
             receiving = null;
         }
     }
@@ -165,6 +163,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void receiveHead(ChannelHandlerContext context, HttpRequest request) {
         Exchange exchange = new Exchange();
         receiving = exchange;
+        limitEntry.markUsed();
+        exchange.isHead = request.method().equals(HttpMethod.HEAD);
         exchange.keepAlive = HttpUtil.isKeepAlive(request);
         exchange.keepAliveByDefault = request.protocolVersion().isKeepAliveDefault();
         long contentLength = HttpUtil.getContentLength(request, 0L);
@@ -177,7 +177,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 throw new DomicileException(
                         ErrorCode.PERMISSION_DENIED, caller.role().describeRefusal(exchange.label, permission));
             }
-            exchange.body = new RequestBody(head.getEndpoint().getMaxBodyBytes(), bodyByteBudget);
+            exchange.body = new RequestBody(head.getEndpoint().getMaxBodyBytes(), account);
             exchange.body.checkSize(contentLength);
             exchange.head = head;
         } catch (DomicileException | RouteException e) {
@@ -204,32 +204,59 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             }
             receiving = null;
             isExecuting = true;
-            context.channel().config().setAutoRead(false);
-            executeRequest(exchange)
+            account.setEvictable(false);
+            executeRequest(context.channel(), exchange)
                     .exceptionally(Responses::createErrorResponse)
+                    .thenApply(response -> admitResponse(exchange, response))
                     .thenAcceptAsync(response -> finishExchange(context, exchange, response), context.executor());
         }
     }
 
-    private CompletableFuture<FullHttpResponse> executeRequest(Exchange exchange) {
+    private CompletableFuture<FullHttpResponse> executeRequest(Channel channel, Exchange exchange) {
         if (exchange.head == null || exchange.body == null) {
             return CompletableFuture.failedFuture(Objects.requireNonNull(exchange.refusal));
         }
         try {
             byte[] body = exchange.body.copyBytes();
+            exchange.body = null;
             exchange.head.checkBody(body);
+            if (exchange.head.getEndpoint().changesPlacement()) {
+                exchange.head.setArrivalNanos(SocketDelays.readArrivalNanos(channel));
+            }
             return executor.executeRequest(caller, exchange.head, body);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }
     }
 
+    /** Runs on the thread that produced {@code response}, so that no response waits in a queue without a charge. */
+    private FullHttpResponse admitResponse(Exchange exchange, FullHttpResponse response) {
+        boolean fits =
+                account.tryResize(exchange.isHead ? 0 : response.content().readableBytes());
+        if (!fits) {
+            account.tryResize(0);
+        }
+        account.setEvictable(true);
+        if (fits) {
+            return omitBodyIfHead(exchange, response);
+        }
+        boolean isRead = exchange.head != null && exchange.head.getEndpoint().isRead();
+        return Responses.createErrorResponse(new DomicileException(
+                isRead ? ErrorCode.OVERLOADED : ErrorCode.OUTCOME_UNKNOWN,
+                "the node is buffering too many unread responses"));
+    }
+
+    private static FullHttpResponse omitBodyIfHead(Exchange exchange, FullHttpResponse response) {
+        return exchange.isHead ? response.replace(Unpooled.EMPTY_BUFFER) : response;
+    }
+
     private void finishExchange(ChannelHandlerContext context, Exchange exchange, FullHttpResponse response) {
         exchange.keepAlive &= !isDraining;
         writeResponse(context, exchange, response).addListener(write -> {
             isExecuting = false;
-            if (write.isSuccess() && exchange.keepAlive && !isDraining) {
-                context.channel().config().setAutoRead(true);
+            account.tryResize(0);
+            if (write.isSuccess() && !closing && exchange.keepAlive && !isDraining) {
+                decoder.resumeDecoding(context.pipeline().context(decoder));
             } else {
                 context.close();
             }
@@ -245,19 +272,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         receiving = null;
         closing = true;
         exchange.keepAlive = false;
-        writeResponse(context, exchange, Responses.createErrorResponse(refusal));
+        account.close();
+        decoder.discardInput(context.channel());
+        writeResponse(context, exchange, omitBodyIfHead(exchange, Responses.createErrorResponse(refusal)));
         context.executor().schedule(() -> context.close(), LINGER_SECONDS, TimeUnit.SECONDS);
     }
 
     private ChannelFuture writeResponse(ChannelHandlerContext context, Exchange exchange, FullHttpResponse response) {
-        exchange.releaseBody();
         int status = response.status().code();
         metrics.recordHttpRequest(exchange.label, status, System.nanoTime() - exchange.startNanos);
         LOG.trace("HTTP {} returned {}", exchange.label, status);
         if (!exchange.keepAlive || !exchange.keepAliveByDefault) {
             response.headers().set("Connection", exchange.keepAlive ? "keep-alive" : "close");
         }
-        return context.writeAndFlush(response);
+        return new ResponseWriter(context, account).writeResponse(response);
     }
 
     private static void checkDecoderResult(HttpObject message) {
@@ -267,7 +295,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (message.decoderResult().cause() instanceof TooLongFrameException) {
             throw new DomicileException(
                     ErrorCode.TOO_LARGE,
-                    "the request line exceeds " + MAX_LINE_BYTES + " bytes, or the headers " + MAX_HEADER_BYTES);
+                    "the request line exceeds " + RequestDecoder.MAX_LINE_BYTES + " bytes, or the headers "
+                            + RequestDecoder.MAX_HEADER_BYTES + " bytes or " + RequestDecoder.MAX_HEADER_COUNT
+                            + " fields");
         }
         throw new DomicileException(ErrorCode.INVALID_ARGUMENT, "the request is not valid HTTP/1.1");
     }

@@ -2,20 +2,23 @@ package io.domicile.server.http;
 
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
+import io.domicile.server.limits.MemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.ByteArrayOutputStream;
-import java.util.concurrent.Semaphore;
 
-/** Collects one request body within its endpoint's limit and a byte budget that all connections share. */
+/** Collects one request body within its endpoint's limit and the memory budget. */
 final class RequestBody {
+    /** A body is copied at least once, into the request for the shard. */
+    private static final int CHARGE_PER_BYTE = 2;
+
     private final int maxBytes;
-    private final Semaphore byteBudget;
+    private final MemoryBudget.Account account;
     private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(0);
 
-    RequestBody(int maxBytes, Semaphore byteBudget) {
+    RequestBody(int maxBytes, MemoryBudget.Account account) {
         this.maxBytes = maxBytes;
-        this.byteBudget = byteBudget;
+        this.account = account;
     }
 
     /** Throws {@code too_large} if a body of {@code byteCount} bytes exceeds the limit. */
@@ -28,20 +31,16 @@ final class RequestBody {
     }
 
     void appendChunk(ByteBuf chunk) {
-        checkSize((long) bytes.size() + chunk.readableBytes());
-        if (!byteBudget.tryAcquire(chunk.readableBytes())) {
+        long byteCount = (long) bytes.size() + chunk.readableBytes();
+        checkSize(byteCount);
+        if (!account.tryResize(CHARGE_PER_BYTE * byteCount)) {
             throw new DomicileException(ErrorCode.OVERLOADED, "the node is buffering too many request bodies");
         }
+        account.recordTransfer(chunk.readableBytes());
         bytes.writeBytes(ByteBufUtil.getBytes(chunk));
     }
 
     byte[] copyBytes() {
         return bytes.toByteArray();
-    }
-
-    /** Returns the body's share of the budget. A second call has no effect. */
-    void releaseBudget() {
-        byteBudget.release(bytes.size());
-        bytes.reset();
     }
 }

@@ -153,6 +153,9 @@ public final class NodeMetrics {
         Gauge moves = createGauge("domicile_unfinished_moves", "Unfinished moves that the shard drives")
                 .labelNames("shard")
                 .register(current);
+        Gauge damaged = createGauge("domicile_damaged_customers", "Customers whose records the shard has yet to repair")
+                .labelNames("shard")
+                .register(current);
         Counter events = Counter.builder()
                 .name("domicile_shard_events_total")
                 .help("Events since the process started")
@@ -172,6 +175,7 @@ public final class NodeMetrics {
                         .forEach(group ->
                                 groups.labelValues(shard, classifyGroup(group)).inc());
                 moves.labelValues(shard).set(status.getMovesCount());
+                damaged.labelValues(shard).set(status.getDamagedCustomerCount());
                 status.getCountersMap()
                         .forEach(
                                 (name, count) -> events.labelValues(shard, name).inc(count));
@@ -181,7 +185,7 @@ public final class NodeMetrics {
     }
 
     private String classifyGroup(GroupStatus group) {
-        if (group.getRecovering()) {
+        if (group.getRecovering() || group.getReconciling()) {
             return "recovering";
         } else if (!group.hasLeaderRegion()) {
             return "leaderless";

@@ -4,10 +4,13 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.host.Responder;
 import io.domicile.protocol.Messages;
 import io.domicile.protocol.Requests;
+import io.domicile.protocol.Role;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ResponseFrame;
+import io.domicile.server.limits.ConnectionLimit;
+import io.domicile.server.limits.PortLimits;
 import io.domicile.transport.BatchWriter;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
@@ -24,7 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One client connection. Its requests wait until {@link ClientSessions} runs them, and the responses of one batch of
- * events share a frame. While requests wait or responses are unsent, it reads no more.
+ * events share a frame. While requests wait, responses are unsent or the node's memory budget has no room for its next
+ * frame, it reads no more.
  */
 final class ClientSession implements ConnectionListener {
     /** Requests that are already running can add this much to the output of a client that does not read. */
@@ -33,19 +37,28 @@ final class ClientSession implements ConnectionListener {
     /** Five seconds, by when the client has given up on every request in the connection. */
     static final int MAX_UNWRITABLE_TICKS = 500;
 
+    /** Two seconds, by when the client has given up on the connection. */
+    static final int MAX_FRAME_WAIT_TICKS = 200;
+
     /** Five minutes. A client reconnects when it needs the shard again. */
     static final int MAX_IDLE_TICKS = 30_000;
 
     /** While a large frame arrives, the client's ping waits behind it. It gets an answer at this interval instead. */
     private static final int UPLOAD_PONG_TICKS = 10;
 
-    private static final int SMALL_RESPONSE_BYTES = 1 << 10;
+    /** The shard's limit on the number of pending requests bounds the memory of messages up to this size. */
+    private static final int SMALL_MESSAGE_BYTES = 1 << 10;
+
     private static final int MAX_READS_PER_POLL = 4;
     private static final Logger LOG = LoggerFactory.getLogger(ClientSession.class);
 
     private final Connection connection;
     private final ClientSessions sessions;
     private final BatchWriter responses;
+    private final ClientMemory memory;
+
+    /** Null for another node, whose connections the topology bounds. */
+    private final ConnectionLimit.@Nullable Entry limitEntry;
 
     /** Encoded, since a parsed request would have left the CPU cache by its turn. */
     private final ArrayDeque<byte[]> waitingRequests = new ArrayDeque<>();
@@ -57,20 +70,36 @@ final class ClientSession implements ConnectionListener {
     private long bytesSinceWritable;
     private int unwritableTicks;
     private int idleTicks;
+    private int frameWaitTicks;
+    private boolean isFrameWaiting;
+    private boolean isOutputWithinBudget = true;
     private boolean isQueuedToRun;
     private boolean isQueuedToFlush;
     private boolean hasPing;
     private boolean hasPartialFrame;
     private boolean closed;
 
-    ClientSession(Connection connection, ClientSessions sessions) {
+    ClientSession(Connection connection, ClientSessions sessions, PortLimits limits) {
         this.connection = connection;
         this.sessions = sessions;
         responses = new BatchWriter(connection);
+        memory = new ClientMemory(connection, limits);
+        limitEntry = connection.getPeer().role() == Role.NODE
+                ? null
+                : limits.addClient(connection.getChannel(), connection.getPeer());
         connection
                 .getChannel()
                 .config()
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(MAX_READS_PER_POLL));
+    }
+
+    @Override
+    public boolean admitFrame(int byteCount) {
+        isFrameWaiting = !memory.tryReserveFrame(byteCount);
+        if (!isFrameWaiting) {
+            frameWaitTicks = 0;
+        }
+        return !isFrameWaiting;
     }
 
     @Override
@@ -83,6 +112,9 @@ final class ClientSession implements ConnectionListener {
         } catch (InvalidProtocolBufferException e) {
             reportMalformedInput(e);
             throw e;
+        }
+        if (!memory.tryQueueRequests(requests)) {
+            throw new IOException("the " + requests.size() + " requests of a frame exceed the memory budget");
         }
         if (requests.isEmpty()) {
             hasPing = true;
@@ -109,6 +141,7 @@ final class ClientSession implements ConnectionListener {
     @Override
     public void handleClose(@Nullable Throwable cause) {
         closed = true;
+        memory.close();
         waitingRequests.clear();
     }
 
@@ -117,13 +150,10 @@ final class ClientSession implements ConnectionListener {
         isQueuedToRun = false;
         List<Request> requests = parseRequests(maxCount);
         sessions.prefetchCustomers(requests);
-        for (int index = 0; index < requests.size() && connection.isWritable(); index++) {
-            waitingRequests.remove();
-            Request request = requests.get(index);
-            boolean isWrite = Requests.isWrite(request);
-            sessions.submitRequest(request, connection.getPeer(), isWrite, isWrite ? writeResponder : readResponder);
+        for (int index = 0; index < requests.size() && canWrite(); index++) {
+            submitRequest(requests.get(index), waitingRequests.remove());
         }
-        if (!waitingRequests.isEmpty() && connection.isWritable()) {
+        if (!waitingRequests.isEmpty() && canWrite()) {
             queueToRun();
         }
         queueToFlush();
@@ -132,17 +162,18 @@ final class ClientSession implements ConnectionListener {
     void flush() {
         isQueuedToFlush = false;
         responses.finishFrame();
-        if (hasPing && connection.isWritable()) {
+        if (hasPing && canWrite()) {
             connection.send(ResponseFrame.getDefaultInstance());
         }
         hasPing = false;
         connection.flush();
+        measureOutput();
         updateAutoRead();
     }
 
     /** Reads only while no request waits, so that the socket's buffers push back on the client. */
     void updateAutoRead() {
-        connection.getChannel().config().setAutoRead(waitingRequests.isEmpty());
+        connection.getChannel().config().setAutoRead(waitingRequests.isEmpty() && !isFrameWaiting);
     }
 
     /** Closes in an orderly way, which a client does not report as a failure. */
@@ -152,6 +183,15 @@ final class ClientSession implements ConnectionListener {
     }
 
     void tick() {
+        if (idleTicks == 0 && limitEntry != null) {
+            limitEntry.markUsed();
+        }
+        if (memory.hasUnsentBytes()) {
+            measureOutput();
+        }
+        if (isFrameWaiting) {
+            retryFrame();
+        }
         if (++idleTicks == MAX_IDLE_TICKS) {
             close();
         }
@@ -160,7 +200,7 @@ final class ClientSession implements ConnectionListener {
             hasPing = true;
             queueToFlush();
         }
-        if (!closed && !connection.isWritable() && ++unwritableTicks == MAX_UNWRITABLE_TICKS) {
+        if (!closed && !canWrite() && ++unwritableTicks == MAX_UNWRITABLE_TICKS) {
             LOG.warn(
                     "Closing a connection of {}, which does not read its responses",
                     connection.getPeer().name());
@@ -172,6 +212,43 @@ final class ClientSession implements ConnectionListener {
         return closed;
     }
 
+    private boolean canWrite() {
+        return isOutputWithinBudget && connection.isWritable();
+    }
+
+    private void measureOutput() {
+        boolean couldWrite = canWrite();
+        isOutputWithinBudget = memory.measureOutput();
+        if (!couldWrite && canWrite()) {
+            resumeWriting();
+        }
+    }
+
+    private void retryFrame() {
+        if (++frameWaitTicks == MAX_FRAME_WAIT_TICKS) {
+            connection.close();
+        } else {
+            connection.retryAdmission();
+            updateAutoRead();
+        }
+    }
+
+    private void submitRequest(Request request, byte[] encoded) {
+        memory.dequeueRequest(encoded);
+        boolean isWrite = Requests.isWrite(request);
+        Responder responder = isWrite ? writeResponder : readResponder;
+        int byteCount = encoded.length;
+        if (byteCount <= SMALL_MESSAGE_BYTES) {
+            sessions.submitRequest(request, connection.getPeer(), isWrite, responder);
+            return;
+        }
+        memory.addRunningBytes(byteCount);
+        sessions.submitRequest(request, connection.getPeer(), isWrite, response -> {
+            memory.addRunningBytes(-byteCount);
+            responder.respond(response);
+        });
+    }
+
     private void addResponse(Response response, FailureCode overflowCode) {
         if (closed) {
             return;
@@ -180,9 +257,11 @@ final class ClientSession implements ConnectionListener {
             bytesSinceWritable = 0;
         }
         Response admitted = response;
-        if (bytesSinceWritable > MAX_UNSENT_BYTES && response.getSerializedSize() > SMALL_RESPONSE_BYTES) {
+        int byteCount = response.getSerializedSize();
+        if (byteCount > SMALL_MESSAGE_BYTES
+                && (bytesSinceWritable > MAX_UNSENT_BYTES || !memory.tryReserveResponse(byteCount))) {
             admitted = response.toBuilder()
-                    .setFailure(Requests.createFailure(overflowCode, "the connection has too many unread responses"))
+                    .setFailure(Requests.createFailure(overflowCode, "the node is buffering too many unread responses"))
                     .build();
         }
         bytesSinceWritable += admitted.getSerializedSize();

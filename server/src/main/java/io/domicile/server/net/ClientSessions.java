@@ -8,6 +8,7 @@ import io.domicile.protocol.Role;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.server.audit.RequestAuditor;
+import io.domicile.server.limits.PortLimits;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
@@ -59,8 +60,8 @@ final class ClientSessions {
         this.writeLatency = new LatencyRecorder(metrics.getRequestLatency(shardIndex, true));
     }
 
-    ConnectionListener acceptClient(Connection connection) {
-        ClientSession session = new ClientSession(connection, this);
+    ConnectionListener acceptClient(Connection connection, PortLimits limits) {
+        ClientSession session = new ClientSession(connection, this, limits);
         sessions.add(session);
         return session;
     }

@@ -5,6 +5,7 @@ import io.domicile.core.host.Network;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.server.audit.RequestAuditor;
+import io.domicile.server.limits.PortLimits;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
@@ -59,9 +60,9 @@ public final class ShardConnections implements Network {
     }
 
     /** Accepts a connection to the port of the own jurisdiction. */
-    public ConnectionListener acceptLocalConnection(Connection connection) {
+    public ConnectionListener acceptLocalConnection(Connection connection, PortLimits limits) {
         return connection.getHello().getKind() == ConnectionKind.CONNECTION_KIND_CLIENT
-                ? clients.acceptClient(connection)
+                ? clients.acceptClient(connection, limits)
                 : peers.acceptPeer(connection, shard);
     }
 

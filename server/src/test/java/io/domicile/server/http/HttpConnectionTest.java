@@ -7,6 +7,9 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Role;
+import io.domicile.server.limits.ConnectionLimit;
+import io.domicile.server.limits.MemoryBudget;
+import io.domicile.server.limits.PortLimits;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.transport.Identity;
 import io.netty.buffer.ByteBuf;
@@ -14,10 +17,11 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,12 +33,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HttpConnectionTest {
     private static final String PUT = "PUT /v1/customers/eu:1/records/k HTTP/1.1\r\n";
     private static final String GET = "GET /v1/customers/eu:1/records/k HTTP/1.1\r\n\r\n";
-    private static final int BUDGET_BYTES = 5 << 20;
+    private static final int BUDGET_BYTES = 14 << 20;
 
     private record Call(Endpoint endpoint, String body, CompletableFuture<FullHttpResponse> result) {}
 
     private final List<Call> calls = new ArrayList<>();
-    private final Semaphore budget = new Semaphore(BUDGET_BYTES);
+    private final MemoryBudget budget = new MemoryBudget(BUDGET_BYTES, () -> 0);
+    private final PortLimits limits =
+            new PortLimits(new ConnectionLimit("handshakes", 1), new ConnectionLimit("clients", 1), budget);
     private final EmbeddedChannel channel = new EmbeddedChannel();
 
     @BeforeEach
@@ -44,14 +50,19 @@ class HttpConnectionTest {
             calls.add(new Call(head.getEndpoint(), new String(body, ISO_8859_1), new CompletableFuture<>()));
             return calls.getLast().result();
         };
-        new HttpConnection(new Identity("test", "eu", "eu-1", Role.APP, "app"), executor, budget, new NodeMetrics(0))
+        new HttpConnection(
+                        channel,
+                        new Identity("test", "eu", "eu-1", Role.APP, "app"),
+                        executor,
+                        limits,
+                        new NodeMetrics(0))
                 .addToPipeline(channel.pipeline());
     }
 
     @AfterEach
     void checkThatTheBudgetIsReturned() {
         channel.finishAndReleaseAll();
-        assertThat(budget.availablePermits()).isEqualTo(BUDGET_BYTES);
+        assertThat(budget.getUsedBytes()).isZero();
     }
 
     @Test
@@ -127,6 +138,54 @@ class HttpConnectionTest {
         assertThat(sendText("POST /v1/customers/eu:1/transactions HTTP/1.1\r\nContent-Length: 6000000\r\n\r\n"
                         + " ".repeat(6_000_000)))
                 .startsWith("HTTP/1.1 429");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"GET,/records/k,429", "POST,/transactions,504"})
+    void replacesAResponseBeyondTheBudget(String method, String suffix, int expectedStatus) {
+        sendText(method + " /v1/customers/eu:1" + suffix + " HTTP/1.1\r\n\r\n");
+
+        assertThat(completeLastCall(new byte[BUDGET_BYTES])).startsWith("HTTP/1.1 " + expectedStatus);
+        assertThat(channel.isOpen()).isTrue();
+    }
+
+    @Test
+    void writesALargeResponseWholeBeforeTheNextOne() {
+        byte[] value = new byte[Limits.MAX_VALUE_BYTES - 1];
+        new Random(1).nextBytes(value);
+        sendText(GET + "GET /nothing HTTP/1.1\r\n\r\n");
+
+        String output = completeLastCall(value);
+
+        int bodyIndex = output.indexOf("\r\n\r\n") + 4;
+        assertThat(output.startsWith(new String(value, ISO_8859_1) + "HTTP/1.1 404", bodyIndex))
+                .isTrue();
+    }
+
+    @Test
+    void readsNoMoreWhilePipelinedRequestsWait() {
+        sendText(GET.repeat(2));
+        assertThat(channel.config().isAutoRead()).isFalse();
+
+        completeLastCall();
+        assertThat(channel.config().isAutoRead()).isFalse();
+
+        completeLastCall();
+        assertThat(channel.config().isAutoRead()).isTrue();
+    }
+
+    @Test
+    void refusesTooManyHeaders() {
+        assertThat(sendText(PUT + "a:\r\n".repeat(RequestDecoder.MAX_HEADER_COUNT + 1) + "\r\n"))
+                .startsWith("HTTP/1.1 413");
+    }
+
+    @Test
+    void refusesAStalledPipelinedBody() {
+        sendText(GET + PUT + "Content-Length: 5\r\n\r\nab");
+        completeLastCall();
+
+        assertThat(advanceSeconds(HttpConnection.BODY_TIMEOUT_SECONDS)).startsWith("HTTP/1.1 400");
     }
 
     @Test
@@ -241,6 +300,13 @@ class HttpConnectionTest {
 
     private String completeLastCall() {
         calls.getLast().result().complete(Responses.createEmptyResponse(HttpResponseStatus.NO_CONTENT));
+        return readOutput();
+    }
+
+    private String completeLastCall(byte[] value) {
+        calls.getLast()
+                .result()
+                .complete(Responses.createResponse(HttpResponseStatus.OK, "a/b", ByteBuffer.wrap(value)));
         return readOutput();
     }
 

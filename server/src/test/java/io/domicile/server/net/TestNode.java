@@ -8,6 +8,9 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ScanResult;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.server.limits.ConnectionLimit;
+import io.domicile.server.limits.MemoryBudget;
+import io.domicile.server.limits.PortLimits;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.transport.Acceptor;
 import io.domicile.transport.EventLoops;
@@ -23,12 +26,22 @@ import java.util.concurrent.TimeUnit;
 /** The connections of one shard on loopback. It records frames, and answers a scan with {@code limit} KiB. */
 final class TestNode implements ShardInput, AutoCloseable {
     static final ByteString MALFORMED = ByteString.copyFromUtf8("malformed");
+    static final int MAX_CLIENT_COUNT = 8;
+    static final int BUDGET_BYTES = 16 << 20;
 
     final EventLoopGroup group = EventLoops.createGroup("test", 1);
     final EventLoop loop = group.next();
     final BlockingQueue<String> receivedFrames = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> refusingNodeIds = new LinkedBlockingQueue<>();
+    final PortLimits limits = new PortLimits(
+            new ConnectionLimit("handshakes", MAX_CLIENT_COUNT),
+            new ConnectionLimit("clients", MAX_CLIENT_COUNT),
+            new MemoryBudget(BUDGET_BYTES, () -> this.budgetNanos));
     final ShardConnections connections;
+
+    /** The clock of the memory budget. */
+    volatile long budgetNanos;
+
     private final Topology topology;
     private final NodeTls tls;
 
@@ -46,7 +59,11 @@ final class TestNode implements ShardInput, AutoCloseable {
                 ? new Acceptor(
                         tls.border(), () -> topology, new byte[0], index -> loop, connections::acceptBorderConnection)
                 : new Acceptor(
-                        tls.local(), () -> topology, new byte[0], index -> loop, connections::acceptLocalConnection);
+                        tls.local(),
+                        () -> topology,
+                        new byte[0],
+                        index -> loop,
+                        connection -> connections.acceptLocalConnection(connection, limits));
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         return ((InetSocketAddress) acceptor.bind(group, address)
                         .syncUninterruptibly()

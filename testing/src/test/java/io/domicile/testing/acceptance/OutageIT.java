@@ -11,6 +11,7 @@ import io.domicile.client.Operation;
 import io.domicile.client.RequestOptions;
 import io.domicile.testing.harness.DataFiles;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -183,6 +184,29 @@ class OutageIT {
     }
 
     /** Only us-1 and us-2 get the write. If the restored us-2 formed a quorum with us-3, it would be lost. */
+    @Test
+    void rehomeThatWaitedInPausedNodeDoesNotUndoLaterOne() throws Exception {
+        Curl curl = new Curl(CLUSTER, "us-1", "app");
+        curl.createCustomer("us:delayed");
+        String body = Curl.formatHome("us-2");
+        try (StalledConnections connections = new StalledConnections(CLUSTER, "us-3")) {
+            connections.openHttpConnection();
+            CLUSTER.runLocal("pause", "us-3");
+            connections.sendToAll(("POST /v1/customers/us:delayed/rehome HTTP/1.1\r\nContent-Length: " + body.length()
+                            + "\r\n\r\n" + body)
+                    .getBytes(StandardCharsets.US_ASCII));
+            Thread.sleep(500);
+            curl.sendRequest("POST", "us:delayed/rehome", "--data", "{\"home\": \"us-1\", \"pinned\": true}")
+                    .requireStatus(200);
+
+            CLUSTER.startAllNodes();
+
+            Curl resumed = new Curl(CLUSTER, "us-3", "app");
+            assertThat(resumed.sendRequest("GET", "us:delayed").getField("home"))
+                    .isEqualTo("us-1");
+        }
+    }
+
     @Test
     void losesNothingWhenOldCopyMeetsStaleRegion(@TempDir Path backup) throws IOException {
         Curl writer = new Curl(CLUSTER, "us-1", "app");

@@ -6,9 +6,12 @@ import io.domicile.storage.disk.SimulatedDisk;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** A disk that a node has or once had, and which customers' markers were written to it. */
 final class Device {
+    private static final int FOOTER_TAIL_BYTES = 80;
+
     final Machine machine;
     final long diskId;
     final SimulatedDisk disk;
@@ -54,7 +57,22 @@ final class Device {
                 .toList();
     }
 
-    private String readFile(String path) {
+    /** Flips one bit in the oldest footer entries of a store segment. Returns false if no segment has a footer. */
+    boolean corruptFooter(RandomGenerator random) {
+        List<String> paths = disk.listPaths().stream()
+                .filter(path -> path.startsWith("store-")
+                        && path.contains("/segment-")
+                        && disk.getFileSizeBytes(path) > FOOTER_TAIL_BYTES)
+                .filter(path -> !readFile(path).endsWith("\0".repeat(FOOTER_TAIL_BYTES)))
+                .toList();
+        if (!paths.isEmpty()) {
+            String path = Draws.drawElement(random, paths);
+            disk.corruptBit(path, disk.getFileSizeBytes(path) - 1 - random.nextInt(FOOTER_TAIL_BYTES));
+        }
+        return !paths.isEmpty();
+    }
+
+    String readFile(String path) {
         String[] names = path.split("/", 2);
         ByteBuffer bytes = ByteBuffer.allocate(disk.getFileSizeBytes(path));
         try (DiskFile file =

@@ -28,7 +28,8 @@ final class Disaster {
 
     static final int SETTLE_TIMEOUT_MILLIS = 15_000;
 
-    private static final double PROBABILITY = Double.parseDouble(System.getProperty("p", "0.2"));
+    private static final double PROBABILITY = 0.25;
+    private static final int SNAPSHOT_RETRY_MILLIS = 200;
     private static final double SECOND_JURISDICTION_PROBABILITY = 0.15;
     private static final double MOVE_TRIGGER_PROBABILITY = 0.15;
     private static final double LAG_PROBABILITY = 0.7;
@@ -45,7 +46,7 @@ final class Disaster {
     private final List<Loss> lossesByRegion = new ArrayList<>();
     private final List<Customer> erasedCustomers = new ArrayList<>();
     private final List<SimulatedNode> laggingNodes = new ArrayList<>();
-    private boolean hasStruck;
+    private boolean isPast;
     private boolean awaitsOperator;
 
     private Disaster(Cluster cluster, List<Customer> customers, int jurisdiction, SplittableRandom random) {
@@ -121,6 +122,13 @@ final class Disaster {
     }
 
     private void takeSnapshot(SimulatedNode node) {
+        if (isPast) {
+            return;
+        }
+        if (!node.hasJoinedCluster()) {
+            events.scheduleMillis(SNAPSHOT_RETRY_MILLIS, () -> takeSnapshot(node));
+            return;
+        }
         snapshots.put(node, node.getDevice().disk.takeSnapshot());
         if (lossesByRegion.get(node.machine.region) == Loss.NONE && Draws.drawChance(random, LAG_PROBABILITY)) {
             // The survivor lags as far as a rollback would leave it.
@@ -130,10 +138,14 @@ final class Disaster {
     }
 
     private void loseState() {
-        if (hasStruck) {
+        if (isPast) {
             return;
         }
-        hasStruck = true;
+        isPast = true;
+        if (snapshots.size() < cluster.listNodes(jurisdiction).size()) {
+            laggingNodes.forEach(SimulatedNode::release);
+            return;
+        }
         cluster.environment.trace(
                 Environment.TraceLevel.EVENTS,
                 () -> "DISASTER in " + Scenario.JURISDICTIONS.get(jurisdiction) + ": " + lossesByRegion);

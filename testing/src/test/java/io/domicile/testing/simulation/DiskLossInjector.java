@@ -35,6 +35,7 @@ final class DiskLossInjector {
     /** By jurisdiction, the node that may lack durable state. */
     private final SimulatedNode[] unrecoveredNodes = new SimulatedNode[Scenario.JURISDICTIONS.size()];
 
+    private final boolean[] formedJurisdictions = new boolean[Scenario.JURISDICTIONS.size()];
     private final int[] lossCounts = new int[Scenario.JURISDICTIONS.size()];
 
     DiskLossInjector(Cluster cluster, ActiveFaults active, NetworkFaultInjector links) {
@@ -45,16 +46,36 @@ final class DiskLossInjector {
         random = cluster.environment.createRandom("disk losses");
     }
 
-    /** Flips bits while the node is down. The store meets some of them only in later reads. */
-    void corruptDisk(SimulatedNode node, int downMillis) {
+    /** Flips bits or makes sectors unreadable while the node is down. The store meets some only in later reads. */
+    void corruptDisk(SimulatedNode node, int downMillis, boolean failsReads) {
         if (!mayLoseState(node)) {
             return;
         }
         Device device = node.getDevice();
-        beginLoss(node, "corruption", downMillis);
+        beginLoss(node, failsReads ? "read_errors" : "corruption", downMillis);
         device.corrupted = true;
         for (int count = drawLogUniform(random, 1, 30); count > 0; count--) {
-            device.disk.corruptRandomBit("");
+            if (failsReads) {
+                device.disk.makeRandomSectorUnreadable("");
+            } else {
+                device.disk.corruptRandomBit("");
+            }
+        }
+    }
+
+    /** Flips one bit in a store footer of two nodes. That must need no operator, however far the third node lags. */
+    void corruptTwoFooters(SimulatedNode first, int downMillis) {
+        SimulatedNode second = Draws.drawElement(random, cluster.listNodes(first.machine.jurisdiction));
+        if (unrecoveredNodes[first.machine.jurisdiction] != null
+                || first == second
+                || !mayLoseState(first)
+                || !mayLoseState(second)) {
+            return;
+        }
+        for (SimulatedNode node : List.of(first, second)) {
+            beginLoss(node, "footer_corruption", random.nextInt(downMillis));
+            node.getDevice().corrupted = true;
+            node.getDevice().corruptFooter(random);
         }
     }
 
@@ -77,7 +98,7 @@ final class DiskLossInjector {
      */
     boolean tryDestroyNodes(List<SimulatedNode> nodes, BooleanSupplier isReplaced) {
         int jurisdiction = nodes.getFirst().machine.jurisdiction;
-        if (unrecoveredNodes[jurisdiction] != null) {
+        if (unrecoveredNodes[jurisdiction] != null || !hasFormed(jurisdiction)) {
             return false;
         }
         unrecoveredNodes[jurisdiction] = nodes.getFirst();
@@ -177,6 +198,13 @@ final class DiskLossInjector {
     private boolean mayLoseState(SimulatedNode node) {
         SimulatedNode unrecoveredNode = unrecoveredNodes[node.machine.jurisdiction];
         return (unrecoveredNode == null || unrecoveredNode == node) && cluster.nodes.contains(node) && !node.isLeaving;
+    }
+
+    /** A new jurisdiction needs each of its first nodes once, so none may be destroyed before that. */
+    private boolean hasFormed(int jurisdiction) {
+        formedJurisdictions[jurisdiction] |=
+                cluster.listNodes(jurisdiction).stream().allMatch(SimulatedNode::hasJoinedCluster);
+        return formedJurisdictions[jurisdiction];
     }
 
     private boolean areAllRunning(int jurisdiction) {

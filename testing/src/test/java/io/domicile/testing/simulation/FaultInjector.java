@@ -4,7 +4,6 @@ import static io.domicile.testing.simulation.Draws.drawChance;
 import static io.domicile.testing.simulation.Draws.drawElement;
 import static io.domicile.testing.simulation.Draws.drawLogUniform;
 
-import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.Move;
 import java.util.HashSet;
 import java.util.List;
@@ -17,8 +16,6 @@ final class FaultInjector implements PlacementTracker.MoveListener {
     private static final int MIN_FAULT_MILLIS = 30;
     private static final int SHUTDOWN_POLL_MILLIS = 20;
     private static final int SHUTDOWN_TIMEOUT_MILLIS = 1_000;
-    private static final int MAX_WALL_STEP_MILLIS = 600_000;
-    private static final int MAX_TIME_JUMP_MILLIS = 2 * (int) Limits.REQUEST_ID_RETENTION_MILLIS;
 
     /** A fault of the borders matters only while a move runs, so it lasts longer than other faults. */
     private static final int BORDER_NOISE_FACTOR = 4;
@@ -33,6 +30,7 @@ final class FaultInjector implements PlacementTracker.MoveListener {
     private final NetworkFaultInjector links;
     private final DiskLossInjector diskLosses;
     private final SyncFailureInjector syncFailures;
+    private final ClockFaultInjector clocks;
     private final double moveTriggerProbability;
     private final Set<Integer> reservedJurisdictions = new HashSet<>();
 
@@ -45,6 +43,7 @@ final class FaultInjector implements PlacementTracker.MoveListener {
         links = new NetworkFaultInjector(cluster, active);
         diskLosses = new DiskLossInjector(cluster, active, links);
         syncFailures = new SyncFailureInjector(cluster.environment, active);
+        clocks = new ClockFaultInjector(cluster, active);
         moveTriggerProbability = drawElement(random, List.of(0.0, 0.1, 0.4));
     }
 
@@ -71,7 +70,7 @@ final class FaultInjector implements PlacementTracker.MoveListener {
         active.healAll();
     }
 
-    /** Gives each jurisdiction one fault, until {@link #healAll}, that leaves two regions and all clients in contact. */
+    /** Gives each jurisdiction wrong wall clocks and one fault, until {@link #healAll}, that leaves two regions and all clients in contact. */
     void degradeJurisdictions() {
         for (int jurisdiction = 0; jurisdiction < Scenario.JURISDICTIONS.size(); jurisdiction++) {
             // Corruption that has not been read yet can still take its node out, which must not be a second node.
@@ -80,6 +79,7 @@ final class FaultInjector implements PlacementTracker.MoveListener {
                     .filter(each -> each.getDevice().corrupted)
                     .findFirst()
                     .orElse(drawElement(random, nodes));
+            clocks.stepWallClocks(jurisdiction, PERMANENT_MILLIS);
             Machine first = node.machine;
             Machine second = drawElement(random, cluster.listMachines(jurisdiction));
             switch (random.nextInt(6)) {
@@ -168,11 +168,8 @@ final class FaultInjector implements PlacementTracker.MoveListener {
             case SLOW_BORDER -> links.slowBorders(BORDER_NOISE_FACTOR * millis);
             case SLOW_LINKS -> links.slowLinks(machine, millis);
             case NETWORK_NOISE -> links.addNoise(jurisdiction, millis);
-            case WALL_CLOCK_STEP -> stepWallClock(drawElement(random, cluster.listMachines(jurisdiction)), millis);
-            case TIME_JUMP -> {
-                int stepMillis = random.nextInt(MAX_TIME_JUMP_MILLIS);
-                cluster.machines.forEach(each -> each.clock.stepWallClock(stepMillis));
-            }
+            case WALL_CLOCK_STEP -> clocks.stepWallClocks(jurisdiction, millis);
+            case TIME_JUMP -> clocks.skipTime();
             case DISK_STALL -> stallDisk(node, millis);
             case DISK_FULL -> {
                 device.disk.setCapacityBytes(random.nextBoolean() ? 0 : device.disk.getUsedBytes());
@@ -180,13 +177,15 @@ final class FaultInjector implements PlacementTracker.MoveListener {
                         jurisdiction, "full " + device, millis, () -> device.disk.setCapacityBytes(Long.MAX_VALUE));
             }
             case SYNC_FAILURE -> syncFailures.failSync(device);
-            case DISK_CORRUPTION -> diskLosses.corruptDisk(node, millis);
+            case DISK_CORRUPTION, READ_ERRORS -> diskLosses.corruptDisk(node, millis, kind == FaultKind.READ_ERRORS);
+            case TWO_DAMAGED_DISKS -> diskLosses.corruptTwoFooters(node, millis);
             case DISK_REPLACEMENT -> diskLosses.replaceDisk(node, millis);
             case FLAGGED_RESTORE, UNFLAGGED_RESTORE ->
                 diskLosses.scheduleRestore(node, millis, kind == FaultKind.FLAGGED_RESTORE);
             case DIRECTORY_COPY -> {
                 for (SimulatedNode each : cluster.listNodes(jurisdiction)) {
-                    if (drawChance(random, 0.7)) {
+                    // A copy of a disk that holds nothing yet is an empty disk.
+                    if (drawChance(random, 0.7) && each.hasJoinedCluster()) {
                         holdNodeDown(each, random.nextInt(millis), false);
                         each.markUntrusted();
                         cluster.getRecoveryOperator(jurisdiction).start();
@@ -236,16 +235,6 @@ final class FaultInjector implements PlacementTracker.MoveListener {
         Device device = node.getDevice();
         device.disk.setStalled(true);
         active.addFault(node.machine.jurisdiction, "stall of " + device, millis, () -> device.disk.setStalled(false));
-    }
-
-    private void stepWallClock(Machine machine, int millis) {
-        long stepMillis = (random.nextBoolean() ? 1L : -1L) * drawLogUniform(random, 50, MAX_WALL_STEP_MILLIS);
-        machine.clock.stepWallClock(stepMillis);
-        active.addFault(
-                ActiveFaults.NO_JURISDICTION,
-                "wall clock step of " + stepMillis + " ms on " + machine,
-                millis,
-                () -> machine.clock.stepWallClock(-stepMillis));
     }
 
     private static boolean isInRegion(Machine machine, Machine member) {

@@ -33,13 +33,18 @@ enum FaultKind {
     SLOW_BORDER,
     /** Links between the nodes of one jurisdiction have little bandwidth. */
     SLOW_LINKS,
+    /** The wall clock of one machine, or of a whole jurisdiction, is wrong by up to days. */
     WALL_CLOCK_STEP,
-    /** All wall clocks advance by minutes, so that request ids expire. */
+    /** Minutes or hours pass at once, so that request ids and idempotency keys expire. */
     TIME_JUMP,
     DISK_STALL,
     DISK_FULL,
     SYNC_FAILURE,
     DISK_CORRUPTION,
+    /** Sectors cannot be read until they are overwritten. */
+    READ_ERRORS,
+    /** Two nodes of a jurisdiction each get a flipped bit in a store footer. */
+    TWO_DAMAGED_DISKS,
     /** The node gets an empty disk. The old one is retired at once or later. */
     DISK_REPLACEMENT,
     /** The disk is rolled back, and the node knows that it may be. */

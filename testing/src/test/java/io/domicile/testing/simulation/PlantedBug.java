@@ -104,6 +104,21 @@ enum PlantedBug {
             "mutations.add(record.build());"
                     + " org.slf4j.LoggerFactory.getLogger(getClass()).trace(\"{}\", record.getValue().toStringUtf8());",
             Invariant.NO_CONTENTS_IN_LOGS),
+    RECOVERY_WITHOUT_ORDER(
+            List.of(
+                    new Edit(
+                            "core.recovery.RecoveryCoordinator",
+                            "return incarnations.getCurrent() > 0",
+                            "return true || incarnations.getCurrent() > 0"),
+                    new Edit("core.raft.Leader", "forced || membership.getReconciling()", "false")),
+            Invariant.RECOVERY),
+    RECOVERY_IGNORES_OTHER_JURISDICTIONS(
+            "core.recovery.Reconciliation",
+            "reconcileCustomer(digest, complete.getRecords(digest),",
+            "reconcileCustomer(digest, List.of(),",
+            Invariant.ONE_HOME),
+    RECOVERY_REPEATS_VERSIONS(
+            "core.move.Floors", "header.setVersion(Math.max(header.getVersion(), version));", "", Invariant.RECOVERY),
     IDEMPOTENCY_STATE_LEFT_BEHIND(
             "core.move.Transfer",
             "return chunk.build();",

@@ -34,7 +34,7 @@ final class ScaleSimulation {
     record Traffic(double meanPeerCount, int maxPeerCount, double meanMessagesPerSecond, int maxMessagesPerSecond) {}
 
     /** What a run has measured. */
-    record Report(Traffic shardTraffic, Traffic catalogTraffic, Map<String, Long> counters) {}
+    record Report(Traffic shardTraffic, Traffic borderTraffic, Traffic catalogTraffic, Map<String, Long> counters) {}
 
     private final Environment environment = new Environment(1, TraceLevel.NONE, System.out);
     private final Recorder recorder = new Recorder(environment);
@@ -58,6 +58,7 @@ final class ScaleSimulation {
                 simulation::runPhases);
         return new Report(
                 simulation.describeTraffic(Kind.SHARD_FRAMES),
+                simulation.describeTraffic(Kind.BORDER_FRAMES),
                 simulation.describeTraffic(Kind.CLIENT_MESSAGES),
                 simulation.environment.getCounters());
     }

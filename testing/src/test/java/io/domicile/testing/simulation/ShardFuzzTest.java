@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.domicile.core.MalformedFrameException;
 import io.domicile.core.Shard;
+import io.domicile.core.host.DiskListener;
 import io.domicile.core.host.Host;
 import io.domicile.core.host.Network;
 import io.domicile.core.host.ShardIdentity;
@@ -165,10 +166,9 @@ class ShardFuzzTest {
                 SimulatedSigner.IN_PLACE_VOLUME,
                 new SimulatedSigner("node-" + nodeId),
                 openDirectory(disk, "signing", nodeId).openQueue("signing"));
-        ShardIdentity identity =
-                new ShardIdentity(TOPOLOGY, nodeId, 0, ShardIdentity.INITIAL_DISK_ID, false, List.of());
+        ShardIdentity identity = new ShardIdentity(TOPOLOGY, nodeId, 0, random.nextLong(), false, List.of());
         shards.add(new Shard(identity, ShardSettings.DEFAULT, host));
-        execute(nodeId, shard -> shard.start(() -> {}, () -> {}));
+        execute(nodeId, shard -> shard.start(new StrictDiskListener()));
         scheduleTick(nodeId);
     }
 
@@ -188,5 +188,20 @@ class ShardFuzzTest {
     private void execute(int nodeId, Consumer<Shard> event) {
         event.accept(shards.get(nodeId));
         shards.get(nodeId).flush();
+    }
+
+    private static final class StrictDiskListener implements DiskListener {
+        @Override
+        public void handleDurableStart() {}
+
+        @Override
+        public void handleOldDisk() {
+            throw new AssertionError("arbitrary input makes a shard distrust its disk");
+        }
+
+        @Override
+        public void handleRejectedDisk(String reason) {
+            throw new AssertionError("arbitrary input stops a shard: " + reason);
+        }
     }
 }

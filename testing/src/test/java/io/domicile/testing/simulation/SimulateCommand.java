@@ -117,6 +117,7 @@ public final class SimulateCommand implements Callable<Integer> {
                 report.counters().get("call.transaction"),
                 report.counters().get("shard.moves_done"));
         printTraffic("between shards", report.shardTraffic());
+        printTraffic("across borders", report.borderTraffic());
         printTraffic("with the catalog", report.catalogTraffic());
         return 0;
     }

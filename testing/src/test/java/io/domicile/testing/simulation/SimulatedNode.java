@@ -1,20 +1,21 @@
 package io.domicile.testing.simulation;
 
+import io.domicile.core.host.DiskListener;
 import io.domicile.core.host.ShardIdentity;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Topology;
 import io.domicile.storage.disk.SimulatedDisk;
-import io.domicile.storage.segment.CorruptDataException;
 import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SegmentedLog;
 import io.domicile.testing.simulation.Environment.TraceLevel;
+import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /** One node: its disk, its process, and the supervisor that restarts the process unless a fault holds it down. */
-final class SimulatedNode {
+final class SimulatedNode implements DiskListener {
     private static final int MAX_SUPERVISOR_DELAY_MILLIS = 1_000;
 
     final Machine machine;
@@ -22,6 +23,9 @@ final class SimulatedNode {
 
     /** The operator may have removed the node, so it gets no restore that nothing would erase. */
     boolean isLeaving;
+
+    /** Why the node stopped for its disk, or null. On a retired disk it stays down until {@link #release}. */
+    String rejectionReason;
 
     /** Takes effect at the next start. */
     ShardSettings shardSettings;
@@ -39,6 +43,7 @@ final class SimulatedNode {
     private boolean untrusted;
     private int holdCount;
     private int startCount;
+    private int startingShardCount;
 
     /** The disk mutations after which the next start crashes, or -1. */
     private int startMutationLimit = -1;
@@ -52,7 +57,7 @@ final class SimulatedNode {
         shardSettings = cluster.scenario.shardSettings();
         environment = cluster.environment;
         random = environment.createRandom("node " + machine.name);
-        device = formatDevice(isInitial ? ShardIdentity.INITIAL_DISK_ID : random.nextLong(2, Long.MAX_VALUE));
+        device = formatDevice(random.nextLong(2, Long.MAX_VALUE));
         untrusted = !isInitial;
     }
 
@@ -76,6 +81,14 @@ final class SimulatedNode {
 
     boolean isUntrusted() {
         return untrusted;
+    }
+
+    /** Returns whether the node runs, and has applied an entry of each of its groups. */
+    boolean hasJoinedCluster() {
+        return isRunning()
+                && shards.stream()
+                        .flatMap(shard -> shard.getStatus().getGroupsList().stream())
+                        .allMatch(group -> group.getAppliedIndex() > 0);
     }
 
     boolean isRunning() {
@@ -126,6 +139,7 @@ final class SimulatedNode {
 
     void release() {
         holdCount--;
+        rejectionReason = null;
         start();
     }
 
@@ -137,18 +151,12 @@ final class SimulatedNode {
 
     /** Stops the process if an injected fault explains {@code error}, and otherwise fails the run. */
     void handleFatalError(Throwable error) {
-        if ("REJECT".equals(error.getMessage())) {
-            holdDown(false);
-            replaceDevice(true);
-            environment.events.scheduleMillis(300, this::release);
-            return;
-        }
+
         if (error instanceof UncheckedIOException && device.syncFailurePending) {
             device.syncFailurePending = device.disk.hasPendingSyncFailure();
             device.hasFailedSync = true;
             environment.addCount("stops_after_sync_failure", 1);
-        } else if (error instanceof CorruptDataException && device.corrupted) {
-            environment.addCount("stops_after_corrupt_read", 1);
+
         } else {
             throw new AssertionError(machine + " fails with " + error, error);
         }
@@ -176,6 +184,46 @@ final class SimulatedNode {
         }
         device = formatDevice(random.nextLong(2, Long.MAX_VALUE));
         untrusted = true;
+    }
+
+    /** Installs an empty disk that is formatted for a new cluster, as {@code --bootstrap} does. The node must be down. */
+    void bootstrapDevice(boolean retiresOldDevice) {
+        replaceDevice(retiresOldDevice);
+        untrusted = false;
+    }
+
+    /** Installs one of the node's earlier disks again. The node must be down. */
+    void reinstallDevice(Device earlierDevice) {
+        device = earlierDevice;
+        retiredDiskIds.remove(device.diskId);
+    }
+
+    @Override
+    public void handleDurableStart() {
+        untrusted &= --startingShardCount > 0;
+    }
+
+    @Override
+    public void handleOldDisk() {
+        shards.forEach(SimulatedShard::distrustDisk);
+    }
+
+    @Override
+    public void handleRejectedDisk(String reason) {
+        boolean isOutdated = reason.contains("region recover");
+        Environment.require(
+                device.retired || isOutdated, Invariant.PROTOCOL, () -> device + " is not retired, but " + reason);
+        if (rejectionReason == null) {
+            rejectionReason = reason;
+            environment.events.scheduleNanos(0, () -> {
+                holdDown(false);
+                if (isOutdated) {
+                    environment.addCount("outdated_disks_replaced", 1);
+                    replaceDevice(true);
+                    environment.events.scheduleMillis(random.nextInt(MAX_SUPERVISOR_DELAY_MILLIS), this::release);
+                }
+            });
+        }
     }
 
     /** Adds the counters of the running process to those of the run. It is called once per process. */
@@ -211,10 +259,8 @@ final class SimulatedNode {
         if (cluster.scenario.membership().runsAgents()) {
             agent = new SimulatedAgent(cluster, this, random.split());
         }
-        int[] startingCount = {shards.size()};
-        for (SimulatedShard shard : List.copyOf(shards)) {
-            shard.start(() -> untrusted &= --startingCount[0] > 0, () -> shards.forEach(SimulatedShard::distrustDisk));
-        }
+        startingShardCount = shards.size();
+        List.copyOf(shards).forEach(shard -> shard.start(this));
     }
 
     private Device formatDevice(long diskId) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.Shard;
+import io.domicile.core.host.DiskListener;
 import io.domicile.core.host.Host;
 import io.domicile.core.host.Network;
 import io.domicile.core.host.ShardIdentity;
@@ -91,8 +92,8 @@ final class SimulatedShard implements Network {
         return "store-" + shardIndex;
     }
 
-    void start(Runnable onStartDurable, Runnable onOldDisk) {
-        execute(() -> shard.start(onStartDurable, onOldDisk));
+    void start(DiskListener listener) {
+        execute(() -> shard.start(listener));
         environment.events.scheduleNanos(random.nextLong(Shard.TICK_MILLIS * EventQueue.NANOS_PER_MILLI), tickEvent);
     }
 
@@ -196,7 +197,8 @@ final class SimulatedShard implements Network {
         String text = frame.toString(ISO_8859_1);
         environment.hashEvent(text.hashCode() + to.id);
         cluster.monitor.residency.checkMessage(machine, to, text);
-        cluster.traffic.recordMessage(TrafficMeter.Kind.SHARD_FRAMES, machine, to);
+        cluster.traffic.recordMessage(
+                crossesBorder ? TrafficMeter.Kind.BORDER_FRAMES : TrafficMeter.Kind.SHARD_FRAMES, machine, to);
         long durablePosition = log.getDurablePosition();
         sendQueues.sendFrame(target, lane, frame.size(), () -> {
             SimulatedShard receiver = target.findShard(index);

@@ -12,8 +12,10 @@ import java.util.function.ToIntFunction;
 /** Counts, between {@link #start} and the query, what each machine sends and with whom it exchanges messages. */
 final class TrafficMeter {
     enum Kind {
-        /** Frames between shards, inside a jurisdiction and across borders. */
+        /** Frames between the shards of one jurisdiction. */
         SHARD_FRAMES,
+        /** Frames across borders. In an idle cluster, those between the catalog's replicas and their witnesses. */
+        BORDER_FRAMES,
         /** Requests and responses on client connections. In an idle cluster, those of the catalog agents. */
         CLIENT_MESSAGES
     }

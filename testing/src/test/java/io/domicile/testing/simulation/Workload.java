@@ -178,7 +178,8 @@ final class Workload {
                 .setAttempt(MoveId.parse(start.response().getMove().getMoveId()).attempt())
                 .build();
         // The replay of a key may come from another jurisdiction than the move's source.
-        int source = cluster.monitor.getTracker(customer).findMove(reference.getAttempt()).source;
+        PlacementTracker tracker = cluster.monitor.getTracker(customer);
+        int source = tracker.hasLostHistory() ? drawJurisdiction() : tracker.findMove(reference.getAttempt()).source;
         if (drawChance(random, load.abortProbability())) {
             Request abort = customer.createRequest().setAbortMove(reference).build();
             scheduleAction(drawLogUniform(random, 10, 1_500) - 10, () -> makeCall(source, customer, abort, call -> {}));

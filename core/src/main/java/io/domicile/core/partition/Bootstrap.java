@@ -1,0 +1,164 @@
+package io.domicile.core.partition;
+
+import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.peer.Session;
+import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.BootstrapQuery;
+import io.domicile.protocol.wire.BootstrapReply;
+import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.LogBase;
+import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.protocol.wire.Voter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+
+/**
+ * Gives the partitions of a new cluster their first membership and holder set.
+ *
+ * <p>A disk that was formatted for a new cluster may in fact replace a lost one, so it starts like any empty disk. It
+ * becomes a first holder only if both other replicas answer that they are empty too, or one of them names this very disk
+ * as a first holder. Otherwise it recovers from them, and the lost disk stays in the holder set under its own id.
+ */
+public final class Bootstrap {
+    private final ShardContext context;
+    private final Session session;
+    private final Partitions partitions;
+
+    /** By partition index, the last reply that reported an empty replica. */
+    private final Map<Integer, EmptyReply> emptyReplies = new HashMap<>();
+
+    private record EmptyReply(int replicaId, BootstrapReply body) {}
+
+    public Bootstrap(ShardContext context, Session session, Partitions partitions) {
+        this.context = context;
+        this.session = session;
+        this.partitions = partitions;
+    }
+
+    public void tick() {
+        for (Partition partition : partitions.getAll()) {
+            // A crash can have interrupted the bootstrap between two groups.
+            if (mayBootstrap(partition) && !tryJoin(partition, listFirstDiskIds(partition))) {
+                BootstrapQuery query = BootstrapQuery.newBuilder()
+                        .setQueryId(computeQueryId(partition))
+                        .build();
+                listOtherReplicas(partition)
+                        .forEach(other -> other.send(PeerMessage.newBuilder().setBootstrapQuery(query)));
+            }
+        }
+    }
+
+    public void receiveQuery(Partition partition, RemoteReplica from, BootstrapQuery query) {
+        BootstrapReply.Builder reply = BootstrapReply.newBuilder()
+                .setQueryId(query.getQueryId())
+                .setEmpty(partition.getGroups().stream().allMatch(RaftGroup::isEmpty))
+                .setNewCluster(isFormattedForNewCluster())
+                .addAllFirstDiskIds(listFirstDiskIds(partition));
+        from.send(PeerMessage.newBuilder().setBootstrapReply(reply));
+    }
+
+    public void receiveReply(Partition partition, RemoteReplica from, BootstrapReply reply) {
+        if (!mayBootstrap(partition)
+                || tryJoin(partition, reply.getFirstDiskIdsList())
+                || !reply.getEmpty()
+                || reply.getFirstDiskIdsCount() > 0
+                || reply.getQueryId() != computeQueryId(partition)
+                || !listOtherReplicas(partition).contains(from)) {
+            return;
+        }
+        EmptyReply previous = emptyReplies.put(partition.getIndex(), new EmptyReply(from.id(), reply));
+        // One mistaken start beside two missing volumes must not create an empty partition.
+        if (previous != null
+                && previous.replicaId() != from.id()
+                && previous.body().getQueryId() == reply.getQueryId()
+                && (previous.body().getNewCluster() || reply.getNewCluster())) {
+            Map<Integer, Long> diskIds = listOtherReplicas(partition).stream()
+                    .collect(Collectors.toMap(
+                            RemoteReplica::id, other -> other.peer().getDiskId()));
+            installBase(
+                    partition,
+                    replica -> diskIds.getOrDefault(
+                            replica.id(), context.getIdentity().diskId()));
+        }
+    }
+
+    /** Any other disk has started untrusted, which begins a new lineage. */
+    private boolean isFormattedForNewCluster() {
+        return session.getLineage().getRecoveryCount() == 0;
+    }
+
+    private boolean mayBootstrap(Partition partition) {
+        return partition.getGroups().stream().anyMatch(RaftGroup::isEmpty)
+                && isFormattedForNewCluster()
+                && session.isSettled()
+                && partition.getReplicas().getLocalId() <= Topology.REGION_COUNT
+                && listFirstReplicas(partition).size() == Topology.REGION_COUNT;
+    }
+
+    /** A disk that is named as a first holder, and has never lost state, has never voted in a group that is empty. */
+    private boolean tryJoin(Partition partition, List<Long> firstDiskIds) {
+        boolean isFirstHolder = firstDiskIds.size() == Topology.REGION_COUNT
+                && firstDiskIds.get(partition.getReplicas().getLocalId() - 1)
+                        == context.getIdentity().diskId();
+        if (isFirstHolder) {
+            installBase(partition, replica -> firstDiskIds.get(replica.id() - 1));
+        }
+        return isFirstHolder;
+    }
+
+    private void installBase(Partition partition, ToLongFunction<Topology.Replica> diskIdFinder) {
+        emptyReplies.remove(partition.getIndex());
+        LogBase.Builder base = LogBase.newBuilder();
+        base.getMembershipBuilder().setVersion(1);
+        for (Topology.Replica replica : listFirstReplicas(partition)) {
+            base.getMembershipBuilder()
+                    .addVoters(Voter.newBuilder()
+                            .setReplicaId(replica.id())
+                            .setNodeId(replica.nodeId())
+                            .setRegion(replica.region()));
+            base.addHolders(Holder.newBuilder()
+                    .setReplicaId(replica.id())
+                    .setNodeId(replica.nodeId())
+                    .setDiskId(diskIdFinder.applyAsLong(replica)));
+        }
+        partition.getGroups().stream().filter(RaftGroup::isEmpty).forEach(group -> group.bootstrap(base.build()));
+    }
+
+    /**
+     * Identifies the sessions of both other replicas. An answer then proves that its sender was empty after all three
+     * present disks had started, so no earlier disk can have formed a quorum with it.
+     */
+    private static long computeQueryId(Partition partition) {
+        return listOtherReplicas(partition).stream()
+                .mapToLong(RemoteReplica::getSession)
+                .sum();
+    }
+
+    /** Returns the disk ids of the first holders by replica id, or none. Every holder set starts with them. */
+    private static List<Long> listFirstDiskIds(Partition partition) {
+        return partition.getGroups().stream()
+                .map(group -> group.getState().getHolders().getHolders())
+                .filter(holders -> !holders.isEmpty())
+                .limit(1)
+                .flatMap(holders -> holders.stream().limit(Topology.REGION_COUNT))
+                .map(Holder::getDiskId)
+                .toList();
+    }
+
+    private static List<Topology.Replica> listFirstReplicas(Partition partition) {
+        return partition.getReplicas().getListed().stream()
+                .filter(replica -> replica.id() <= Topology.REGION_COUNT)
+                .toList();
+    }
+
+    private static List<RemoteReplica> listOtherReplicas(Partition partition) {
+        return partition.getReplicas().getListedOthers().stream()
+                .filter(replica -> replica.id() <= Topology.REGION_COUNT)
+                .toList();
+    }
+}

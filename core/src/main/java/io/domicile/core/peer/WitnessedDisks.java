@@ -1,0 +1,108 @@
+package io.domicile.core.peer;
+
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.wire.DiskReport;
+import io.domicile.protocol.wire.DiskReportReply;
+import io.domicile.protocol.wire.LogRecord;
+import io.domicile.protocol.wire.WitnessedDisk;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable positions that shards of other jurisdictions have reported to this one, their witness.
+ *
+ * <p>A {@link Peer} takes part in every recovery, so it can order the disks and lineages of a node. A witness may miss
+ * any of them, so it compares positions only within one lineage of one disk, where only a rollback lowers them. A
+ * verdict is therefore never false, whichever reports were lost, repeated or reordered, and whatever the witness forgot.
+ */
+public final class WitnessedDisks {
+    private static final int MAX_LINEAGES_PER_NODE = 8;
+
+    /** The position of a lineage that has a successor: every later start in it is a rollback. */
+    private static final long ENDED_POSITION = Long.MAX_VALUE;
+
+    private record Key(int nodeId, long diskId, long lineageId) {
+        Key(WitnessedDisk disk) {
+            this(disk.getNodeId(), disk.getDiskId(), disk.getLineageId());
+        }
+    }
+
+    private final ShardContext context;
+    private final Map<Integer, SequencedMap<Key, WitnessedDisk>> disksByNodeId = new LinkedHashMap<>();
+    private final Map<Key, WitnessedDisk> unsavedDisks = new LinkedHashMap<>();
+
+    WitnessedDisks(ShardContext context) {
+        this.context = context;
+    }
+
+    /** Returns the verdict on {@code report}, and remembers its position unless it is stale. */
+    DiskReportReply.Builder checkReport(int nodeId, DiskReport report) {
+        DiskReportReply.Builder reply = DiskReportReply.newBuilder()
+                .setSession(report.getSession())
+                .setDurablePosition(report.getDurablePosition());
+        WitnessedDisk reported = WitnessedDisk.newBuilder()
+                .setNodeId(nodeId)
+                .setDiskId(report.getDiskId())
+                .setLineageId(report.getLineageId())
+                .setSession(report.getSession())
+                .setDurablePosition(report.getDurablePosition())
+                .build();
+        WitnessedDisk known = findDisk(new Key(reported));
+        if (known != null
+                && known.getSession() != report.getSession()
+                && report.getStartPosition() < known.getDurablePosition()) {
+            context.count(Counter.STALE_DISKS_DETECTED);
+            return reply.setStale(true);
+        }
+        if (report.hasParentLineageId()) {
+            raisePosition(reported.toBuilder()
+                    .setLineageId(report.getParentLineageId())
+                    .clearSession()
+                    .setDurablePosition(ENDED_POSITION)
+                    .build());
+        }
+        raisePosition(reported);
+        return reply;
+    }
+
+    public void restoreDisk(WitnessedDisk disk) {
+        SequencedMap<Key, WitnessedDisk> disks =
+                disksByNodeId.computeIfAbsent(disk.getNodeId(), _ -> new LinkedHashMap<>());
+        disks.putLast(new Key(disk), disk);
+        if (disks.size() > MAX_LINEAGES_PER_NODE) {
+            unsavedDisks.remove(disks.pollFirstEntry().getKey());
+        }
+    }
+
+    void persistChanges() {
+        unsavedDisks.values().forEach(this::persistDisk);
+        unsavedDisks.clear();
+    }
+
+    void persistAll() {
+        disksByNodeId.values().forEach(disks -> disks.values().forEach(this::persistDisk));
+        unsavedDisks.clear();
+    }
+
+    private void raisePosition(WitnessedDisk disk) {
+        Key key = new Key(disk);
+        WitnessedDisk known = findDisk(key);
+        if (known == null || known.getDurablePosition() < disk.getDurablePosition()) {
+            unsavedDisks.put(key, disk);
+            restoreDisk(disk);
+        }
+    }
+
+    private @Nullable WitnessedDisk findDisk(Key key) {
+        Map<Key, WitnessedDisk> disks = disksByNodeId.get(key.nodeId());
+        return disks == null ? null : disks.get(key);
+    }
+
+    private void persistDisk(WitnessedDisk disk) {
+        context.getDurability()
+                .append(LogRecord.newBuilder().setWitnessedDisk(disk).build());
+    }
+}

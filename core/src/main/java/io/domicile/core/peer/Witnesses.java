@@ -1,0 +1,143 @@
+package io.domicile.core.peer;
+
+import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.wire.BorderMessage;
+import io.domicile.protocol.wire.DiskReport;
+import io.domicile.protocol.wire.DiskReportReply;
+import io.domicile.storage.WriteAheadLog;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/**
+ * Exchanges durable positions with shards of other jurisdictions. If all disks of a jurisdiction are rolled back
+ * together, no peer remembers the later state, but these witnesses do.
+ */
+public final class Witnesses {
+    private static final long START_RETRY_MILLIS = 100;
+    private static final long REPORT_INTERVAL_MILLIS = 500;
+    private static final long NO_ANSWER = -1;
+
+    private final ShardContext context;
+    private final Session session;
+    private final WitnessedDisks witnessedDisks;
+    private final BiConsumer<Integer, BorderMessage.Builder> sender;
+    private final Runnable onOldDisk;
+    private final WriteAheadLog log;
+
+    /** By the node id of each of this shard's witnesses, the highest position of this session that it has answered. */
+    private final Map<Integer, Long> answeredPositions = new LinkedHashMap<>();
+
+    private long reportedSession;
+    private long nextRoundMillis;
+
+    /** The end of the log after the last round. */
+    private long roundEndPosition;
+
+    /** Reports continue until this position is answered. */
+    private long targetPosition;
+
+    /**
+     * Creates the exchange.
+     *
+     * @param sender sends a message to a node of another jurisdiction
+     * @param onOldDisk a witness has seen a later state of this disk than the one that the session started from
+     */
+    public Witnesses(
+            ShardContext context,
+            Session session,
+            Peers peers,
+            BiConsumer<Integer, BorderMessage.Builder> sender,
+            Runnable onOldDisk) {
+        this.context = context;
+        this.session = session;
+        this.sender = sender;
+        this.onOldDisk = onOldDisk;
+        witnessedDisks = peers.getWitnessedDisks();
+        log = context.getHost().log();
+        updateWitnesses();
+    }
+
+    public static boolean isWitnessMessage(BorderMessage message) {
+        return message.hasDiskReport() || message.hasDiskReportReply();
+    }
+
+    /** Follows a change of the topology. */
+    public void updateWitnesses() {
+        List<Integer> nodeIds = WitnessSelection.selectWitnesses(
+                context.getTopology(), context.getIdentity().nodeId());
+        answeredPositions.keySet().retainAll(nodeIds);
+        nodeIds.forEach(nodeId -> answeredPositions.putIfAbsent(nodeId, NO_ANSWER));
+    }
+
+    /** Must be called only while the session is open, since its lineage is not durable before. */
+    public void tick() {
+        if (reportedSession != session.getId()) {
+            reportedSession = session.getId();
+            answeredPositions.replaceAll((_, _) -> NO_ANSWER);
+            nextRoundMillis = 0;
+        }
+        if (!answeredPositions.containsValue(NO_ANSWER)) {
+            session.confirmDisk();
+        }
+        if (context.getNowMillis() >= nextRoundMillis) {
+            nextRoundMillis =
+                    context.getNowMillis() + (session.isSettled() ? REPORT_INTERVAL_MILLIS : START_RETRY_MILLIS);
+            runRound();
+        }
+    }
+
+    /** Handles a report or a reply from a node of {@code jurisdiction}. */
+    public void receiveMessage(BorderMessage message, String jurisdiction) {
+        Incarnations incarnations = context.getIncarnations();
+        int nodeId = message.getOriginNodeId();
+        if (message.hasDiskReport()) {
+            DiskReportReply.Builder reply = witnessedDisks
+                    .checkReport(nodeId, message.getDiskReport())
+                    .setIncarnation(incarnations.getForeign().getOrDefault(jurisdiction, 0));
+            sender.accept(nodeId, BorderMessage.newBuilder().setDiskReportReply(reply));
+            return;
+        }
+        DiskReportReply reply = message.getDiskReportReply();
+        if (reply.getSession() != session.getId() || !answeredPositions.containsKey(nodeId)) {
+            return;
+        }
+        // A disk that was given up in a recovery can be intact, and is still older than its jurisdiction.
+        if (reply.getStale()
+                || reply.getIncarnation() > Math.max(incarnations.getCurrent(), incarnations.getLastOrdered())) {
+            onOldDisk.run();
+        } else {
+            answeredPositions.merge(nodeId, reply.getDurablePosition(), Math::max);
+        }
+    }
+
+    private void runRound() {
+        // The records about other disks do not raise the target, or idle shards would make each other sync forever.
+        if (log.getLastPosition() != roundEndPosition) {
+            targetPosition = log.getLastPosition();
+        }
+        if (log.hasCapacity()) {
+            witnessedDisks.persistChanges();
+        }
+        roundEndPosition = log.getLastPosition();
+        answeredPositions.forEach((nodeId, position) -> {
+            if (position < targetPosition) {
+                sender.accept(nodeId, BorderMessage.newBuilder().setDiskReport(createReport()));
+            }
+        });
+    }
+
+    private DiskReport.Builder createReport() {
+        DiskReport.Builder report = DiskReport.newBuilder()
+                .setSession(session.getId())
+                .setDiskId(context.getIdentity().diskId())
+                .setLineageId(session.getLineage().getId())
+                .setStartPosition(session.getStartPosition())
+                .setDurablePosition(log.getDurablePosition());
+        return session.getLineage().getRecoveryCount() > 0
+                ? report.setParentLineageId(session.getLineage().getParentId())
+                : report;
+    }
+}

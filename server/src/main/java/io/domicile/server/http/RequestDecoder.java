@@ -1,0 +1,102 @@
+package io.domicile.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.List;
+
+/**
+ * Decodes one request, and then neither decodes nor reads until {@link #resumeDecoding}. Pipelined requests therefore
+ * wait in the socket, or as the bytes of one read, and not as objects of many times their size.
+ */
+final class RequestDecoder extends HttpRequestDecoder {
+    static final int MAX_LINE_BYTES = 8 << 10;
+    static final int MAX_HEADER_BYTES = 16 << 10;
+    static final int MAX_HEADER_COUNT = 128;
+
+    private static final HttpHeadersFactory HEADERS_FACTORY = new HttpHeadersFactory() {
+        @Override
+        public HttpHeaders newHeaders() {
+            return new BoundedHeaders();
+        }
+
+        @Override
+        public HttpHeaders newEmptyHeaders() {
+            return new BoundedHeaders();
+        }
+    };
+
+    private boolean isPaused;
+    private boolean isDiscarding;
+
+    /** A header of four bytes becomes objects of more than 100. */
+    private static final class BoundedHeaders extends DefaultHttpHeaders {
+        @Override
+        public HttpHeaders add(CharSequence name, Object value) {
+            if (size() == MAX_HEADER_COUNT) {
+                throw new TooLongFrameException();
+            }
+            return super.add(name, value);
+        }
+    }
+
+    RequestDecoder() {
+        super(new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_LINE_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setHeadersFactory(HEADERS_FACTORY)
+                .setTrailersFactory(HEADERS_FACTORY));
+    }
+
+    /** Continues with the next request. {@code context} is this decoder's. */
+    void resumeDecoding(ChannelHandlerContext context) {
+        isPaused = false;
+        try {
+            if (actualReadableBytes() > 0) {
+                channelRead(context, Unpooled.EMPTY_BUFFER);
+                context.fireChannelReadComplete();
+            }
+            context.channel().config().setAutoRead(!isPaused);
+        } catch (Exception e) {
+            context.fireExceptionCaught(e);
+        }
+    }
+
+    /** Reads and drops all further input of {@code channel}. */
+    void discardInput(Channel channel) {
+        isDiscarding = true;
+        isPaused = false;
+        channel.config().setAutoRead(true);
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) throws Exception {
+        if (isDiscarding) {
+            input.skipBytes(input.readableBytes());
+        } else if (!isPaused) {
+            super.decode(context, input, output);
+            if (!output.isEmpty() && output.getLast() instanceof LastHttpContent) {
+                isPaused = true;
+                context.channel().config().setAutoRead(false);
+            }
+        }
+    }
+
+    /** The superclass would request more input whenever a read has yielded no message. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+        if (isPaused) {
+            context.fireChannelReadComplete();
+        } else {
+            super.channelReadComplete(context);
+        }
+    }
+}

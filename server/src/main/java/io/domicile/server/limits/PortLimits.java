@@ -1,0 +1,49 @@
+package io.domicile.server.limits;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.domicile.transport.Identity;
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.util.internal.PlatformDependent;
+import java.lang.management.ManagementFactory;
+
+/**
+ * What all clients of one port may use together. Each port has its own limits, so the clients of one cannot displace
+ * those of another. The ports of a node take at most 11/16 of its file descriptors.
+ *
+ * @param handshakes the connections whose peer is not admitted yet
+ * @param connections the connections of applications and operators
+ */
+public record PortLimits(ConnectionLimit handshakes, ConnectionLimit connections, MemoryBudget memory) {
+    /** Three quarters of it hold the largest frame or request body twice. */
+    private static final long MIN_BUDGET_BYTES = 64 << 20;
+
+    private static final int MEMORY_BYTES_PER_CONNECTION = 512 << 10;
+    private static final int MAX_HANDSHAKES = 1024;
+
+    /** Without this bound, each client that does not read would hold megabytes of the kernel's TCP memory. */
+    private static final long MAX_UNSENT_SOCKET_BYTES = 256 << 10;
+
+    /** Derives the limits of port {@code name} from the memory and file descriptors of this process. */
+    public static PortLimits createForProcess(String name) {
+        long memoryBytes = Math.min(Runtime.getRuntime().maxMemory(), PlatformDependent.maxDirectMemory());
+        long descriptorCount = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                .getMaxFileDescriptorCount();
+        return new PortLimits(
+                new ConnectionLimit("handshakes on " + name, Math.clamp(descriptorCount / 16, 1, MAX_HANDSHAKES)),
+                new ConnectionLimit("client connections on " + name, (int)
+                        Math.min(descriptorCount / 4, memoryBytes / MEMORY_BYTES_PER_CONNECTION)),
+                new MemoryBudget(Math.max(MIN_BUDGET_BYTES, memoryBytes / 8), System::nanoTime));
+    }
+
+    /** Counts the connection of an authenticated client. */
+    public ConnectionLimit.Entry addClient(Channel channel, Identity client) {
+        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES);
+        return connections.addChannel(channel, client.name());
+    }
+
+    /** Opens an account whose eviction resets {@code channel}. */
+    public MemoryBudget.Account openAccount(Channel channel, Identity client) {
+        return memory.openAccount(client.name(), () -> ConnectionLimit.evictChannel(channel));
+    }
+}

@@ -1,0 +1,161 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.MoveId;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.StartMove;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.RecordStore;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage to a record store costs only the damaged customer, and only until a peer has sent a copy. */
+class DamageRepairTest {
+    private static final String VALUE = "stored value ".repeat(200);
+    private static final int SCRUB_PASS_MILLIS = 200_000;
+
+    @Test
+    void keepsWriteThatOnlyTwoReplicasWithFlippedFooterBitsHave() {
+        FaultScript.run(script -> {
+            checkpointStores(script);
+            script.getNode(EU, 2).holdDown(true);
+            script.write(EU, "key", "acknowledged");
+            List<SimulatedNode> damaged = List.of(script.getNode(EU, 0), script.getNode(EU, 1));
+            for (SimulatedNode node : damaged) {
+                node.holdDown(true);
+                assertThat(node.getDevice().corruptFooter(new SplittableRandom(1)))
+                        .isTrue();
+            }
+
+            script.cluster.listNodes(EU).forEach(SimulatedNode::release);
+
+            script.waitUntilSettled();
+            assertThat(script.read(EU, "key")).isEqualTo("acknowledged");
+            assertThat(damaged).allMatch(node -> script.getCounter(node, "damaged_disks") == 0);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaderRepairsCustomerBeforeItAnswers(boolean failsReads) {
+        FaultScript.run(script -> {
+            storeValue(script);
+            SimulatedNode leader = script.getNode(EU, 0);
+
+            damageValue(script, leader, failsReads);
+            int startCount = leader.getStartCount();
+
+            assertThat(script.read(EU, "large")).isEqualTo(VALUE);
+            assertThat(script.getCounter(leader, "customers_repaired")).isOne();
+            assertThat(leader.getStartCount()).isEqualTo(startCount);
+        });
+    }
+
+    @Test
+    void scrubberRepairsDamageThatNoRequestMeets() {
+        FaultScript.run(script -> {
+            storeValue(script);
+            SimulatedNode follower = script.getNode(EU, 1);
+
+            damageValue(script, follower, false);
+            script.runForMillis(SCRUB_PASS_MILLIS);
+
+            assertThat(script.getCounter(follower, "customers_repaired")).isOne();
+            assertThat(readReplica(script, follower, "large")).isEqualTo(VALUE);
+        });
+    }
+
+    @Test
+    void scrubberRepairsReplicaThatDiffersUnderValidChecksums() {
+        FaultScript.run(script -> {
+            script.runForMillis(300);
+            SimulatedNode follower = script.getNode(EU, 1);
+            RecordStore store = ((ObservedStore) follower.findShard(0).store).delegate();
+            CustomerHeader header = store.getHeader(script.customer.digest());
+            StoredRecord record = store.getRecord(script.customer.digest(), createKey(script, "key")).toBuilder()
+                    .setValue(ByteString.copyFromUtf8("wrong"))
+                    .build();
+            store.apply(script.customer.digest(), header, false, List.of(record));
+
+            script.runForMillis(SCRUB_PASS_MILLIS);
+
+            assertThat(readReplica(script, follower, "key")).isEqualTo("old");
+            assertThat(script.getCounter(script.getNode(EU, 0), "customers_damaged"))
+                    .isZero();
+        });
+    }
+
+    /** The simulator's erasure check searches the damaged bytes too. */
+    @Test
+    void refusesAndErasesCustomerWhoIsDamagedEverywhere() {
+        FaultScript.run(script -> {
+            storeValue(script);
+            script.cluster.listNodes(EU).forEach(node -> damageValue(script, node, false));
+
+            assertThat(script.call(EU, script.createGet("large")).getFailure().getDetail())
+                    .contains("damaged on every replica");
+            Response erasure = script.call(
+                    EU,
+                    script.customer
+                            .createRequest()
+                            .setStartMove(StartMove.getDefaultInstance())
+                            .build());
+
+            script.waitForMove(MoveId.parse(erasure.getMove().getMoveId()).attempt(), MoveState.MOVE_STATE_DONE);
+            assertThat(script.cluster.listNodes(EU))
+                    .allMatch(node -> node.findShard(0).getStatus().getDamagedCustomerCount() == 0);
+        });
+    }
+
+    private static void storeValue(FaultScript script) {
+        script.write(EU, "large", VALUE);
+        checkpointStores(script);
+    }
+
+    /** A start makes a checkpoint. */
+    private static void checkpointStores(FaultScript script) {
+        script.runForMillis(300);
+        script.cluster.listNodes(EU).forEach(node -> node.crash(false));
+        script.runForMillis(8_000);
+    }
+
+    private static void damageValue(FaultScript script, SimulatedNode node, boolean failsReads) {
+        node.holdDown(true);
+        Device device = node.getDevice();
+        String path = device.disk.listPaths().stream()
+                .filter(each ->
+                        each.startsWith("store-") && device.readFile(each).contains(VALUE))
+                .findFirst()
+                .orElseThrow();
+        int offset = device.readFile(path).indexOf(VALUE) + VALUE.length() / 2;
+        if (failsReads) {
+            device.disk.makeSectorUnreadable(path, offset);
+        } else {
+            device.disk.corruptBit(path, offset);
+        }
+        node.release();
+        script.waitUntilSettled();
+    }
+
+    private static String readReplica(FaultScript script, SimulatedNode node, String key) {
+        return node.findShard(0)
+                .store
+                .getRecord(script.customer.digest(), createKey(script, key))
+                .getValue()
+                .toString(ISO_8859_1);
+    }
+
+    private static ByteString createKey(FaultScript script, String key) {
+        return script.createOperation(OperationType.OPERATION_TYPE_GET, key).getKey();
+    }
+}
