@@ -58,14 +58,19 @@ paths:
       summary: Erase a customer
       description: A move without a destination. The id is never reused.
       x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/ExpectedEpoch"
       responses:
         "202": {$ref: "#/components/responses/Move"}
         "400": {$ref: "#/components/responses/Error400"}
         "403": {$ref: "#/components/responses/Error403"}
         "404": {$ref: "#/components/responses/Error404"}
         "409": {$ref: "#/components/responses/Error409"}
+        "412": {$ref: "#/components/responses/Error412"}
         "413": {$ref: "#/components/responses/Error413"}
         "421": {$ref: "#/components/responses/Error421"}
+        "422": {$ref: "#/components/responses/Error422"}
         "429": {$ref: "#/components/responses/Error429"}
         "503": {$ref: "#/components/responses/Error503"}
         "504": {$ref: "#/components/responses/Error504"}
@@ -193,6 +198,7 @@ paths:
       summary: Change the home region inside the jurisdiction
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/ExpectedEpoch"
       requestBody:
         required: true
         content:
@@ -204,6 +210,7 @@ paths:
         "403": {$ref: "#/components/responses/Error403"}
         "404": {$ref: "#/components/responses/Error404"}
         "409": {$ref: "#/components/responses/Error409"}
+        "412": {$ref: "#/components/responses/Error412"}
         "413": {$ref: "#/components/responses/Error413"}
         "421": {$ref: "#/components/responses/Error421"}
         "422": {$ref: "#/components/responses/Error422"}
@@ -216,8 +223,11 @@ paths:
     post:
       operationId: start_move
       summary: Move a customer to another jurisdiction
-      description: Repeating the request, even after the cutover, returns the same move.
+      description: Repeating the request with its idempotency key returns the first result.
       x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/ExpectedEpoch"
       requestBody:
         required: true
         content:
@@ -229,8 +239,10 @@ paths:
         "403": {$ref: "#/components/responses/Error403"}
         "404": {$ref: "#/components/responses/Error404"}
         "409": {$ref: "#/components/responses/Error409"}
+        "412": {$ref: "#/components/responses/Error412"}
         "413": {$ref: "#/components/responses/Error413"}
         "421": {$ref: "#/components/responses/Error421"}
+        "422": {$ref: "#/components/responses/Error422"}
         "429": {$ref: "#/components/responses/Error429"}
         "503": {$ref: "#/components/responses/Error503"}
         "504": {$ref: "#/components/responses/Error504"}
@@ -332,10 +344,15 @@ components:
       in: path
       required: true
       schema: {type: string}
+    ExpectedEpoch:
+      name: expected_epoch
+      in: query
+      description: A customer with another epoch is condition_failed.
+      schema: {type: integer, format: int64, minimum: 1}
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: At most 255 bytes, bare or in double quotes; both spellings are one key. Repeating a successful write within 24 h returns its first result.
+      description: At most 255 bytes, bare or in double quotes; both spellings are one key. Repeating a request within 24 h returns its first result, a failed condition too.
       schema: {type: string, minLength: 1}
     IfMatch:
       name: If-Match

@@ -99,9 +99,6 @@ fits the same pattern, but named a customer who had been erased 1.5 s earlier; i
 | Moves had no admission control. | At 550 moves/s on six cores, almost no other request was served. | `bench` | A queue, and a limit that follows the shard's delay. |
 | A read waited for up to 32 rounds of background loads, whatever they took. | On a slow disk its request or copy timed out first and began again. A scan was never answered, and a rebuild never ended. | Simulator, liveness: seeds 2209 and 38117 at 7f2e741 with a later tick threshold, and three more scans in about 15,000 seeds | After 250 ms and four rounds it reads on the shard's thread. Both seeds pass when the fix is enabled only after their faults. |
 | A replica that had joined later restarted before its first checkpoint, so it knew no committed holder. Its one live follower had been down since the cluster's start, and only a replica with entries confirmed that it was a holder. | With the third region destroyed, the leader sent nothing and never committed. | Simulator, liveness: seed 92728 just before 742976a, the only failure in about 80,000 seeds | An initial replica confirms it too. The seed passes when the fix is enabled only after its faults. |
-
-Known and not fixed: if a sole survivor lacks the cutover of a move into its jurisdiction, and no later write of that
-customer, the customer stays unavailable.
 | `node.json` was renamed into place without a sync. | After a power cut two minutes after a cluster's creation, the files were empty and no node could start. No record was affected. | The independent promise check, on a real machine | The file and its directory are synced. |
 
 ## Slow links and jurisdictions that are down
@@ -119,3 +116,28 @@ customer, the customer stays unavailable.
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | `bench` passed a run without answers, with read outages, or with misses in an exempt region. Late answers were goodput, and redirects were floor. | It judged only latency percentiles and write waits, per region. | It applies every rule; see `pass-rules.md`. | `PassRulesTest`, `BenchIT` |
+
+## Lost state, receipts, retries, input and access
+
+All were reported against `e201a4f`. The tests use new helpers and messages, so most do not compile there.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| Three restored directories served with a green status. A moved balance was spent twice, and an erased customer was readable. | Untrusted replicas could elect a leader unanimously. | That needs an order, and the leader reconciles first (`region-recovery.md`). Witnesses abroad reveal block-level rollbacks. | `RepairIT.reconcilesThreeRestoredRegionsBeforeTheyServe`, `RegionRecoveryTest`, `ForeignWitnessTest` |
+| One flipped footer bit on two nodes lost an acknowledged write. | Any store damage discarded the intact log, and the stale third replica won. | The bit is corrected. Other damage costs one customer, or keeps the log (`damage.md`). | `DamageRepairTest`, `SurvivorRebuildTest.keepsLogsOfTwoReplicasWhoseStoresAreLost` |
+| `region recover` on a survivor without a cutover left two homes and a stuck move. | It never asked the destination. | The reconciliation. | `SurvivorRebuildTest.finishesMoveWhoseCutoverSurvivorLacks` |
+| On btrfs, erased values stayed under a valid receipt. | Nothing looked at the file system. | `server` refuses to format it, and statements name it. | `VolumeIT`, `ReceiptCommandTest.saysThatTheBytesWereNotOverwritten` |
+| A node on a retired disk stayed `catching_up` and kept erased customers. | Its peers ignored it silently. | They tell it, and it stops with the reason. | `DiskIdentityTest`, `RetiredDiskTest` |
+| `--bootstrap` on a replacement disk signed as the lost disk. | Every disk of a new cluster had id 1. | Ids are random, and the first holder set is agreed (`disk-identity.md`). | `BootstrapTest` |
+| A node with an expired certificate signed statements that never verified. Edited outer fields of a move file passed. The Java client's receipt could not be verified. | No check at signing; the verifier read only the inner JSON. | Such a node signs nothing. Every field is signed and compared, and the binary form is read. | `ReceiptSigningTest`, `AccessTest`, `ReceiptCommandTest` |
+| A repeated or delayed move moved a customer again after an abort or a return. | Keys were ignored, and the gateway fetched the current placement version itself. | Keys and expected epochs are honored, a pin and an abort raise the epoch, and a command states its age. | `RetryTest`, `OutageIT.rehomeThatWaitedInPausedNodeDoesNotUndoLaterOne` |
+| A declined debit was approved on its retry. | A failed condition did not use its key. | It is stored and replayed. | `RetryTest.declinedDebitStaysDeclinedAfterADepositAndAMove` |
+| `pay-1` and `"pay-1"` applied a payment twice. | The header was taken as bytes. | A lookup tries both spellings, so stored keys keep matching. | `HttpInputTest.treatsBothSpellingsOfAnIdempotencyKeyAsOneKey`, `UpgradeIT` |
+| A slow clock applied a payment twice, and fast clocks blocked customers for days. | Expiry followed wall clocks. | The watermark advances by measured monotonic time. | `WrongClockTest` |
+| Bodies, `false` conditions, `Content-Range`, `If-Match` on a read and foreign origins were ignored. | No check. | Each is honored or refused. | `HttpInputTest`, `RequestHeadTest`, `HttpConnectionTest` |
+| `put C k -hello` exited with 0 and did nothing. | It was parsed as `-h`. | Short options do not cluster, and help takes no other argument. | `MainTest.refusesAValueThatResemblesAnOption` |
+| Generated clients could not send or receive a value. | Binary bodies had no schema. | They have one. | `GeneratedClientIT` |
+| The Prometheus certificate could set a balance, and an expired certificate worked on a resumed session. | No narrower role; validity was checked only in full handshakes. | Role `monitor`; a check after every handshake, and a timer. | `AccessTest` |
+| One `export --dir` brought EU and US records to one machine. | It followed hints. | With a directory of `init` it stays in one jurisdiction. | `ImportExportIT.staysInOneJurisdictionWithADirectoryOfInit` |
+| `chmod -R` made a disk count as a copy. | The marker held a change time. | It holds an inode number and a birth time. | `TrustMarkerTest` |
+| 200 connections that did not read a 4 MiB value ended a node. | Responses had no node-wide bound. | Budgets of memory and connections per port. | `ClientLimitsIT` |

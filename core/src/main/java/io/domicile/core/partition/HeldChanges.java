@@ -1,5 +1,7 @@
 package io.domicile.core.partition;
 
+import java.util.SequencedCollection;
+
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Change;
 import java.util.Comparator;
@@ -25,7 +27,7 @@ final class HeldChanges {
     private final List<TreeSet<Long>> indexesByHome = List.of(new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
 
     /** Returns the held changes of each customer, in sequence order. */
-    Map<Digest, TreeSet<Held>> getAll() {
+    Map<Digest, ? extends SequencedCollection<Held>> getAll() {
         return changesBySequence;
     }
 

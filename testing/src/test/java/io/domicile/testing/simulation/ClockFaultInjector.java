@@ -43,7 +43,7 @@ final class ClockFaultInjector {
                 () -> machines.forEach(machine -> machine.clock.stepWallClock(-stepMillis)));
     }
 
-    /** Lets minutes or hours pass at once, for which every message in flight is delayed. */
+    /** Lets minutes or hours pass at once, for which every client message in flight is delayed. */
     void skipTime() {
         // A paused client would start a repeat that the workload chose while its key was still retained.
         boolean isShort = random.nextBoolean()
@@ -51,5 +51,6 @@ final class ClockFaultInjector {
         long jumpMillis = random.nextLong(isShort ? MAX_SHORT_JUMP_MILLIS : MAX_JUMP_MILLIS);
         cluster.environment.trace(TraceLevel.EVENTS, () -> "FAULT: " + jumpMillis + " ms pass at once");
         cluster.machines.forEach(machine -> machine.clock.skipTime(jumpMillis));
+ cluster.network.timeSkipCount++;
     }
 }

@@ -26,8 +26,8 @@ class DamageRepairTest {
 
     @Test
     void keepsWriteThatOnlyTwoReplicasWithFlippedFooterBitsHave() {
-        FaultScript.run(script -> {
-            checkpointStores(script);
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            storeValue(script);
             script.getNode(EU, 2).holdDown(true);
             script.write(EU, "key", "acknowledged");
             List<SimulatedNode> damaged = List.of(script.getNode(EU, 0), script.getNode(EU, 1));
@@ -48,7 +48,7 @@ class DamageRepairTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void leaderRepairsCustomerBeforeItAnswers(boolean failsReads) {
-        FaultScript.run(script -> {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
             storeValue(script);
             SimulatedNode leader = script.getNode(EU, 0);
 
@@ -63,7 +63,7 @@ class DamageRepairTest {
 
     @Test
     void scrubberRepairsDamageThatNoRequestMeets() {
-        FaultScript.run(script -> {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
             storeValue(script);
             SimulatedNode follower = script.getNode(EU, 1);
 
@@ -77,7 +77,7 @@ class DamageRepairTest {
 
     @Test
     void scrubberRepairsReplicaThatDiffersUnderValidChecksums() {
-        FaultScript.run(script -> {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
             script.runForMillis(300);
             SimulatedNode follower = script.getNode(EU, 1);
             RecordStore store = ((ObservedStore) follower.findShard(0).store).delegate();
@@ -98,7 +98,7 @@ class DamageRepairTest {
     /** The simulator's erasure check searches the damaged bytes too. */
     @Test
     void refusesAndErasesCustomerWhoIsDamagedEverywhere() {
-        FaultScript.run(script -> {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
             storeValue(script);
             script.cluster.listNodes(EU).forEach(node -> damageValue(script, node, false));
 
@@ -118,31 +118,16 @@ class DamageRepairTest {
     }
 
     private static void storeValue(FaultScript script) {
-        script.write(EU, "large", VALUE);
-        checkpointStores(script);
-    }
-
-    /** A start makes a checkpoint. */
-    private static void checkpointStores(FaultScript script) {
-        script.runForMillis(300);
-        script.cluster.listNodes(EU).forEach(node -> node.crash(false));
-        script.runForMillis(8_000);
+        script.write(EU, "large", VALUE); script.runForMillis(3_000);
     }
 
     private static void damageValue(FaultScript script, SimulatedNode node, boolean failsReads) {
         node.holdDown(true);
         Device device = node.getDevice();
-        String path = device.disk.listPaths().stream()
-                .filter(each ->
-                        each.startsWith("store-") && device.readFile(each).contains(VALUE))
-                .findFirst()
-                .orElseThrow();
-        int offset = device.readFile(path).indexOf(VALUE) + VALUE.length() / 2;
-        if (failsReads) {
-            device.disk.makeSectorUnreadable(path, offset);
-        } else {
-            device.disk.corruptBit(path, offset);
-        }
+        for (String path : device.disk.listPaths()) {
+   String bytes = path.startsWith("store-") ? device.readFile(path) : "";
+   for (int start = bytes.indexOf(VALUE); start >= 0; start = bytes.indexOf(VALUE, start + VALUE.length())) {
+     if (failsReads) { device.disk.makeSectorUnreadable(path, start + VALUE.length() / 2); } else { device.disk.corruptBit(path, start + VALUE.length() / 2); } } }
         node.release();
         script.waitUntilSettled();
     }

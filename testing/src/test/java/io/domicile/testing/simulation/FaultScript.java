@@ -94,10 +94,13 @@ final class FaultScript {
 
     /** Returns the default settings with another chunk size. */
     static ShardSettings createSettings(int chunkBytes) {
+ return createSettings(chunkBytes, ShardSettings.DEFAULT.checkpointBytes()); }
+
+ private static ShardSettings createSettings(int chunkBytes, long checkpointBytes) {
         ShardSettings defaults = ShardSettings.DEFAULT;
         return new ShardSettings(
                 defaults.supportMillis(),
-                defaults.checkpointBytes(),
+                checkpointBytes,
                 defaults.retainedLogBytes(),
                 chunkBytes,
                 defaults.maxPendingRequests(),
@@ -105,6 +108,11 @@ final class FaultScript {
                 defaults.idempotencyRetentionMillis(),
                 defaults.homeFollowMillis(),
                 defaults.scrubIntervalMillis());
+    }
+
+    /** Returns settings with which a shard saves its store soon after each change. */
+    static ShardSettings createCheckpointingSettings() {
+        return createSettings(ShardSettings.DEFAULT.chunkBytes(), 2_000);
     }
 
     /** Returns the first node of a region. */

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class RetiredDiskTest {
     @Test
-    void nodeOnRetiredDiskStopsOnceOnePeerIsReachable() {
+    void nodeOnRetiredDiskStopsOnceItsPeersAreBack() {
         FaultScript.run(script -> {
             SimulatedNode node = script.getNode(EU, 2);
             SimulatedNode peer = script.getNode(EU, 0);
@@ -26,12 +26,10 @@ class RetiredDiskTest {
             node.release();
             script.runForMillis(5_000);
 
-            peer.release();
-            script.runForMillis(4_000);
+            peer.release(); otherPeer.release(); script.runForMillis(4_000);
 
             assertThat(node.isRunning()).isFalse();
             assertThat(node.rejectionReason).contains("%016x of node eu-3-0 was retired".formatted(retired.diskId));
-            otherPeer.release();
             assertThat(script.read(EU, "key")).isEqualTo("old");
         });
     }

@@ -34,7 +34,10 @@ final class SimulatedNetwork {
         }
     }
 
-    private final EventQueue events;
+    /** How often minutes or hours have passed at once. */
+ int timeSkipCount;
+
+ private final EventQueue events;
     private final Scenario scenario;
     private final SplittableRandom random;
     private final Link[][] links;

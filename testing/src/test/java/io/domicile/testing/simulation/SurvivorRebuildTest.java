@@ -54,9 +54,7 @@ class SurvivorRebuildTest {
     /** The survivor lacks the write, and the two stores lack everything that their logs no longer have. */
     @Test
     void keepsLogsOfTwoReplicasWhoseStoresAreLost() {
-        FaultScript.run(script -> {
-            // A start makes a checkpoint.
-            script.cluster.listNodes(EU).forEach(node -> node.crash(false));
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
             script.runForMillis(OBSERVATION_MILLIS);
             script.getNode(EU, 2).holdDown(true);
             script.write(EU, "later", "acknowledged");

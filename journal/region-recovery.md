@@ -1,0 +1,43 @@
+# Recovery after two regions lose state
+
+## Problem
+
+Untrusted replicas could elect a leader with all three votes. The rule was meant for three copied directories that had lost
+nothing, but a replica cannot know that. Three restored directories served an old state, with customers who had since left.
+`region recover` handled only two empty disks, and asked no other jurisdiction.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Whose state survives? | The named region's alone, with the others wiped. Or the newest log of each group, plus a merge of all stores. | The second. The first is simpler, but loses acknowledged writes that are on a disk, for example after a copy of all three directories. |
+| Where is "must not serve yet" stored? | In the operator's command, in a local record, or in the log. | A flag in the membership, which every first entry of a term and every log base already carry. It survives crashes and changes of leader. |
+| What orders two facts about a customer? | Epochs, or move attempts. | Attempts. A staged or aborted copy also proves where the customer was, and has no epoch of its own. Each header yields one fact (`Location`), and the highest wins. |
+| How do versions avoid reuse? | Add a constant; a floor that is applied on the request path; a floor that is written once per customer. | The last. A constant repeats after two restores of one snapshot. The change per customer is needed anyway: it makes a replica that lacks a store-only state find a gap. |
+| Who numbers the incarnation? | The wall clock, or the highest number anywhere plus one. | The second. Attempts have nine digits, so the floor must be a small multiple. |
+| A disk from before the recovery returns. | Erase it, or stop. | Stop. After a second restore of one backup, all three disks are such disks, and an automatic erasure would destroy the only copy. |
+| A move from here was undecided. | Resume or abort. | Abort, unless the destination has a complete copy with a higher version. The destination can hold a stream of a lost term and would refuse every lower one. |
+
+The order has two steps because of the sixth row: a shard must be able to tell "my order has not arrived yet" from "I was not
+part of this recovery".
+
+## Wrong guesses, found by reasoning or by the simulator
+
+- A jurisdiction with no header for a customer stored none if another one was the issuer. In a chain of moves it must still
+  acknowledge the first move, and hints lead through it. One of the first 671 seeds found the stuck move.
+- A restored log can end with a commit that never took effect, so a destination that is still staging revokes it. That is
+  wrong if the destination is being recovered too: it turned a finished move into an aborted one (1 of 2,500 seeds).
+- A move that begins between the answers of its two ends looks as if the recovering jurisdiction had been its source.
+  Claiming it would let a later move report `done` too early, so a claim must appear in two rounds.
+- Any border message could tell a jurisdiction that its incarnation was obsolete. One malformed frame would then have
+  stopped it. Only a witness's answer to the current session can now.
+- The first disasters struck at random times: 44 of them reconciled one departure. Striking just after a step of a move gave
+  407 in 1,741.
+
+## Not covered
+
+- Two rolled-back nodes that served before any witness answered have forked the history. A recovery that combines both sides
+  can stop at conflicting entries. The runbook says to empty one side.
+- Random runs do not combine a lossy disaster with changes of membership. They do combine those with copied directories.
+- The lost customers are reported by the process that found them and in its log, not by a replicated list.
+- The duration at full size was not measured. It is at least one log entry per customer and group.
