@@ -29,7 +29,8 @@ public final class ExpiryTimer {
                     channel,
                     TlsContexts.getPeerCertificate(channel.pipeline().get(SslHandler.class))
                             .getNotAfter()
-                            .getTime());
+                            .toInstant()
+                            .toEpochMilli());
             timer.checkExpiry();
             channel.closeFuture().addListener(closed -> timer.cancelCheck());
         } catch (SSLPeerUnverifiedException e) {

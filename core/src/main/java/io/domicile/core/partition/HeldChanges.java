@@ -1,13 +1,12 @@
 package io.domicile.core.partition;
 
-import java.util.SequencedCollection;
-
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Change;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedCollection;
 import java.util.TreeSet;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;

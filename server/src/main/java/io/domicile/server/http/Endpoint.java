@@ -108,6 +108,7 @@ enum Endpoint {
         return switch (this) {
             case SCAN -> List.of("prefix", "limit", "reverse", "keys_only", "cursor", "consistency");
             case GET_CUSTOMER, GET_RECORD, GET_MOVE, TRANSACT -> List.of("consistency");
+            case ERASE_CUSTOMER, REHOME, START_MOVE -> List.of("expected_epoch");
             default -> List.of();
         };
     }

@@ -51,6 +51,6 @@ final class ClockFaultInjector {
         long jumpMillis = random.nextLong(isShort ? MAX_SHORT_JUMP_MILLIS : MAX_JUMP_MILLIS);
         cluster.environment.trace(TraceLevel.EVENTS, () -> "FAULT: " + jumpMillis + " ms pass at once");
         cluster.machines.forEach(machine -> machine.clock.skipTime(jumpMillis));
- cluster.network.timeSkipCount++;
+        cluster.network.timeSkipCount++;
     }
 }

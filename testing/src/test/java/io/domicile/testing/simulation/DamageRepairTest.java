@@ -118,16 +118,23 @@ class DamageRepairTest {
     }
 
     private static void storeValue(FaultScript script) {
-        script.write(EU, "large", VALUE); script.runForMillis(3_000);
+        script.write(EU, "large", VALUE);
+        script.runForMillis(3_000);
     }
 
     private static void damageValue(FaultScript script, SimulatedNode node, boolean failsReads) {
         node.holdDown(true);
         Device device = node.getDevice();
         for (String path : device.disk.listPaths()) {
-   String bytes = path.startsWith("store-") ? device.readFile(path) : "";
-   for (int start = bytes.indexOf(VALUE); start >= 0; start = bytes.indexOf(VALUE, start + VALUE.length())) {
-     if (failsReads) { device.disk.makeSectorUnreadable(path, start + VALUE.length() / 2); } else { device.disk.corruptBit(path, start + VALUE.length() / 2); } } }
+            String bytes = path.startsWith("store-") ? device.readFile(path) : "";
+            for (int start = bytes.indexOf(VALUE); start >= 0; start = bytes.indexOf(VALUE, start + VALUE.length())) {
+                if (failsReads) {
+                    device.disk.makeSectorUnreadable(path, start + VALUE.length() / 2);
+                } else {
+                    device.disk.corruptBit(path, start + VALUE.length() / 2);
+                }
+            }
+        }
         node.release();
         script.waitUntilSettled();
     }

@@ -94,9 +94,10 @@ final class FaultScript {
 
     /** Returns the default settings with another chunk size. */
     static ShardSettings createSettings(int chunkBytes) {
- return createSettings(chunkBytes, ShardSettings.DEFAULT.checkpointBytes()); }
+        return createSettings(chunkBytes, ShardSettings.DEFAULT.checkpointBytes());
+    }
 
- private static ShardSettings createSettings(int chunkBytes, long checkpointBytes) {
+    private static ShardSettings createSettings(int chunkBytes, long checkpointBytes) {
         ShardSettings defaults = ShardSettings.DEFAULT;
         return new ShardSettings(
                 defaults.supportMillis(),

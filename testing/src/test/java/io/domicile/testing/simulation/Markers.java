@@ -60,12 +60,15 @@ final class Markers {
         return customerMask;
     }
 
-    /** Visits the write numbers in {@code text}, whose markers must be complete. */
+    /** Visits the write numbers in {@code text}. It skips a marker that the end of a record fragment cuts. */
     static void visitWriteNumbers(String text, IntConsumer visitor) {
         for (int offset = findMarker(text, 0); offset >= 0; offset = findMarker(text, offset + KIND_OFFSET)) {
             int start = offset + KIND_OFFSET + 1;
-            if (text.charAt(start - 1) == WRITE) {
-                visitor.accept(Integer.parseInt(text, start, start + WRITE_NUMBER_DIGITS, 10) - WRITE_NUMBER_BASE);
+            int end = start + WRITE_NUMBER_DIGITS;
+            if (text.charAt(start - 1) == WRITE
+                    && end <= text.length()
+                    && text.substring(start, end).chars().allMatch(Character::isDigit)) {
+                visitor.accept(Integer.parseInt(text, start, end, 10) - WRITE_NUMBER_BASE);
             }
         }
     }

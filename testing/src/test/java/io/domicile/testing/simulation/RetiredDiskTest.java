@@ -26,7 +26,9 @@ class RetiredDiskTest {
             node.release();
             script.runForMillis(5_000);
 
-            peer.release(); otherPeer.release(); script.runForMillis(4_000);
+            peer.release();
+            otherPeer.release();
+            script.runForMillis(4_000);
 
             assertThat(node.isRunning()).isFalse();
             assertThat(node.rejectionReason).contains("%016x of node eu-3-0 was retired".formatted(retired.diskId));

@@ -88,6 +88,8 @@ final class ScaleSimulation {
         List<Violation> violations = HistoryChecker.findViolations(recorder.getHistory());
         require(violations.isEmpty(), Invariant.HISTORY, violations::toString);
 
+        // The reports of the last writes to their witnesses are not idle traffic.
+        environment.events.runForMillis(IDLE_SECONDS * 1_000L);
         cluster.traffic.start();
         environment.events.runForMillis(IDLE_SECONDS * 1_000L);
         cluster.nodes.forEach(SimulatedNode::collectCounters);

@@ -35,9 +35,9 @@ final class SimulatedNetwork {
     }
 
     /** How often minutes or hours have passed at once. */
- int timeSkipCount;
+    int timeSkipCount;
 
- private final EventQueue events;
+    private final EventQueue events;
     private final Scenario scenario;
     private final SplittableRandom random;
     private final Link[][] links;

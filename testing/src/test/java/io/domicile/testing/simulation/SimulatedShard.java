@@ -201,9 +201,11 @@ final class SimulatedShard implements Network {
                 crossesBorder ? TrafficMeter.Kind.BORDER_FRAMES : TrafficMeter.Kind.SHARD_FRAMES, machine, to);
         long durablePosition = log.getDurablePosition();
         int timeSkipCount = cluster.network.timeSkipCount;
- sendQueues.sendFrame(target, lane, frame.size(), () -> {
- // The host discards the frames of a connection that has made no progress for that long.
- if (cluster.network.timeSkipCount != timeSkipCount) { return; }
+        sendQueues.sendFrame(target, lane, frame.size(), () -> {
+            // The host discards the frames of a connection that has made no progress for that long.
+            if (cluster.network.timeSkipCount != timeSkipCount) {
+                return;
+            }
             SimulatedShard receiver = target.findShard(index);
             // The host refuses the connection of a node that is not in its topology.
             if (receiver == null || !receiver.knownNodeIds.contains(node.nodeId)) {
