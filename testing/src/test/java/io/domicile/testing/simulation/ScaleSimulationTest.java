@@ -18,7 +18,6 @@ class ScaleSimulationTest {
         // Each peer gets 20 heartbeats and 20 replies per second. The catalog's replicas also exchange its entries.
         assertThat(report.shardTraffic().meanMessagesPerSecond()).isBetween(70.0, 100.0);
         // Only the nine replicas of the catalogs write. Each reports to two witnesses, at most twice per second.
-        System.out.println("BORDER " + report.borderTraffic());
         assertThat(report.borderTraffic().meanPeerCount() * nodeCount).isBetween(9.0, 9 * 2 * 2.01);
         assertThat(report.borderTraffic().meanMessagesPerSecond() * nodeCount).isBetween(9.0, 9 * 2 * 2 * 2.01);
         assertThat(report.catalogTraffic().meanMessagesPerSecond()).isBetween(0.5, 4.0);
