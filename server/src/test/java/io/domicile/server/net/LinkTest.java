@@ -150,6 +150,24 @@ class LinkTest implements Clock {
     }
 
     @Test
+    void reportsAFrameAsPendingUntilItCanNoLongerArrive() throws InterruptedException {
+        sendFrame("a");
+        assertThat(receiver.takeFrame()).isEqualTo("peer 1 a");
+        advanceMillis(1_000);
+        assertThat(sender.callOnLoop(link::getPendingMillis)).isEqualTo(1_000);
+        assertThat(sender.callOnLoop(link::getBacklogMillis))
+                .as("backlog of a silent link")
+                .isZero();
+
+        advanceMillis(OutboundLink.PROGRESS_TIMEOUT_MILLIS - 1_000);
+        advanceMillis(OutboundLink.RESET_DRAIN_MILLIS - 1);
+        assertThat(sender.callOnLoop(link::isConnected)).isFalse();
+        assertThat(sender.callOnLoop(link::getPendingMillis)).isEqualTo(2_199);
+        advanceMillis(1);
+        assertThat(sender.callOnLoop(link::getPendingMillis)).isZero();
+    }
+
+    @Test
     void dialsBesideAStuckAttemptAndDiscardsOldFrames() throws InterruptedException {
         isNetworkSilent = true;
         sendFrame("old");

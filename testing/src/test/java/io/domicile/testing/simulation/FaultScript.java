@@ -261,6 +261,14 @@ final class FaultScript {
                 .attempt();
     }
 
+    void abortMove(int source, int attempt) {
+        call(
+                source,
+                customer.createRequest()
+                        .setAbortMove(MoveReference.newBuilder().setAttempt(attempt))
+                        .build());
+    }
+
     MoveStatus getMove(int source, int attempt) {
         return call(
                         source,

@@ -9,7 +9,6 @@ import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.catalog.NodeAddress;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.FailureCode;
-import io.domicile.protocol.wire.MoveReference;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Placement;
@@ -139,12 +138,7 @@ class KnownPlacementFaultsTest {
                     () -> script.cluster.monitor.getTracker(script.customer).getLatestHeader(US) != null);
             script.runForMillis(100);
             script.getNode(US, 1).holdDown(true);
-            script.call(
-                    EU,
-                    script.customer
-                            .createRequest()
-                            .setAbortMove(MoveReference.newBuilder().setAttempt(abandoned))
-                            .build());
+            script.abortMove(EU, abandoned);
             script.healLinks();
 
             int attempt = script.startMove(EU, BR);
@@ -196,12 +190,7 @@ class KnownPlacementFaultsTest {
         FaultScript.run(script -> {
             Request delayed = createDelayedAttempt(script, createMoveToUs(script));
             int attempt = script.startMove(EU, US);
-            script.call(
-                    EU,
-                    script.customer
-                            .createRequest()
-                            .setAbortMove(MoveReference.newBuilder().setAttempt(attempt))
-                            .build());
+            script.abortMove(EU, attempt);
             script.waitForMove(attempt, MoveState.MOVE_STATE_ABORTED);
 
             assertSuperseded(script, delayed);

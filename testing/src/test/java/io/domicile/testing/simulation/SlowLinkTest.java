@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.Empty;
-import io.domicile.protocol.wire.MoveReference;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
@@ -114,12 +113,7 @@ class SlowLinkTest {
             long startMillis = script.getNowMillis();
             int attempt = script.startMove(EU, US);
             script.runForMillis(500);
-            script.call(
-                    EU,
-                    script.customer
-                            .createRequest()
-                            .setAbortMove(MoveReference.newBuilder().setAttempt(attempt))
-                            .build());
+            script.abortMove(EU, attempt);
             script.waitForMove(attempt, MoveState.MOVE_STATE_ABORTED);
 
             assertThat(script.getNowMillis() - startMillis).isBetween(13_000L, 20_000L);
