@@ -41,7 +41,7 @@ paths:
     get:
       operationId: get_customer
       summary: Find where a customer resides
-      description: The only request that looks abroad. If it cannot, the 503 carries the local hint.
+      description: The only request that looks abroad. If it cannot, the 503 carries the newest hint.
       parameters:
         - $ref: "#/components/parameters/Consistency"
       responses:
