@@ -141,3 +141,13 @@ All were reported against `e201a4f`. The tests use new helpers and messages, so 
 | One `export --dir` brought EU and US records to one machine. | It followed hints. | With a directory of `init` it stays in one jurisdiction. | `ImportExportIT.staysInOneJurisdictionWithADirectoryOfInit` |
 | `chmod -R` made a disk count as a copy. | The marker held a change time. | It holds an inode number and a birth time. | `TrustMarkerTest` |
 | 200 connections that did not read a 4 MiB value ended a node. | Responses had no node-wide bound. | Budgets of memory and connections per port. | `ClientLimitsIT` |
+
+## Device errors and full disks
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| Erasures were signed while the values were on the device. | After a failed sync the page cache showed zeros, and recovery skipped the overwrite. | Recovery and read-backs read the device (`device-errors.md`). | `SegmentStoreDeviceErrorTest`; planted bug `OVERWRITE_SKIPPED_FOR_CACHED_ZEROS` |
+| An unreadable sector in a log or manifest stopped the node at every start. | Every read error was fatal. | It is overwritten, and is damage if it may have held records. | `SegmentedLogTest` |
+| With two full disks, writes hung, leaders resigned, and reads failed. | Followers refused admitted entries, and clients repeated the refusal. | Admitted entries commit in preallocated space, and the refusal ends the call. | `FullDiskTest` |
+| A node could not restart on a full volume, or could not vote afterwards. | The start wrote files, and its checkpoint copied more than the log had room for. | The files have fallbacks, and the checkpoint waits. | `FullDiskTest`, `TopologyHolderTest`, `NativeLibrariesTest` |
+| In another locale, a full disk stopped the node. | ENOSPC was recognized by its English message. | The C library supplies the message. | `FileDiskTest`, in the locale of the run |
