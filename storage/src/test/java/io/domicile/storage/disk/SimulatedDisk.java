@@ -2,6 +2,7 @@ package io.domicile.storage.disk;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -211,6 +212,13 @@ public final class SimulatedDisk {
 
     public int getFileSizeBytes(String path) {
         return fileSystem.getFile(path).getSizeBytes();
+    }
+
+    /** Returns a file as the page cache shows it, including the bytes of its unreadable sectors. */
+    public byte[] copyRawBytes(String path) {
+        ByteBuffer bytes = ByteBuffer.allocate(getFileSizeBytes(path));
+        fileSystem.getFile(path).read(0, bytes);
+        return bytes.array();
     }
 
     /** Copies the device as a crash at this moment could leave it. */

@@ -1,9 +1,7 @@
 package io.domicile.testing.simulation;
 
 import io.domicile.protocol.Topology;
-import io.domicile.storage.disk.DiskFile;
 import io.domicile.storage.disk.SimulatedDisk;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -73,13 +71,7 @@ final class Device {
     }
 
     String readFile(String path) {
-        String[] names = path.split("/", 2);
-        ByteBuffer bytes = ByteBuffer.allocate(disk.getFileSizeBytes(path));
-        try (DiskFile file =
-                disk.openDirectory(names[0], Runnable::run, error -> {}).openFile(names[1])) {
-            file.read(0, bytes);
-        }
-        return new String(bytes.array(), StandardCharsets.ISO_8859_1);
+        return new String(disk.copyRawBytes(path), StandardCharsets.ISO_8859_1);
     }
 
     @Override

@@ -58,8 +58,8 @@ enum PlantedBug {
             Invariant.REPLICAS_AGREE),
     COPY_MISSES_CONCURRENT_WRITE(
             "core.partition.Customers",
-            "export.observe(change.getMutationsList());",
-            "",
+            "observer.observe(change)",
+            "{ if (!(observer instanceof Export)) observer.observe(change); }",
             Invariant.HISTORY,
             Invariant.REPLICAS_AGREE),
     WRITE_DURING_FREEZE(
