@@ -34,8 +34,24 @@ part of this recovery".
 - The first disasters struck at random times: 44 of them reconciled one departure. Striking just after a step of a move gave
   407 in 1,741.
 
+## The first 100,000 seeds
+
+At 9bf5895, 12 failed. One was a fault of the byte search. The checker reported the others as lack of progress, but the last
+two causes could have given a customer two homes.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 42208, 54815, 90000, 94343 | A run was interrupted after it had started the incarnation on shard 1 of every node and on no shard 0. The next run called all three disks outdated, and advised emptying them. | Only replicas of one group are compared, and the run waits for them. |
+| 52572, 53932 | A restored or damaged node had an old record of a healthy peer, and declared that peer's disk old. One fault became two. | Such a record convicts only a lower position in the same lineage, or an ancestor. |
+| 56280, 77857 | A first holder that started late took entries before it learned that it was one, and recovered like a lost disk. | It takes none until it knows. |
+| 94748 | Two jurisdictions were rolled back, so move 1 was unfinished again while move 3 was done. Nothing ever settled move 3. | A finished move settles. |
+| 84497 | An answer was applied after its sender had itself been rolled back and recovered. | A new foreign incarnation restarts the page. |
+| 27657 | Of two jurisdictions that recovered at once, the wrong one claimed a move without a known source. The issuer took that move as proof of a foreign issuer, and stored no tombstone. | A reconstructed move proves no creation. |
+
 ## Not covered
 
+- An arrival does not record its source. If two jurisdictions recover at once, either can claim a move that neither
+  remembers, and its receipt then lists the claimant's disks. The real source erases its copy when it reconciles.
 - Two rolled-back nodes that served before any witness answered have forked the history. A recovery that combines both sides
   can stop at conflicting entries. The runbook says to empty one side.
 - Random runs do not combine a lossy disaster with changes of membership. They do combine those with copied directories.

@@ -134,6 +134,7 @@ public final class Shard {
         boolean untrusted = damaged || context.getIdentity().untrusted();
         if (untrusted) {
             LOG.warn("{}: the disk is empty, copied or damaged, so the shard recovers before it votes", context);
+            peers.getAll().forEach(Peer::markDiskRecordOutdated);
         }
         context.count(Counter.DAMAGED_DISKS, damaged ? 1 : 0);
         partitions.getGroups().forEach(group -> group.start(untrusted, storeDamaged));
@@ -240,6 +241,7 @@ public final class Shard {
                     "{}: another node has seen a newer state of this disk, so the shard recovers before it votes",
                     context);
             partitions.getGroups().forEach(RaftGroup::distrust);
+            peers.getAll().forEach(Peer::markDiskRecordOutdated);
             session.begin(true, () -> {});
         }
     }
@@ -304,7 +306,11 @@ public final class Shard {
             case RELAYED_REQUEST -> requests.receiveRelayedRequest(from, body.getRelayedRequest());
             case RELAYED_RESPONSE -> requests.receiveRelayedResponse(body.getRelayedResponse());
             case RELAYED_BORDER_MESSAGE -> borderInbox.receive(body.getRelayedBorderMessage());
-            default -> partition.getGroups().get(body.getHome()).receive(from, body, message.entries());
+            default -> {
+                if (!body.hasAppend() || !bootstrap.isPending(partition)) {
+                    partition.getGroups().get(body.getHome()).receive(from, body, message.entries());
+                }
+            }
         }
     }
 

@@ -39,7 +39,8 @@ final class Router {
     private static final Failure NO_QUORUM = Requests.createFailure(
             FailureCode.FAILURE_CODE_UNAVAILABLE, "every replica of the customer is unreachable or isolated");
     private static final Failure NO_LEADER = Requests.createFailure(
-            FailureCode.FAILURE_CODE_UNAVAILABLE, "no reachable replica of the customer has a leader");
+            FailureCode.FAILURE_CODE_UNAVAILABLE,
+            "no reachable replica of the customer has a leader ('status' shows whether regions are down or need 'region recover')");
     private static final Failure NODE_DOWN =
             Requests.createFailure(FailureCode.FAILURE_CODE_UNAVAILABLE, "the node is unreachable");
     private static final Failure NODE_UNLISTED =

@@ -73,6 +73,15 @@ public final class Locator {
         }
     }
 
+    /** Returns the answer for a customer whose records {@code jurisdiction} has lost. */
+    public static Response.Builder describeLoss(String jurisdiction) {
+        return Response.newBuilder()
+                .setFailure(Requests.createFailure(
+                        FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND,
+                        "the customer's records were lost when " + jurisdiction
+                                + " was recovered; it can only be erased"));
+    }
+
     public void tick() {
         long nowMillis = context.getNowMillis();
         for (Long queryId : queries.isEmpty() ? List.<Long>of() : List.copyOf(queries.keySet())) {
@@ -100,6 +109,8 @@ public final class Locator {
                     .setPinned(placement.getPinned());
         } else if (placement.getResidence() == Residence.RESIDENCE_PREPARED) {
             reply.setOutcome(LocateOutcome.LOCATE_OUTCOME_MOVING);
+        } else if (placement.getLost()) {
+            reply.setOutcome(LocateOutcome.LOCATE_OUTCOME_LOST);
         } else if (placement.getErased()) {
             reply.setOutcome(LocateOutcome.LOCATE_OUTCOME_ERASED);
         } else if (!placement.getHintJurisdiction().isEmpty()) {
@@ -144,6 +155,8 @@ public final class Locator {
             query.responder.accept(Response.newBuilder()
                     .setFailure(Requests.createFailure(
                             FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND, "the customer does not exist")));
+        } else if (outcome == LocateOutcome.LOCATE_OUTCOME_LOST) {
+            query.responder.accept(describeLoss(jurisdiction));
         } else if (isHintAwaited) {
             return;
         } else if (!hinted.equals(query.roundJurisdiction)) {

@@ -11,10 +11,10 @@ import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.LogBase;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.Voter;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -32,6 +32,9 @@ public final class Bootstrap {
     /** By partition index, the last reply that reported an empty replica. */
     private final Map<Integer, EmptyReply> emptyReplies = new HashMap<>();
 
+    /** The partitions whose first holder on this node was another disk. */
+    private final BitSet replacedPartitions = new BitSet();
+
     private record EmptyReply(int replicaId, BootstrapReply body) {}
 
     public Bootstrap(ShardContext context, Session session, Partitions partitions) {
@@ -40,14 +43,34 @@ public final class Bootstrap {
         this.partitions = partitions;
     }
 
+    /**
+     * Returns whether this disk may still become a first holder. Until it knows, it must take no entries: it would then
+     * recover like a disk that has lost state, and one real loss in another region would need an operator.
+     */
+    public boolean isPending(Partition partition) {
+        return isFormattedForNewCluster()
+                && hasEmptyGroup(partition)
+                && session.isSettled()
+                && partition.getReplicas().getLocalId() <= Topology.REGION_COUNT
+                && !replacedPartitions.get(partition.getIndex());
+    }
+
     public void tick() {
         for (Partition partition : partitions.getAll()) {
-            // A crash can have interrupted the bootstrap between two groups.
-            if (mayBootstrap(partition) && !tryJoin(partition, listFirstDiskIds(partition))) {
+            if (!isPending(partition)) {
+                continue;
+            }
+            List<Holder> firstHolders = listFirstHolders(partition);
+            if (firstHolders.size() == Topology.REGION_COUNT) {
+                // A crash has interrupted the bootstrap between two groups.
+                adoptFirstHolders(partition, firstHolders);
+            } else {
                 BootstrapQuery query = BootstrapQuery.newBuilder()
                         .setQueryId(computeQueryId(partition))
                         .build();
-                listOtherReplicas(partition)
+                partition
+                        .getReplicas()
+                        .getListedOthers()
                         .forEach(other -> other.send(PeerMessage.newBuilder().setBootstrapQuery(query)));
             }
         }
@@ -58,15 +81,20 @@ public final class Bootstrap {
                 .setQueryId(query.getQueryId())
                 .setEmpty(partition.getGroups().stream().allMatch(RaftGroup::isEmpty))
                 .setNewCluster(isFormattedForNewCluster())
-                .addAllFirstDiskIds(listFirstDiskIds(partition));
+                .addAllFirstHolders(listFirstHolders(partition));
         from.send(PeerMessage.newBuilder().setBootstrapReply(reply));
     }
 
     public void receiveReply(Partition partition, RemoteReplica from, BootstrapReply reply) {
-        if (!mayBootstrap(partition)
-                || tryJoin(partition, reply.getFirstDiskIdsList())
-                || !reply.getEmpty()
-                || reply.getFirstDiskIdsCount() > 0
+        if (!isPending(partition)) {
+            return;
+        }
+        if (reply.getFirstHoldersCount() == Topology.REGION_COUNT) {
+            adoptFirstHolders(partition, reply.getFirstHoldersList());
+            return;
+        }
+        if (!reply.getEmpty()
+                || listFirstReplicas(partition).size() < Topology.REGION_COUNT
                 || reply.getQueryId() != computeQueryId(partition)
                 || !listOtherReplicas(partition).contains(from)) {
             return;
@@ -80,10 +108,15 @@ public final class Bootstrap {
             Map<Integer, Long> diskIds = listOtherReplicas(partition).stream()
                     .collect(Collectors.toMap(
                             RemoteReplica::id, other -> other.peer().getDiskId()));
-            installBase(
+            adoptFirstHolders(
                     partition,
-                    replica -> diskIds.getOrDefault(
-                            replica.id(), context.getIdentity().diskId()));
+                    listFirstReplicas(partition).stream()
+                            .map(replica -> Holder.newBuilder()
+                                    .setNodeId(replica.nodeId())
+                                    .setDiskId(diskIds.getOrDefault(
+                                            replica.id(), context.getIdentity().diskId()))
+                                    .build())
+                            .toList());
         }
     }
 
@@ -92,39 +125,27 @@ public final class Bootstrap {
         return session.getLineage().getRecoveryCount() == 0;
     }
 
-    private boolean mayBootstrap(Partition partition) {
-        return partition.getGroups().stream().anyMatch(RaftGroup::isEmpty)
-                && isFormattedForNewCluster()
-                && session.isSettled()
-                && partition.getReplicas().getLocalId() <= Topology.REGION_COUNT
-                && listFirstReplicas(partition).size() == Topology.REGION_COUNT;
-    }
-
     /** A disk that is named as a first holder, and has never lost state, has never voted in a group that is empty. */
-    private boolean tryJoin(Partition partition, List<Long> firstDiskIds) {
-        boolean isFirstHolder = firstDiskIds.size() == Topology.REGION_COUNT
-                && firstDiskIds.get(partition.getReplicas().getLocalId() - 1)
-                        == context.getIdentity().diskId();
-        if (isFirstHolder) {
-            installBase(partition, replica -> firstDiskIds.get(replica.id() - 1));
-        }
-        return isFirstHolder;
-    }
-
-    private void installBase(Partition partition, ToLongFunction<Topology.Replica> diskIdFinder) {
+    private void adoptFirstHolders(Partition partition, List<Holder> firstHolders) {
         emptyReplies.remove(partition.getIndex());
+        if (firstHolders.get(partition.getReplicas().getLocalId() - 1).getDiskId()
+                != context.getIdentity().diskId()) {
+            replacedPartitions.set(partition.getIndex());
+            return;
+        }
         LogBase.Builder base = LogBase.newBuilder();
         base.getMembershipBuilder().setVersion(1);
-        for (Topology.Replica replica : listFirstReplicas(partition)) {
+        for (int region = 0; region < Topology.REGION_COUNT; region++) {
+            Holder holder = firstHolders.get(region);
             base.getMembershipBuilder()
                     .addVoters(Voter.newBuilder()
-                            .setReplicaId(replica.id())
-                            .setNodeId(replica.nodeId())
-                            .setRegion(replica.region()));
+                            .setReplicaId(region + 1)
+                            .setNodeId(holder.getNodeId())
+                            .setRegion(region));
             base.addHolders(Holder.newBuilder()
-                    .setReplicaId(replica.id())
-                    .setNodeId(replica.nodeId())
-                    .setDiskId(diskIdFinder.applyAsLong(replica)));
+                    .setReplicaId(region + 1)
+                    .setNodeId(holder.getNodeId())
+                    .setDiskId(holder.getDiskId()));
         }
         partition.getGroups().stream().filter(RaftGroup::isEmpty).forEach(group -> group.bootstrap(base.build()));
     }
@@ -139,14 +160,22 @@ public final class Bootstrap {
                 .sum();
     }
 
-    /** Returns the disk ids of the first holders by replica id, or none. Every holder set starts with them. */
-    private static List<Long> listFirstDiskIds(Partition partition) {
+    private static boolean hasEmptyGroup(Partition partition) {
+        for (RaftGroup group : partition.getGroups()) {
+            if (group.isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the first holders by replica id, or none. Every holder set starts with them. */
+    private static List<Holder> listFirstHolders(Partition partition) {
         return partition.getGroups().stream()
                 .map(group -> group.getState().getHolders().getHolders())
                 .filter(holders -> !holders.isEmpty())
                 .limit(1)
                 .flatMap(holders -> holders.stream().limit(Topology.REGION_COUNT))
-                .map(Holder::getDiskId)
                 .toList();
     }
 

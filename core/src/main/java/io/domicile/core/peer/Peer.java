@@ -40,6 +40,7 @@ public final class Peer {
     private long diskId;
     private Lineage lineage = Lineage.getDefaultInstance();
     private long durablePosition;
+    private boolean isDiskRecordOutdated;
     private int region = -1;
     private long contactUntilMillis;
     private long lastReplyMillis;
@@ -122,18 +123,31 @@ public final class Peer {
             return false;
         }
         if (reply.getDiskId() != diskId) {
-            return true;
+            return !isDiskRecordOutdated;
         }
-        // Another lineage is an old one, unless it comes from a recovery that this shard missed.
-        return reply.getLineage().getId() == lineage.getId()
-                ? reply.getStartPosition() < durablePosition
-                : reply.getLineage().getRecoveryCount() <= lineage.getRecoveryCount();
+        Lineage reported = reply.getLineage();
+        if (reported.getId() == lineage.getId()) {
+            return reply.getStartPosition() < durablePosition;
+        }
+        boolean isAncestor = reported.getRecoveryCount() == 0 || reported.getId() == lineage.getParentId();
+        // Any other lineage is an old one too, unless it comes from a recovery that this shard missed or forgot.
+        return isAncestor || (!isDiskRecordOutdated && reported.getRecoveryCount() <= lineage.getRecoveryCount());
+    }
+
+    /** Notes that this shard may have forgotten later disks and lineages of the peer. */
+    public void markDiskRecordOutdated() {
+        if (knownSession != 0 && session == 0) {
+            isDiskRecordOutdated = true;
+            persistDisk();
+        }
     }
 
     public void establishSession(long newSession, HeartbeatReply reply) {
         closeSession();
         session = newSession;
-        if (newSession != knownSession) {
+        if (newSession != knownSession || isDiskRecordOutdated) {
+            durablePosition = newSession == knownSession ? durablePosition : reply.getStartPosition();
+            isDiskRecordOutdated = false;
             knownSession = newSession;
             int recoveryCount = Math.max(
                     reply.getLineage().getRecoveryCount(),
@@ -142,7 +156,6 @@ public final class Peer {
                     .setRecoveryCount(recoveryCount)
                     .build();
             diskId = reply.getDiskId();
-            durablePosition = reply.getStartPosition();
             persistDisk();
         }
     }
@@ -195,6 +208,7 @@ public final class Peer {
                 .setDiskId(diskId)
                 .setSession(knownSession)
                 .setLineage(lineage)
+                .setOutdated(isDiskRecordOutdated)
                 .setDurablePosition(durablePosition);
         context.getDurability().append(LogRecord.newBuilder().setPeerDisk(disk).build());
     }
@@ -203,6 +217,7 @@ public final class Peer {
         knownSession = disk.getSession();
         diskId = disk.getDiskId();
         lineage = disk.getLineage();
+        isDiskRecordOutdated = disk.getOutdated();
         durablePosition = disk.getDurablePosition();
     }
 

@@ -77,8 +77,7 @@ final class CustomerResolver {
     /** Returns whether this jurisdiction must store anything about a customer of whom it has no header. */
     boolean needsHeader() {
         // The issuer needs a tombstone, or the id could be created again.
-        boolean hasForeignIssuer =
-                records.stream().anyMatch(record -> record.streamArrivals().anyMatch(attempt -> attempt == 0));
+        boolean hasForeignIssuer = records.stream().anyMatch(ForeignRecord::provesCreation);
         // Another jurisdiction may refer requests here, or wait for this one to acknowledge a move.
         boolean isReferred = streamInboundMoves().findAny().isPresent()
                 || records.stream()
@@ -201,7 +200,11 @@ final class CustomerResolver {
                         .mapToInt(record -> record.location().attempt())
                         .max()
                         .orElse(0));
-        placement.setSettledAttempt(Math.max(placement.getSettledAttempt(), settledAttempt));
+        // An earlier move can be unfinished again, if its source was rolled back too.
+        placement.setSettledAttempt(streamInboundMoves()
+                .filter(move -> move.getState() == MoveState.MOVE_STATE_DONE)
+                .mapToInt(MoveSummary::getAttempt)
+                .reduce(Math.max(placement.getSettledAttempt(), settledAttempt), Math::max));
     }
 
     private Outcome keep() {

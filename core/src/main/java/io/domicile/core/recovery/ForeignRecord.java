@@ -25,6 +25,12 @@ record ForeignRecord(String jurisdiction, Location location, CustomerSummary sum
                 .distinct();
     }
 
+    /** Returns whether the customer was created here. A move that a recovery has reconstructed does not show that. */
+    boolean provesCreation() {
+        return listDepartures().stream().noneMatch(MoveSummary::getReconciled)
+                && streamArrivals().anyMatch(attempt -> attempt == 0);
+    }
+
     /** Returns whether the copy of {@code attempt} is incomplete, and was never complete in lost history. */
     boolean isStaging(int attempt) {
         return !summary.getReconciling()

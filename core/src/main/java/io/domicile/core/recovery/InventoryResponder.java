@@ -159,6 +159,7 @@ final class InventoryResponder {
                     .setAttempt(move.getAttempt())
                     .setState(move.getState())
                     .setInbound(move.getInbound())
+                    .setReconciled(move.getIncarnation() > 0)
                     .setArrivalAttempt(move.getArrivalAttempt())
                     .setToRequester(move.getDestinationJurisdiction().equals(requester)));
         }

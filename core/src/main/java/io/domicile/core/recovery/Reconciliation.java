@@ -58,6 +58,9 @@ final class Reconciliation {
     /** The local sequence numbers from before the page was requested. */
     private final Map<Digest, Long> listedSequences = new HashMap<>();
 
+    /** The incarnations of the other jurisdictions from before the page was requested. */
+    private Map<String, Integer> pageIncarnations = Map.of();
+
     private Set<MoveId> earlierUnclaimedArrivals = Set.of();
 
     Reconciliation(Services services, Partition partition, RaftGroup group, Leader leader) {
@@ -120,7 +123,8 @@ final class Reconciliation {
     }
 
     private void advancePage(Digest first, NavigableSet<Digest> erasedDigests) {
-        if (page == null) {
+        // A recovery abroad can revoke what that jurisdiction has answered, on the strength of this one's old state.
+        if (page == null || !pageIncarnations.equals(context.getIncarnations().getForeign())) {
             page = startPage(first);
         }
         page.sendDueQueries();
@@ -150,6 +154,7 @@ final class Reconciliation {
         int pageSize = InventoryResponder.getPageSize(context);
         Digest last = context.getTopology().getLastDigest(partition.getIndex());
         List<RecordStore.IndexEntry> listed = services.customers().getStore().listCustomers(first, last, pageSize);
+        pageIncarnations = Map.copyOf(context.getIncarnations().getForeign());
         listedSequences.clear();
         listed.forEach(entry -> listedSequences.put(entry.digest(), entry.sequence()));
         return new InventoryPage(

@@ -59,7 +59,7 @@ public final class RecoveryProcedure {
         this.erasedDigests = List.copyOf(erasedDigests);
     }
 
-    /** Returns whether some group has untrusted replicas in two regions, or an unfinished reconciliation. */
+    /** Returns whether some group has untrusted replicas in two regions, or an earlier run is unfinished. */
     public static boolean isNeeded(List<Report> reports) {
         Map<GroupId, Set<Integer>> untrustedRegions = new HashMap<>();
         for (Report report : reports) {
@@ -69,15 +69,21 @@ public final class RecoveryProcedure {
                             .computeIfAbsent(new GroupId(group), _ -> new HashSet<>())
                             .add(report.region()));
         }
+        long incarnationCount = reports.stream()
+                .filter(Report::hasState)
+                .map(report -> report.status().getRecovery().getIncarnation())
+                .distinct()
+                .count();
         // The replicas of a new cluster are untrusted too, until they have met.
-        return streamGroups(reports)
-                .anyMatch(group -> group.getReconciling()
-                        || (group.getElectable()
-                                && (group.getTerm() > 0 || group.getRecovering())
-                                && untrustedRegions
-                                                .getOrDefault(new GroupId(group), Set.of())
-                                                .size()
-                                        > 1));
+        return incarnationCount > 1
+                || streamGroups(reports)
+                        .anyMatch(group -> group.getReconciling()
+                                || (group.getElectable()
+                                        && (group.getTerm() > 0 || group.getRecovering())
+                                        && untrustedRegions
+                                                        .getOrDefault(new GroupId(group), Set.of())
+                                                        .size()
+                                                > 1));
     }
 
     /** Returns the order that every shard must get next, or null if none is due. */
@@ -87,7 +93,7 @@ public final class RecoveryProcedure {
         if (incarnation == 0) {
             requireRecoverable(reports);
             statuses.forEach(status -> unsurveyedJurisdictions.removeAll(status.getSurveyedList()));
-            if (!unsurveyedJurisdictions.isEmpty()) {
+            if (!unsurveyedJurisdictions.isEmpty() || hasMixedGroup(reports)) {
                 return ForcedRebuild.getDefaultInstance();
             }
             incarnation = selectIncarnation(statuses);
@@ -164,18 +170,23 @@ public final class RecoveryProcedure {
                             .toList()
                     + "; start a node with a disk that holds them");
         }
-        int newest = reports.stream()
-                .filter(Report::hasState)
-                .mapToInt(report -> report.status().getRecovery().getIncarnation())
-                .max()
-                .orElse(0);
-        List<String> outdated = listNodes(reports.stream()
-                .filter(report ->
-                        report.hasState() && report.status().getRecovery().getIncarnation() < newest));
-        if (!outdated.isEmpty()) {
-            throw new BlockedException("the disks of " + outdated + " are from before an earlier recovery;"
-                    + " start those nodes with empty disks");
+    }
+
+    /**
+     * Returns whether the replicas of one group belong to different incarnations. At their next heartbeat, the older one
+     * joins the newer incarnation if it has stored the order, and otherwise stops its node. Groups without a common shard
+     * stay different if a run was interrupted, and the next run covers them all.
+     */
+    private static boolean hasMixedGroup(List<Report> reports) {
+        Map<GroupId, Set<Integer>> incarnations = new HashMap<>();
+        for (Report report : reports) {
+            report.status().getGroupsList().stream()
+                    .filter(GroupStatus::getElectable)
+                    .forEach(group -> incarnations
+                            .computeIfAbsent(new GroupId(group), _ -> new HashSet<>())
+                            .add(report.status().getRecovery().getIncarnation()));
         }
+        return incarnations.values().stream().anyMatch(each -> each.size() > 1);
     }
 
     private void requireOrderCoversLosses(List<Report> reports) {

@@ -1,5 +1,6 @@
 package io.domicile.core.request;
 
+import io.domicile.core.move.Locator;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Failure;
@@ -31,10 +32,7 @@ final class Failures {
             return create(FailureCode.FAILURE_CODE_MOVING, "the customer is moving into " + localJurisdiction);
         }
         if (placement.getLost()) {
-            return create(
-                    FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND,
-                    "the customer's records were lost when " + localJurisdiction
-                            + " was recovered; it can only be erased");
+            return Locator.describeLoss(localJurisdiction);
         }
         String hint = placement.getHintJurisdiction().isEmpty() ? issuer : placement.getHintJurisdiction();
         if (placement.getErased() || hint.equals(localJurisdiction)) {

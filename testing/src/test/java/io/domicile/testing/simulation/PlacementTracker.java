@@ -38,6 +38,10 @@ final class PlacementTracker {
     private final NavigableMap<Integer, TrackedMove> movesByAttempt = new TreeMap<>();
     private int owner;
     private int allowedMask;
+
+    /** The issuer, and the destination of every move so far. */
+    private int participantMask;
+
     private long latestVersion;
     private boolean hasLostHistory;
     private boolean livedAbroad;
@@ -50,6 +54,7 @@ final class PlacementTracker {
         Scenario.JURISDICTIONS.forEach(_ -> headersBySequence.add(new HashMap<>()));
         owner = customer.issuer();
         allowedMask = TrackedMove.getJurisdictionMask(owner);
+        participantMask = allowedMask;
     }
 
     /** Returns the destination of the last committed move, or the issuer. */
@@ -98,7 +103,7 @@ final class PlacementTracker {
             livedAbroad = !hasLostHistory && owner != jurisdiction && owner != TrackedMove.NOWHERE && !isPrepared;
             hasLostHistory = true;
             unrecoveredMask |= mask;
-            allowedMask = -1;
+            allowedMask = participantMask;
             movesByAttempt.clear();
             headersBySequence.get(jurisdiction).clear();
             latestHeaders[jurisdiction] = null;
@@ -194,7 +199,13 @@ final class PlacementTracker {
         if (changesPlacement) {
             environment.trace(TraceLevel.EVENTS, () -> machine + " commits " + describeHeader(header));
         }
+        for (Move record : header.getPlacement().getMovesList()) {
+            participantMask |= TrackedMove.getJurisdictionMask(
+                    Scenario.JURISDICTIONS.indexOf(record.getDestinationJurisdiction()));
+        }
         if (hasLostHistory) {
+            // A rollback can reopen any earlier move. Contents at rest are checked against the home alone.
+            allowedMask = participantMask;
             checkRecoveredHome();
             return;
         }

@@ -6,7 +6,9 @@ import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.protocol.MoveId;
+import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
@@ -96,6 +98,15 @@ class RegionRecoveryTest {
                     .containsExactly(new MoveId(script.customer.digest(), attempt).toString());
             assertThat(script.call(EU, script.createGet("key")).getFailure().getDetail())
                     .contains("records were lost");
+            assertThat(script.call(
+                                    US,
+                                    script.customer
+                                            .createRequest()
+                                            .setLocate(Empty.getDefaultInstance())
+                                            .build())
+                            .getFailure()
+                            .getDetail())
+                    .contains("records were lost when eu");
             Response erasure = script.call(
                     EU,
                     script.customer
@@ -230,6 +241,53 @@ class RegionRecoveryTest {
             script.waitUntilSettled();
             assertThat(script.read(EU, "key")).isEqualTo("new");
         });
+    }
+
+    @Test
+    void delayedOrderDoesNotCoverLaterLoss() {
+        FaultScript.run(script -> {
+            script.recoverJurisdiction(EU, restoreSnapshots(script, takeSnapshots(script), true));
+            RecoveryOperator operator = script.cluster.getRecoveryOperator(EU);
+            operator.stop();
+
+            restoreSnapshots(script, takeSnapshots(script), true);
+            for (boolean starts : List.of(false, true)) {
+                script.runForMillis(1_000);
+                ForcedRebuild order = ForcedRebuild.newBuilder()
+                        .setIncarnation(1)
+                        .setStart(starts)
+                        .build();
+                script.cluster.listNodes(EU).forEach(node -> operator.sendOrder(node, order));
+            }
+            script.runForMillis(OBSERVATION_MILLIS);
+
+            assertThat(getFailureCode(script, EU)).isEqualTo(FailureCode.FAILURE_CODE_UNAVAILABLE);
+        });
+    }
+
+    /** {@code eu-2} remembers a lineage of {@code eu-1} that a second restore has replaced. */
+    @Test
+    void restoredNodeDoesNotDistrustPeerThatRecoveredSince() {
+        FaultScript.run(script -> {
+            SimulatedDisk.Snapshot first = takeSnapshots(script).getFirst();
+            restoreNode(script, 0, first);
+            SimulatedDisk.Snapshot second = takeSnapshots(script).get(1);
+            restoreNode(script, 0, first);
+
+            restoreNode(script, 1, second);
+
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    private static void restoreNode(FaultScript script, int region, SimulatedDisk.Snapshot snapshot) {
+        SimulatedNode node = script.getNode(EU, region);
+        node.holdDown(true);
+        node.getDevice().disk.restoreSnapshot(snapshot);
+        node.markUntrusted();
+        node.release();
+        script.runForMillis(1_000);
+        script.waitUntilSettled();
     }
 
     private static List<SimulatedDisk.Snapshot> takeSnapshots(FaultScript script) {

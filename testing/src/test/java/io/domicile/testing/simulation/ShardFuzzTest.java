@@ -39,7 +39,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ShardFuzzTest {
     private static final Topology TOPOLOGY = ScaleSimulation.createTopology(1, 1);
     private static final int FOREIGN_NODE_ID = 3;
-    private static final int INPUT_COUNT = 40_000;
+    private static final int INPUT_COUNT = 60_000;
+
+    /** A high sender incarnation makes a shard ignore later border messages, so only the last inputs have one. */
+    private static final int INCARNATION_INPUT_COUNT = 10_000;
+
     private static final int CUSTOMER_COUNT = 800;
 
     private final EventQueue events = new EventQueue();
@@ -58,7 +62,8 @@ class ShardFuzzTest {
             }
             events.runForMillis(3_000);
             for (int count = 0; count < INPUT_COUNT; count++) {
-                execute(random.nextInt(shards.size()), shard -> sendInput(shard, random));
+                boolean hasIncarnation = count >= INPUT_COUNT - INCARNATION_INPUT_COUNT;
+                execute(random.nextInt(shards.size()), shard -> sendInput(shard, random, hasIncarnation));
                 events.runForMillis(1);
             }
             events.runForMillis(5_000);
@@ -72,20 +77,21 @@ class ShardFuzzTest {
         });
     }
 
-    private void sendInput(Shard shard, SplittableRandom random) {
+    private void sendInput(Shard shard, SplittableRandom random, boolean hasIncarnation) {
         long customer = random.nextInt(CUSTOMER_COUNT);
         try {
             switch (random.nextInt(4)) {
                 case 0 -> {
-                    BorderMessage message = fillFields(
+                    BorderMessage.Builder message = fillFields(
                                     BorderMessage.newBuilder().setAttempt(1), random)
                             .setDigestHigh(0)
                             .setDigestLow(customer)
-                            .setOriginNodeId(FOREIGN_NODE_ID)
-                            // A high incarnation would make the shard ignore every later message.
-                            .clearSenderIncarnation()
-                            .build();
-                    shard.receiveBorderFrame(FOREIGN_NODE_ID, damageSometimes(message.toByteString(), random));
+                            .setOriginNodeId(FOREIGN_NODE_ID);
+                    if (!hasIncarnation) {
+                        message.clearSenderIncarnation();
+                    }
+                    shard.receiveBorderFrame(
+                            FOREIGN_NODE_ID, damageSometimes(message.build().toByteString(), random));
                 }
                 case 1 -> {
                     ByteString frame =

@@ -1,0 +1,42 @@
+package io.domicile.core.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.core.recovery.RecoveryProcedure.Report;
+import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.RecoveryStatus;
+import io.domicile.protocol.wire.ShardStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RecoveryProcedureTest {
+    private final RecoveryProcedure procedure = new RecoveryProcedure(List.of(), List.of());
+
+    @Test
+    void completesRunThatStartedOnlySomePartitions() {
+        List<Report> reports =
+                List.of(createReport(0, 0, 1), createReport(1, 0, 1), createReport(0, 1, 0), createReport(1, 1, 0));
+
+        assertThat(RecoveryProcedure.isNeeded(reports)).isTrue();
+        assertThat(procedure.planOrder(reports).getIncarnation()).isEqualTo(2);
+    }
+
+    @Test
+    void ordersNothingWhileReplicasOfOneGroupHaveDifferentIncarnations() {
+        List<Report> reports = List.of(createReport(0, 0, 1), createReport(1, 0, 0));
+
+        assertThat(procedure.planOrder(reports).getIncarnation()).isZero();
+    }
+
+    private static Report createReport(int region, int partition, int incarnation) {
+        ShardStatus status = ShardStatus.newBuilder()
+                .addGroups(GroupStatus.newBuilder()
+                        .setPartition(partition)
+                        .setTerm(1)
+                        .setElectable(true))
+                .setRecovery(
+                        RecoveryStatus.newBuilder().setIncarnation(incarnation).setHighestIncarnation(incarnation))
+                .build();
+        return new Report(region, "eu-" + (region + 1), region, status);
+    }
+}
