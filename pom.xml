@@ -13,6 +13,7 @@
   <modules>
     <module>protocol</module>
     <module>transport</module>
+    <module>client-core</module>
     <module>client</module>
     <module>storage</module>
     <module>core</module>
@@ -44,6 +45,11 @@
       <dependency>
         <groupId>io.domicile</groupId>
         <artifactId>domicile-transport</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.domicile</groupId>
+        <artifactId>domicile-client-core</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -287,6 +293,15 @@
           <version>3.11.0</version>
         </plugin>
         <plugin>
+          <artifactId>maven-shade-plugin</artifactId>
+          <version>3.6.2</version>
+        </plugin>
+        <plugin>
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>build-helper-maven-plugin</artifactId>
+          <version>3.6.1</version>
+        </plugin>
+        <plugin>
           <artifactId>maven-source-plugin</artifactId>
           <version>3.4.0</version>
         </plugin>
@@ -341,6 +356,29 @@
         </plugin>
       </plugins>
     </pluginManagement>
+    <plugins>
+      <plugin>
+        <artifactId>maven-clean-plugin</artifactId>
+        <executions>
+          <!-- The jar of a former dependency would stay on the class path lib/*. -->
+          <execution>
+            <id>delete-copied-dependencies</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>clean</goal>
+            </goals>
+            <configuration>
+              <excludeDefaultDirectories>true</excludeDefaultDirectories>
+              <filesets>
+                <fileset>
+                  <directory>${project.build.directory}/lib</directory>
+                </fileset>
+              </filesets>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
   </build>
 
   <profiles>

@@ -38,8 +38,7 @@ run_maven() {
   (cd -- "$DOMICILE_HOME" && "$maven_command" --batch-mode --no-transfer-progress "$@")
 }
 
-# Builds cli/target/lib with Maven goals and options $@. Deleting it first drops jars of former dependencies.
+# Builds cli/target/lib with Maven goals and options $@.
 build_runtime_jars() {
-  rm -rf -- "$DOMICILE_HOME/cli/target/lib"
   run_maven --quiet -Djansi.mode=strip --threads 1C --projects cli --also-make -Dmaven.test.skip=true "$@"
 }

@@ -11,59 +11,125 @@
   </parent>
 
   <artifactId>domicile-client</artifactId>
-  <description>The Java client library.</description>
-
-  <properties>
-    <!-- Applications load this module through the client library. -->
-    <maven.compiler.release>17</maven.compiler.release>
-  </properties>
+  <description>The Java client, with relocated copies of Netty, protobuf, Jackson and JCTools.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.domicile</groupId>
-      <artifactId>domicile-transport</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.jctools</groupId>
-      <artifactId>jctools-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-pkitesting</artifactId>
-      <scope>test</scope>
+      <artifactId>domicile-client-core</artifactId>
+      <!-- The jar contains it, so applications must not inherit it. -->
+      <optional>true</optional>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <!-- Shading starts from an empty jar, whatever an earlier build left in target/. -->
+          <forceCreation>true</forceCreation>
+          <excludes>
+            <exclude>**</exclude>
+          </excludes>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+        <configuration>
+          <createDependencyReducedPom>false</createDependencyReducedPom>
+          <artifactSet>
+            <excludes>
+              <exclude>org.slf4j:*</exclude>
+              <exclude>org.jspecify:*</exclude>
+              <!-- Other operating systems use the JDK's TLS, which the tests cover. -->
+              <exclude>io.netty:*:*:osx-*</exclude>
+              <exclude>io.netty:*:*:windows-*</exclude>
+            </excludes>
+          </artifactSet>
+          <filters>
+            <filter>
+              <artifact>*:*</artifact>
+              <!-- These name the original packages, or would duplicate the application's resources. -->
+              <excludes>
+                <exclude>module-info.class</exclude>
+                <exclude>**/*.proto</exclude>
+                <exclude>META-INF/INDEX.LIST</exclude>
+                <exclude>META-INF/io.netty.versions.properties</exclude>
+                <exclude>META-INF/native-image/**</exclude>
+                <exclude>META-INF/versions/**</exclude>
+              </excludes>
+            </filter>
+          </filters>
+          <relocations>
+            <relocation>
+              <pattern>io.netty.</pattern>
+              <shadedPattern>io.domicile.shaded.io.netty.</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>com.google.protobuf.</pattern>
+              <shadedPattern>io.domicile.shaded.com.google.protobuf.</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>com.fasterxml.jackson.</pattern>
+              <shadedPattern>io.domicile.shaded.com.fasterxml.jackson.</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>org.jctools.</pattern>
+              <shadedPattern>io.domicile.shaded.org.jctools.</shadedPattern>
+            </relocation>
+            <!-- Netty derives the names of its native libraries from its package prefix. -->
+            <relocation>
+              <pattern>META-INF/native/libnetty_</pattern>
+              <shadedPattern>META-INF/native/libio_domicile_shaded_netty_</shadedPattern>
+            </relocation>
+          </relocations>
+          <transformers>
+            <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer"/>
+            <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
+            <transformer implementation="org.apache.maven.plugins.shade.resource.AppendingTransformer">
+              <resource>META-INF/NOTICE</resource>
+            </transformer>
+          </transformers>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>shade</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 
   <profiles>
     <profile>
       <id>release</id>
+      <properties>
+        <core.jarPrefix>${project.basedir}/../client-core/target/domicile-client-core-${project.version}</core.jarPrefix>
+      </properties>
       <build>
         <plugins>
           <plugin>
-            <artifactId>maven-source-plugin</artifactId>
-            <executions>
-              <execution>
-                <goals>
-                  <goal>jar-no-fork</goal>
-                </goals>
-              </execution>
-            </executions>
-          </plugin>
-          <plugin>
-            <artifactId>maven-javadoc-plugin</artifactId>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>build-helper-maven-plugin</artifactId>
             <configuration>
-              <doctitle>Domicile Java client</doctitle>
-              <excludePackageNames>io.domicile.client.internal</excludePackageNames>
-              <doclint>all,-missing</doclint>
-              <failOnWarnings>true</failOnWarnings>
-              <!-- Makes the build independent of the network. -->
-              <detectOfflineLinks>false</detectOfflineLinks>
-              <quiet>true</quiet>
+              <artifacts>
+                <artifact>
+                  <file>${core.jarPrefix}-sources.jar</file>
+                  <classifier>sources</classifier>
+                </artifact>
+                <artifact>
+                  <file>${core.jarPrefix}-javadoc.jar</file>
+                  <classifier>javadoc</classifier>
+                </artifact>
+              </artifacts>
             </configuration>
             <executions>
               <execution>
                 <goals>
-                  <goal>jar</goal>
+                  <goal>attach-artifact</goal>
                 </goals>
               </execution>
             </executions>

@@ -20,7 +20,7 @@
     </dependency>
     <dependency>
       <groupId>io.domicile</groupId>
-      <artifactId>domicile-client</artifactId>
+      <artifactId>domicile-client-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -24,7 +24,7 @@
     </dependency>
     <dependency>
       <groupId>io.domicile</groupId>
-      <artifactId>domicile-client</artifactId>
+      <artifactId>domicile-client-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.domicile</groupId>
@@ -56,6 +56,13 @@
       <groupId>io.domicile</groupId>
       <artifactId>domicile-example-transfer</artifactId>
       <version>${project.version}</version>
+      <exclusions>
+        <!-- It has the same class names as domicile-client-core. -->
+        <exclusion>
+          <groupId>io.domicile</groupId>
+          <artifactId>domicile-client</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>com.google.protobuf</groupId>
@@ -93,6 +100,10 @@
         <configuration>
           <!-- On two cores, the optimizing compilers of ten short-lived JVMs would take most of the CPU time. -->
           <argLine>${test.jvmOptions} -XX:TieredStopAtLevel=1</argLine>
+          <systemPropertyVariables>
+            <domicile.version>${project.version}</domicile.version>
+            <domicile.localRepository>${settings.localRepository}</domicile.localRepository>
+          </systemPropertyVariables>
           <environmentVariables>
             <DOMICILE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</DOMICILE_JAVA_OPTIONS>
             <DOMICILE_NODE_JAVA_OPTIONS>-Xmx768m -XX:TieredStopAtLevel=1</DOMICILE_NODE_JAVA_OPTIONS>

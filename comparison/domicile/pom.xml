@@ -21,7 +21,7 @@
     </dependency>
     <dependency>
       <groupId>io.domicile</groupId>
-      <artifactId>domicile-client</artifactId>
+      <artifactId>domicile-client-core</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.domicile</groupId>
-      <artifactId>domicile-client</artifactId>
+      <artifactId>domicile-client-core</artifactId>
     </dependency>
     <dependency>
       <groupId>site.ycsb</groupId>

@@ -23,6 +23,19 @@
       <groupId>io.domicile</groupId>
       <artifactId>domicile-client</artifactId>
     </dependency>
+    <!-- Only for builds of this repository that stop before `package`, in which domicile-client has no classes. -->
+    <dependency>
+      <groupId>io.domicile</groupId>
+      <artifactId>domicile-client-core</artifactId>
+      <scope>provided</scope>
+      <exclusions>
+        <!-- netty-bom would keep it in scope runtime. -->
+        <exclusion>
+          <groupId>io.netty</groupId>
+          <artifactId>netty-transport-native-epoll</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 
   <build>

@@ -20,7 +20,9 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -94,6 +96,9 @@ public final class Acceptor {
 
     /** Like {@link #bind(EventLoopGroup, InetSocketAddress)}, and passes each new channel to {@code onAccept}. */
     public ChannelFuture bind(EventLoopGroup group, InetSocketAddress address, Consumer<Channel> onAccept) {
+        // Only clients may fall back to NIO and the JDK's TLS.
+        Epoll.ensureAvailability();
+        OpenSsl.ensureAvailability();
         return new ServerBootstrap()
                 .group(group)
                 .channel(EpollServerSocketChannel.class)

@@ -1,19 +1,27 @@
 package io.domicile.transport;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandle;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 
-/** Creates the event loops on which connections run. */
+/** Creates the event loops on which connections run. They use epoll where it is available, and NIO elsewhere. */
 public final class EventLoops {
     private EventLoops() {}
 
-    /** Returns epoll loops on daemon threads whose names start with {@code name}. */
+    /** Returns loops on daemon threads whose names start with {@code name}. */
     public static EventLoopGroup createGroup(String name, int threadCount) {
-        return createGroup(name, threadCount, EpollIoHandler.newFactory());
+        return createGroup(name, threadCount, createHandlerFactory());
     }
 
     /**
@@ -24,12 +32,23 @@ public final class EventLoops {
      */
     public static EventLoopGroup createPacedGroup(
             String name, int threadCount, Duration pollInterval, double minMeanReadyCount) {
-        IoHandlerFactory epoll = EpollIoHandler.newFactory();
+        IoHandlerFactory handlerFactory = createHandlerFactory();
         return createGroup(
                 name,
                 threadCount,
                 executor -> new PacedIoHandler(
-                        epoll.newHandler(executor), new PollPacer(pollInterval.toNanos(), minMeanReadyCount)));
+                        handlerFactory.newHandler(executor), new PollPacer(pollInterval.toNanos(), minMeanReadyCount)));
+    }
+
+    /** Returns the type of socket that can be registered with {@code loop}, which may be the application's. */
+    static Class<? extends SocketChannel> getSocketChannelType(EventLoop loop) {
+        return loop instanceof IoEventLoop ioLoop && ioLoop.isCompatible(NioIoHandle.class)
+                ? NioSocketChannel.class
+                : EpollSocketChannel.class;
+    }
+
+    private static IoHandlerFactory createHandlerFactory() {
+        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
     private static EventLoopGroup createGroup(String name, int threadCount, IoHandlerFactory handlerFactory) {

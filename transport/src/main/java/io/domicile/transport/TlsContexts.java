@@ -1,6 +1,7 @@
 package io.domicile.transport;
 
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -118,7 +119,7 @@ public final class TlsContexts {
 
     private static SslContext buildContext(Map<String, List<X509Certificate>> authorities, SslContextBuilder builder)
             throws SSLException {
-        return builder.sslProvider(SslProvider.OPENSSL)
+        return builder.sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
                 .protocols(SslProtocols.TLS_v1_3)
                 .trustManager(
                         authorities.values().stream().flatMap(List::stream).toList())

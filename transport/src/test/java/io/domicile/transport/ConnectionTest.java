@@ -22,8 +22,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.codec.TooLongFrameException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -117,6 +119,20 @@ class ConnectionTest {
             sendFrame(connection, ByteString.EMPTY);
             echoedFrames.take();
             assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(ROUND_TRIP_MILLIS * 1_000_000L);
+        }
+    }
+
+    @Test
+    void connectsFromAnNioLoop() throws Exception {
+        Connector connector = new Connector(TlsContexts.createLocal(eu.issueCredentials(APP)));
+        EventLoopGroup nioGroup = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        try {
+            Connector.ClusterDescription description =
+                    connector.describeCluster(nioGroup.next(), HOST, port).get();
+
+            assertThat(description.getClusterSecret()).isEqualTo(SECRET);
+        } finally {
+            nioGroup.shutdownGracefully(0, 0, SECONDS).syncUninterruptibly();
         }
     }
 

@@ -23,7 +23,10 @@ public final class Contents {
         return new Contents(encodeUtf8(text));
     }
 
-    /** Shares {@code bytes} without a copy. */
+    /**
+     * Shares {@code bytes} without a copy. Like {@link #toByteString}, it needs artifact {@code domicile-client-core},
+     * because {@code domicile-client} relocates protobuf.
+     */
     public static Contents wrap(ByteString bytes) {
         return new Contents(bytes);
     }

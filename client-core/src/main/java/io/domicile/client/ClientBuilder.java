@@ -66,7 +66,10 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Uses every loop of an epoll group, or a single loop, instead of own threads. Close the client before the group. */
+    /**
+     * Uses every loop of an epoll or NIO group, or a single loop, instead of own threads. Close the client before the
+     * group. It needs artifact {@code domicile-client-core}, because {@code domicile-client} relocates Netty.
+     */
     public ClientBuilder setEventLoopGroup(EventLoopGroup eventLoopGroup) {
         this.eventLoopGroup = eventLoopGroup;
         return this;
