@@ -164,9 +164,16 @@ function renderEvents(list, sample, previous, points) {
   [...list.children].slice(MAX_EVENT_COUNT).forEach(item => item.remove());
 }
 
+function describeHolder(holder) {
+  if (holder.overwritten === false) {
+    return `${holder.node} deleted but not overwritten (${holder.file_system})`;
+  }
+  return `${holder.node} ${holder.retired ? 'retired' : 'erased'}`;
+}
+
 function describeProgress(move) {
   if (move.holders) {
-    return 'Receipt: ' + move.holders.map(holder => `${holder.node} ${holder.retired ? 'retired' : 'erased'}`).join(', ');
+    return 'Receipt: ' + move.holders.map(describeHolder).join(', ');
   }
   return move.waiting_for.length > 0 ? `Waiting for ${move.waiting_for.join(', ')}` : '';
 }
