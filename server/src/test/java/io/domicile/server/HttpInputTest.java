@@ -10,6 +10,7 @@ import io.domicile.protocol.Limits;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +56,31 @@ class HttpInputTest extends ClusterFixture {
     }
 
     @Test
+    void refusesAMalformedQuotedIdempotencyKey() throws IOException, InterruptedException {
+        parseBody(200, sendDeposit("Idempotency-Key", "pay-1"));
+
+        for (String header : List.of("\"pay-1\";x=1", "\"pay-1", "\"pay-1\", \"pay-1\"", "\"pay\\-1\"", "\"")) {
+            parseBody(400, sendDeposit("Idempotency-Key", header));
+        }
+
+        assertThat(readBalance()).isEqualTo("1");
+    }
+
+    /** Version 0.1.0 stored the bytes of such a header as the key, as the Java client does. */
+    @Test
+    void replaysAStoredMalformedKeyThatIsSentEscaped() throws IOException, InterruptedException {
+        client.transact(
+                        CUSTOMER_ID,
+                        List.of(Operation.add("balance", 1)),
+                        RequestOptions.withIdempotencyKey("\"pay-1\";x=1"))
+                .join();
+
+        parseBody(200, sendDeposit("Idempotency-Key", "\"\\\"pay-1\\\";x=1\""));
+
+        assertThat(readBalance()).isEqualTo("1");
+    }
+
+    @Test
     void refusesInputThatItCannotHonorAndChangesNothing() throws IOException, InterruptedException {
         parseBody(200, sendDeposit());
 
@@ -76,6 +102,31 @@ class HttpInputTest extends ClusterFixture {
         assertThat(readBalance()).isEqualTo("1");
         assertThat(client.locate(CUSTOMER_ID).join().home()).isEqualTo("eu-1");
         parseBody(202, nodes.sendRequest("eu-admin", "DELETE", CUSTOMER, "{}"));
+    }
+
+    @Test
+    void runsAPlacementCommandOnlyWithTheExpectedEpoch() throws IOException, InterruptedException {
+        for (Map.Entry<String, Integer> entry :
+                Map.of("2", 412, "", 400, "0", 400, "one", 400).entrySet()) {
+            parseBody(entry.getValue(), sendHome("/rehome", "eu-2", entry.getKey()));
+            parseBody(entry.getValue(), sendHome("/moves", "us-1", entry.getKey()));
+            parseBody(entry.getValue(), sendErasure(entry.getKey()));
+        }
+        assertThat(client.locate(CUSTOMER_ID).join().home()).isEqualTo("eu-1");
+
+        parseBody(200, sendHome("/rehome", "eu-2", "1"));
+        parseBody(412, sendHome("/rehome", "eu-3", "1"));
+        assertThat(client.locate(CUSTOMER_ID).join().home()).isEqualTo("eu-2");
+        parseBody(202, sendErasure("2"));
+        parseBody(404, nodes.sendRequest("eu-app", "GET", CUSTOMER, ""));
+    }
+
+    @Test
+    void startsAMoveWithTheExpectedEpoch() throws IOException, InterruptedException {
+        assertThat(parseBody(202, sendHome("/moves", "us-1", "1"))
+                        .required("destination_home")
+                        .asText())
+                .isEqualTo("us-1");
     }
 
     @Test
@@ -125,6 +176,19 @@ class HttpInputTest extends ClusterFixture {
         return nodes.sendRequest(
                         "eu-admin", "GET", "/console/", "", "Sec-Fetch-Site", site, "Sec-Fetch-Dest", destination)
                 .statusCode();
+    }
+
+    private HttpResponse<String> sendHome(String path, String home, String expectedEpoch)
+            throws IOException, InterruptedException {
+        return nodes.sendRequest(
+                "eu-admin",
+                "POST",
+                CUSTOMER + path + "?expected_epoch=" + expectedEpoch,
+                "{\"home\": \"" + home + "\"}");
+    }
+
+    private HttpResponse<String> sendErasure(String expectedEpoch) throws IOException, InterruptedException {
+        return nodes.sendRequest("eu-admin", "DELETE", CUSTOMER + "?expected_epoch=" + expectedEpoch, "");
     }
 
     private HttpResponse<String> sendRead(String... headers) throws IOException, InterruptedException {

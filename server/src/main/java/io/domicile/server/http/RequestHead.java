@@ -204,8 +204,12 @@ final class RequestHead {
         if (key.isEmpty() || key.equals("\"\"")) {
             throw reportInvalid("Idempotency-Key is empty");
         }
-        // The spelling is kept, since each may have a stored result. Quotes and escapes do not count toward the limit.
         ByteString spelling = ByteString.copyFrom(key, ISO_8859_1);
+        if (key.startsWith("\"") && IdempotencyKeys.unquoteKey(spelling) == null) {
+            throw reportInvalid("an Idempotency-Key that starts with a quote must be one structured-field string"
+                    + " (RFC 9651) without parameters");
+        }
+        // The spelling is kept, since each may have a stored result. Quotes and escapes do not count toward the limit.
         ByteString bare =
                 spelling.size() > Limits.MAX_IDEMPOTENCY_KEY_BYTES ? IdempotencyKeys.findOtherSpelling(spelling) : null;
         return Contents.wrap(bare != null && bare.size() < spelling.size() ? bare : spelling);
