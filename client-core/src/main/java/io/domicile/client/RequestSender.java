@@ -11,6 +11,7 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -100,10 +101,19 @@ final class RequestSender {
         private final CompletableFuture<T> future = new CompletableFuture<>();
         private final BiFunction<Response, RequestTrace, T> resultFactory;
 
+        /** Read only for a re-home or a move. */
+        private final long creationNanos;
+
         FutureCall(
                 Request request, @Nullable ShardAddress target, BiFunction<Response, RequestTrace, T> resultFactory) {
             super(request, target);
             this.resultFactory = resultFactory;
+            creationNanos = request.hasRehome() || request.hasStartMove() ? System.nanoTime() : 0;
+        }
+
+        @Override
+        protected long measureQueueMillis() {
+            return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - creationNanos);
         }
 
         @Override

@@ -46,7 +46,7 @@ public abstract class Call {
     private final Request.@Nullable Builder placementFields;
 
     /** The time for which the request had waited when the call started. */
-    private final long initialAgeMillis;
+    private long initialAgeMillis;
 
     /** The shard that an operator request addresses; null for a customer request. */
     final @Nullable ShardAddress target;
@@ -171,6 +171,19 @@ public abstract class Call {
     public final void reject(Failure failure) {
         isDone = true;
         complete(Response.newBuilder().setFailure(failure).build());
+    }
+
+    /** Returns the time since the caller created this re-home or move. */
+    protected long measureQueueMillis() {
+        return 0;
+    }
+
+    /** The age of a placement command includes its wait for the core, during which the process may have been paused. */
+    final void recordStart(long nowNanos) {
+        startNanos = nowNanos;
+        if (placementFields != null) {
+            initialAgeMillis += measureQueueMillis();
+        }
     }
 
     /** Returns whether nobody waits for the result any longer. */

@@ -220,13 +220,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             byte[] body = exchange.body.copyBytes();
             exchange.body = null;
             exchange.head.checkBody(body);
-            if (exchange.head.getEndpoint().changesPlacement()) {
-                exchange.head.setArrivalNanos(SocketDelays.readArrivalNanos(channel));
-            }
-            return executor.executeRequest(caller, exchange.head, body);
+            return exchange.head.getEndpoint().changesPlacement()
+                    ? executePlacementCommand(channel, exchange.head, body)
+                    : executor.executeRequest(caller, exchange.head, body);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    /** Starts after the current read, so that {@link ArrivalTracker} sees the input that follows the command. */
+    private CompletableFuture<FullHttpResponse> executePlacementCommand(
+            Channel channel, RequestHead head, byte[] body) {
+        ArrivalTracker tracker = channel.pipeline().get(ArrivalTracker.class);
+        return CompletableFuture.runAsync(() -> head.setArrivalNanos(tracker.readArrivalNanos()), channel.eventLoop())
+                .thenCompose(_ -> executor.executeRequest(caller, head, body))
+                .whenCompleteAsync((_, _) -> tracker.advanceEarliestArrival(), channel.eventLoop());
     }
 
     /** Runs on the thread that produced {@code response}, so that no response waits in a queue without a charge. */

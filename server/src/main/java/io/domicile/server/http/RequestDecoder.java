@@ -70,6 +70,10 @@ final class RequestDecoder extends HttpRequestDecoder {
         }
     }
 
+    boolean hasBufferedInput() {
+        return actualReadableBytes() > 0;
+    }
+
     /** Reads and drops all further input of {@code channel}. */
     void discardInput(Channel channel) {
         isDiscarding = true;

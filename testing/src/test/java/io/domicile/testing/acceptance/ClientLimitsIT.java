@@ -55,7 +55,7 @@ class ClientLimitsIT {
         valueFile = Files.writeString(directory.resolve("value"), LARGE_VALUE);
         curl.createCustomer(customerId);
         curl.putRecord(customerId, "large", "@" + valueFile);
-        connections = new StalledConnections(CLUSTER, REGION);
+        connections = new StalledConnections(CLUSTER, REGION, "app");
     }
 
     @AfterEach
@@ -69,6 +69,17 @@ class ClientLimitsIT {
 
         connections.sendToAll(("GET /v1/customers/" + customerId + "/records/large HTTP/1.1\r\n\r\n")
                 .repeat(READS_PER_CONNECTION)
+                .getBytes(US_ASCII));
+
+        assertNodeServes();
+    }
+
+    @Test
+    void survivesPipelinedProbesWhoseResponsesAreNotRead() throws IOException {
+        repeatAction(CONNECTION_COUNT, connections::openHttpConnection);
+
+        connections.sendToAll("GET /healthz HTTP/1.1\r\n\r\nGET /metrics HTTP/1.1\r\n\r\n"
+                .repeat(1000)
                 .getBytes(US_ASCII));
 
         assertNodeServes();

@@ -10,12 +10,10 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.testing.harness.Marker;
 import io.domicile.transport.Connection;
-import io.domicile.transport.ConnectionListener;
 import io.domicile.transport.Connector;
 import io.domicile.transport.Credentials;
 import io.domicile.transport.EventLoops;
 import io.domicile.transport.TlsContexts;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -219,7 +217,7 @@ class HealthyClusterIT {
                             ConnectionKind.CONNECTION_KIND_CLIENT,
                             0,
                             0,
-                            _ -> new IgnoringListener())
+                            _ -> new StalledConnections.IgnoringListener())
                     .get();
             group.execute(() -> {
                 writer.accept(connection);
@@ -231,13 +229,5 @@ class HealthyClusterIT {
         } finally {
             group.shutdownGracefully(0, 0, TimeUnit.SECONDS);
         }
-    }
-
-    private static final class IgnoringListener implements ConnectionListener {
-        @Override
-        public void receiveFrame(ByteBuf frame) {}
-
-        @Override
-        public void handleClose(Throwable cause) {}
     }
 }

@@ -9,6 +9,7 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.Operation;
 import io.domicile.client.RequestOptions;
+import io.domicile.server.http.HttpApi;
 import io.domicile.testing.harness.DataFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -29,6 +30,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Regions that are paused, down, or started on the wrong data. */
 class OutageIT {
@@ -37,6 +40,14 @@ class OutageIT {
 
     @RegisterExtension
     private static final ClusterExtension CLUSTER = new ClusterExtension();
+
+    /** What a connection sends after its placement command, while the node is paused. */
+    enum LaterInput {
+        NONE,
+        PIPELINED_REQUEST,
+        TLS_CLOSE_NOTIFY,
+        TCP_RESET
+    }
 
     /** Increments one customer's counter in a closed loop, and checks each result against all earlier ones. */
     private static final class CounterWriter {
@@ -183,30 +194,18 @@ class OutageIT {
                 .contains("with a survivor");
     }
 
-    /** Only us-1 and us-2 get the write. If the restored us-2 formed a quorum with us-3, it would be lost. */
     @Test
     void rehomeThatWaitedInPausedNodeDoesNotUndoLaterOne() throws Exception {
-        Curl curl = new Curl(CLUSTER, "us-1", "app");
-        curl.createCustomer("us:delayed");
-        String body = Curl.formatHome("us-2");
-        try (StalledConnections connections = new StalledConnections(CLUSTER, "us-3")) {
-            connections.openHttpConnection();
-            CLUSTER.runLocal("pause", "us-3");
-            connections.sendToAll(("POST /v1/customers/us:delayed/rehome HTTP/1.1\r\nContent-Length: " + body.length()
-                            + "\r\n\r\n" + body)
-                    .getBytes(StandardCharsets.US_ASCII));
-            Thread.sleep(500);
-            curl.sendRequest("POST", "us:delayed/rehome", "--data", "{\"home\": \"us-1\", \"pinned\": true}")
-                    .requireStatus(200);
-
-            CLUSTER.startAllNodes();
-
-            Curl resumed = new Curl(CLUSTER, "us-3", "app");
-            assertThat(resumed.sendRequest("GET", "us:delayed").getField("home"))
-                    .isEqualTo("us-1");
-        }
+        assertDelayedCommandKeepsLaterPin("us:delayed", "rehome", "us-2", LaterInput.NONE);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void moveThatWaitedInPausedNodeDoesNotUndoLaterPin(LaterInput input) throws Exception {
+        assertDelayedCommandKeepsLaterPin("us:delayed-" + input, "moves", "br-1", input);
+    }
+
+    /** Only us-1 and us-2 get the write. If the restored us-2 formed a quorum with us-3, it would be lost. */
     @Test
     void losesNothingWhenOldCopyMeetsStaleRegion(@TempDir Path backup) throws IOException {
         Curl writer = new Curl(CLUSTER, "us-1", "app");
@@ -264,6 +263,39 @@ class OutageIT {
         assertThat(describeFiles(foreignDirectory)).isEqualTo(expectedFiles);
         CLUSTER.startAllNodes();
         assertThat(curl.getRecord("br:misplaced", "key")).isEqualTo("original");
+    }
+
+    private static void assertDelayedCommandKeepsLaterPin(String customerId, String path, String home, LaterInput input)
+            throws Exception {
+        Curl curl = new Curl(CLUSTER, "us-1", "admin");
+        curl.createCustomer(customerId);
+        String body = Curl.formatHome(home);
+        String pin = "{\"home\": \"us-1\", \"pinned\": true}";
+        try (StalledConnections connections = new StalledConnections(CLUSTER, "us-3", "admin")) {
+            connections.openHttpConnection();
+            CLUSTER.runLocal("pause", "us-3");
+            connections.sendToAll("POST /v1/customers/%s/%s HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s"
+                    .formatted(customerId, path, body.length(), body)
+                    .getBytes(StandardCharsets.US_ASCII));
+            // Commands that are less than 100 ms apart count as concurrent.
+            Thread.sleep(500);
+            curl.sendRequest("POST", customerId + "/rehome", "--data", pin).requireStatus(200);
+            Thread.sleep(500);
+            switch (input) {
+                case NONE -> {}
+                case PIPELINED_REQUEST ->
+                    connections.sendToAll("GET /healthz HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+                case TLS_CLOSE_NOTIFY -> connections.closeTlsOutput();
+                case TCP_RESET -> connections.resetAll();
+            }
+
+            CLUSTER.runLocal("resume", "us-3");
+            Thread.sleep(HttpApi.REQUEST_TIMEOUT);
+
+            // This is refused during a move, and after a move or a re-home.
+            curl.sendRequest("POST", customerId + "/rehome?expected_epoch=2", "--data", pin)
+                    .requireStatus(200);
+        }
     }
 
     /** Waits until every writer has made further progress, or one has failed. */

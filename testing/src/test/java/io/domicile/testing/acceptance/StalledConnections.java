@@ -28,7 +28,7 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 
-/** An application's connections to the node of one region. They send what they are given, and read nothing. */
+/** A client's connections to the node of one region. They send what they are given, and read nothing. */
 final class StalledConnections implements AutoCloseable {
     private static final int SLICE_BYTES = 64 << 10;
 
@@ -39,11 +39,11 @@ final class StalledConnections implements AutoCloseable {
     private final Connector.ClusterDescription description;
     private final Topology.Node node;
 
-    StalledConnections(ClusterExtension cluster, String region)
+    StalledConnections(ClusterExtension cluster, String region, String role)
             throws IOException, InterruptedException, ExecutionException {
-        var caFile = cluster.getCredentialFile(region, "app", "ca");
-        var certFile = cluster.getCredentialFile(region, "app", "cert");
-        var keyFile = cluster.getCredentialFile(region, "app", "key");
+        var caFile = cluster.getCredentialFile(region, role, "ca");
+        var certFile = cluster.getCredentialFile(region, role, "cert");
+        var keyFile = cluster.getCredentialFile(region, role, "key");
         httpTls = SslContextBuilder.forClient()
                 .trustManager(caFile.toFile())
                 .keyManager(certFile.toFile(), keyFile.toFile())
@@ -111,9 +111,21 @@ final class StalledConnections implements AutoCloseable {
         }
     }
 
+    /** Sends TLS's {@code close_notify} on every authenticated connection, and leaves its socket open. */
+    void closeTlsOutput() {
+        for (Channel channel : channels) {
+            channel.pipeline().get(SslHandler.class).closeOutbound().awaitUninterruptibly();
+        }
+    }
+
+    void resetAll() {
+        loops.submit(() -> channels.forEach(Connection::resetChannel)).syncUninterruptibly();
+        channels.clear();
+    }
+
     @Override
     public void close() {
-        loops.submit(() -> channels.forEach(Connection::resetChannel)).syncUninterruptibly();
+        resetAll();
         loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
     }
 
