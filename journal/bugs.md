@@ -133,6 +133,8 @@ All were reported against `e201a4f`. The tests use new helpers and messages, so 
 | A repeated or delayed move moved a customer again after an abort or a return. | Keys were ignored, and the gateway fetched the current placement version itself. | Keys and expected epochs are honored, a pin and an abort raise the epoch, and a command states its age. | `RetryTest`, `OutageIT.rehomeThatWaitedInPausedNodeDoesNotUndoLaterOne` |
 | A declined debit was approved on its retry. | A failed condition did not use its key. | It is stored and replayed. | `RetryTest.declinedDebitStaysDeclinedAfterADepositAndAMove` |
 | `pay-1` and `"pay-1"` applied a payment twice. | The header was taken as bytes. | A lookup tries both spellings, so stored keys keep matching. | `HttpInputTest.treatsBothSpellingsOfAnIdempotencyKeyAsOneKey`, `UpgradeIT` |
+| `"pay-1";x=1` and `"pay-1` applied that payment again. | A malformed string counted as a bare key. | It is refused. Its escaped spelling matches a stored one. | `HttpInputTest.refusesAMalformedQuotedIdempotencyKey` |
+| Despite its stated age, a move from a paused node's socket undid a later pin. | The age was that of the connection's last data, which a pipelined request or a TLS `close_notify` renewed. A closed socket, the first suspect, was already refused. | `close_notify` counts as a close, and a command with later input gets its earliest possible arrival time. | `OutageIT.moveThatWaitedInPausedNodeDoesNotUndoLaterPin` |
 | A slow clock applied a payment twice, and fast clocks blocked customers for days. | Expiry followed wall clocks. | The watermark advances by measured monotonic time. | `WrongClockTest` |
 | Bodies, `false` conditions, `Content-Range`, `If-Match` on a read and foreign origins were ignored. | No check. | Each is honored or refused. | `HttpInputTest`, `RequestHeadTest`, `HttpConnectionTest` |
 | `put C k -hello` exited with 0 and did nothing. | It was parsed as `-h`. | Short options do not cluster, and help takes no other argument. | `MainTest.refusesAValueThatResemblesAnOption` |
