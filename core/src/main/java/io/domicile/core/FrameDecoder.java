@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.merge.Positions;
 import io.domicile.core.move.Border;
 import io.domicile.core.move.BorderInbox;
+import io.domicile.core.partition.PartitionEntry;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.Witnesses;
@@ -43,7 +44,7 @@ final class FrameDecoder {
                 }
                 List<LogEntry> entries = new ArrayList<>(message.getAppend().getEntriesCount());
                 for (ByteString entry : message.getAppend().getEntriesList()) {
-                    entries.add(LogEntry.decode(entry));
+                    entries.add(PartitionEntry.decode(entry));
                 }
                 messages.add(new Message(message, entries));
             }

@@ -2,6 +2,7 @@ package io.domicile.core;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.domicile.core.partition.GroupStorage;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.ReplicaLifecycle;
 import io.domicile.core.peer.Peers;
@@ -35,7 +36,8 @@ final class LogReplay {
             }
             Partition partition = lifecycle.openForReplay(record.getPartition(), record.getReplicaId());
             if (partition != null) {
-                partition.getGroups().get(record.getHome()).getState().replay(record);
+                GroupStorage.replayRecord(
+                        record, partition.getGroups().get(record.getHome()).getState());
             }
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("a write-ahead log record with a valid checksum does not decode", e);

@@ -6,7 +6,6 @@ import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.HolderRegistry;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
-import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.recovery.RecoveryCoordinator;
@@ -105,12 +104,11 @@ final class OperatorCommands {
                 .setElectable(group.isElectable())
                 .setAppliedIndex(partition.getAppliedIndex(group));
         Leader leadership = group.getLeader();
-        RemoteReplica leader = group.getFollower().getLeader();
+        Topology.Replica leader = group.getRemoteLeader();
         if (leadership != null) {
             status.setLeading(true).setLeaderRegion(context.getRegion()).setCaughtUp(leadership.isServing());
         } else if (leader != null) {
-            status.setLeaderRegion(leader.region())
-                    .setCaughtUp(group.getFollower().isCaughtUp());
+            status.setLeaderRegion(leader.region()).setCaughtUp(group.isCaughtUpFollower());
         }
         return status;
     }

@@ -17,6 +17,7 @@ import io.domicile.core.move.MoveDriver;
 import io.domicile.core.partition.Bootstrap;
 import io.domicile.core.partition.Checkpointer;
 import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.GroupFactory;
 import io.domicile.core.partition.HolderRegistry;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.PartitionListener;
@@ -97,6 +98,7 @@ public final class Shard {
         partitions = new Partitions(context);
         heartbeats = new Heartbeats(context, session, peers, partitions, wiring);
         checkpointer = new Checkpointer(context, partitions, peers);
+        GroupFactory groupFactory = new GroupFactory(context, wiring);
         lifecycle = new ReplicaLifecycle(
                 context,
                 partitions,
@@ -104,7 +106,7 @@ public final class Shard {
                 customers,
                 checkpointer,
                 wiring,
-                replicas -> new Partition(context, replicas, customers, waitList, wiring));
+                replicas -> new Partition(context, replicas, customers, waitList, groupFactory, wiring));
         bootstrap = new Bootstrap(context, session, partitions);
         holders = new HolderRegistry(context, partitions, peers, lifecycle);
 
@@ -308,7 +310,10 @@ public final class Shard {
             case RELAYED_BORDER_MESSAGE -> borderInbox.receive(body.getRelayedBorderMessage());
             default -> {
                 if (!body.hasAppend() || !bootstrap.isPending(partition)) {
-                    partition.getGroups().get(body.getHome()).receive(from, body, message.entries());
+                    partition
+                            .getGroups()
+                            .get(body.getHome())
+                            .receiveMessage(from.peer().describeReplica(from.id()), body, message.entries());
                 }
             }
         }
@@ -337,7 +342,7 @@ public final class Shard {
         }
 
         @Override
-        public boolean isRecoveryOrdered() {
+        public boolean isRecoveryCommanded() {
             return recovery.isOrdered();
         }
 

@@ -101,7 +101,9 @@ public final class Heartbeats {
     /** Finds the peers that share a partition with this shard. Only they, and those kept in contact, get heartbeats. */
     public void updateLinks() {
         Set<Peer> sharing = new HashSet<>();
-        groups.getGroups().forEach(group -> group.listRemoteReplicas().forEach(replica -> sharing.add(replica.peer())));
+        groups.getGroups()
+                .forEach(group ->
+                        group.listRemoteReplicas().forEach(replica -> sharing.add(peers.get(replica.nodeId()))));
         for (Peer peer : peers.getAll()) {
             getLink(peer).sharesPartition = sharing.contains(peer);
         }
@@ -168,13 +170,13 @@ public final class Heartbeats {
             for (Claim claim : heartbeat.getClaimsList()) {
                 RaftGroup group = groups.findGroup(claim.getPartition(), claim.getHome());
                 if (group != null && group.getReplicaId() == claim.getToReplicaId()) {
-                    ClaimReply.Builder answer = group.getFollower()
-                            .receiveClaim(group.resolve(claim.getFromReplicaId(), from), claim, heartbeat.getRound());
+                    ClaimReply.Builder answer = group.receiveClaim(
+                            from.describeReplica(claim.getFromReplicaId()), claim, heartbeat.getRound());
                     reply.addClaims(answer.setWarmingUp(
                             answer.getReady() && failbackRamp.isPostponed(group, groups.getGroups())));
                 }
             }
-            groups.getGroups().forEach(group -> group.getFollower().checkWithdrawal(from, heartbeat.getRound()));
+            groups.getGroups().forEach(group -> group.checkWithdrawal(from.getNodeId(), heartbeat.getRound()));
             heartbeat.getRetiredDiskIdsList().forEach(diskId -> listener.attestRetirement(from.getNodeId(), diskId));
         }
         from.sendFrame(
@@ -202,11 +204,7 @@ public final class Heartbeats {
         for (ClaimReply claim : reply.getClaimsList()) {
             RaftGroup group = groups.findGroup(claim.getPartition(), claim.getHome());
             if (group != null) {
-                group.observeTerm(claim.getTerm());
-                Leader leader = group.getLeader();
-                if (leader != null && claim.getTerm() == group.getState().getTerm()) {
-                    leader.receiveClaimReply(claim, reply);
-                }
+                group.receiveClaimReply(claim, reply);
             }
         }
     }
@@ -218,7 +216,7 @@ public final class Heartbeats {
         link.sessionRound = round;
         link.lastReceivedRound = 0;
         peer.closeSession();
-        groups.getGroups().forEach(group -> group.resetPeer(peer));
+        groups.getGroups().forEach(group -> group.resetSession(peer.getNodeId()));
         RejectionReason reason = listener.findRejectionReason(peer.getNodeId(), reply);
         if (reason != null) {
             if (link.rejection == null || link.rejection.getSession() != newSession) {
@@ -263,7 +261,7 @@ public final class Heartbeats {
         for (RaftGroup group : groups.getGroups()) {
             Leader leader = group.getLeader();
             if (leader != null) {
-                leader.addClaim(peer, heartbeat);
+                leader.addClaim(peer.getNodeId(), heartbeat);
             }
         }
         context.count(Counter.HEARTBEATS_SENT);

@@ -1,6 +1,6 @@
 package io.domicile.core.move;
 
-import io.domicile.core.runtime.ReplyTimer;
+import io.domicile.core.time.ReplyTimer;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.MoveChunk;
 import java.util.ArrayList;

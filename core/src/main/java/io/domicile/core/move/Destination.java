@@ -3,7 +3,6 @@ package io.domicile.core.move;
 import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
-import io.domicile.core.raft.FreeSpace;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.wire.BorderMessage;
@@ -51,7 +50,7 @@ final class Destination {
             return false;
         } else if (chunk.getIndex() < expectedIndex) {
             acknowledgeChunk(message, expectedIndex);
-        } else if (FreeSpace.admitsContents(customer.getGroup()) && !context.isBacklogged()) {
+        } else if (customer.admitsContents() && !context.isBacklogged()) {
             stage(customer, message);
         }
         return true;

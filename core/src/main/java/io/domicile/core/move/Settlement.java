@@ -195,7 +195,7 @@ final class Settlement {
         if (holder.getReplicaId() == customer.getGroup().getReplicaId()) {
             services.eraser().receiveRequest(null, request);
         }
-        for (RemoteReplica replica : customer.getGroup().listRemoteReplicas()) {
+        for (RemoteReplica replica : customer.getPartition().listRemoteReplicas(customer.getGroup())) {
             if (replica.id() == holder.getReplicaId() && replica.isReachable()) {
                 replica.send(PeerMessage.newBuilder().setErasureRequest(request));
             }

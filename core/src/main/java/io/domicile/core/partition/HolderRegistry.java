@@ -10,7 +10,6 @@ import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.wire.Empty;
-import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.Signed;
@@ -109,7 +108,8 @@ public final class HolderRegistry {
             Leader leader = findIdleLeader(group);
             if (leader != null && holder != null && HolderSet.isLive(holder)) {
                 context.count(Counter.HOLDERS_RELEASED);
-                leader.propose(Entry.newBuilder().addHolders(holder.toBuilder().setRelease(statement)));
+                leader.proposeHolders(
+                        List.of(holder.toBuilder().setRelease(statement).build()));
             }
         }
     }
@@ -171,7 +171,7 @@ public final class HolderRegistry {
             }
         }
         if (!changes.isEmpty()) {
-            leader.propose(Entry.newBuilder().addAllHolders(changes));
+            leader.proposeHolders(changes);
         }
     }
 

@@ -6,7 +6,6 @@ import io.domicile.core.raft.RaftGroup;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
-import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.StoredRecord;
 import java.util.List;
@@ -87,6 +86,16 @@ public final class OwnedCustomer {
         return record == null || record.getDeleted() || Customers.isExpired(record, getLatestHeader()) ? null : record;
     }
 
+    /** Returns whether this shard and a quorum of the owning group have disk space for a change with contents. */
+    public boolean admitsContents() {
+        return partition.getFreeSpace().admitsContents(group.getState().getMembership());
+    }
+
+    /** Returns whether two regions are known to be full, so that no other leader would admit contents either. */
+    public boolean isSpaceExhausted() {
+        return partition.getFreeSpace().isExhausted(group.getState().getMembership());
+    }
+
     /** Returns the number of proposals that the owning group has in flight. */
     public int countGroupProposals() {
         return partition.getProposals(group).getSize();
@@ -118,7 +127,7 @@ public final class OwnedCustomer {
             throw new IllegalStateException("a new generation needs clear, and clear needs a placement");
         }
         List<StoredRecord> mutations = change.getMutationsList();
-        long index = leader.propose(Entry.newBuilder().setChange(change));
+        long index = leader.propose(PartitionEntry.encodeChange(leader.getTerm(), change));
         partition.getProposals(group).add(index, digest, header, header.hasPlacement(), mutations, completion);
     }
 }

@@ -4,9 +4,7 @@ import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.HolderSet;
 import io.domicile.core.raft.Leader;
-import io.domicile.core.raft.LogEntry;
 import io.domicile.core.raft.RaftGroup;
-import io.domicile.core.raft.StateMachine;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
@@ -25,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * sequence number. One that is next is applied, one that is old is skipped, and one that follows a gap is held until
  * another log or a copy from a peer fills the gap.
  */
-public final class Partition implements StateMachine {
+public final class Partition {
     /** How long a gap may stay open before the customer is copied from a peer. */
     static final long COPY_DELAY_MILLIS = 60;
 
@@ -39,6 +37,7 @@ public final class Partition implements StateMachine {
     private final PartitionListener listener;
     private final List<RaftGroup> groups = new ArrayList<>();
     private final List<Proposals> proposals = new ArrayList<>();
+    private final FreeSpace freeSpace;
     private final HeldChanges heldChanges = new HeldChanges();
 
     /** By home: the last entry that was applied, skipped or held. */
@@ -58,6 +57,7 @@ public final class Partition implements StateMachine {
             ReplicaSet replicas,
             Customers customers,
             WaitList waitList,
+            GroupFactory groupFactory,
             PartitionListener listener) {
         this.context = context;
         this.replicas = replicas;
@@ -65,8 +65,9 @@ public final class Partition implements StateMachine {
         this.customers = customers;
         this.waitList = waitList;
         this.listener = listener;
+        freeSpace = new FreeSpace(context.getHealth(), replicas);
         for (int home = 0; home < Topology.REGION_COUNT; home++) {
-            groups.add(new RaftGroup(context, replicas, home, this));
+            groups.add(groupFactory.createGroup(this, home, freeSpace));
             proposals.add(new Proposals());
         }
     }
@@ -96,6 +97,21 @@ public final class Partition implements StateMachine {
         return groups.get(header.getPlacement().getHome());
     }
 
+    /** Returns the other replica that leads {@code group}, or null if none is known. */
+    public @Nullable RemoteReplica findRemoteLeader(RaftGroup group) {
+        Topology.Replica leader = group.getRemoteLeader();
+        return leader == null ? null : replicas.resolve(leader);
+    }
+
+    public List<RemoteReplica> listOtherVoters(RaftGroup group) {
+        return group.listOtherVoters().stream().map(replicas::resolve).toList();
+    }
+
+    /** Lists the other voters of {@code group}, its learners, and the replicas that are leaving. */
+    public List<RemoteReplica> listRemoteReplicas(RaftGroup group) {
+        return group.listRemoteReplicas().stream().map(replicas::resolve).toList();
+    }
+
     public boolean isRecovering() {
         return groups.get(0).isRecovering()
                 || groups.get(1).isRecovering()
@@ -107,6 +123,11 @@ public final class Partition implements StateMachine {
         return groups.get(0).isReconciling()
                 || groups.get(1).isReconciling()
                 || groups.get(2).isReconciling();
+    }
+
+    /** Returns whether a merge has started, as opposed to waiting for that of another partition. */
+    public boolean isMergeRunning() {
+        return listener.isMergeRunning(this);
     }
 
     public boolean hasHeldChanges() {
@@ -177,8 +198,7 @@ public final class Partition implements StateMachine {
         heldChanges.forEachGap(context.getNowMillis() - COPY_DELAY_MILLIS, this::requestCopy);
     }
 
-    @Override
-    public void applyCommitted(RaftGroup group) {
+    void applyCommitted(RaftGroup group) {
         int home = group.getHome();
         processedIndexes[home] = getProcessedIndex(group);
         for (long count = 0; processedIndexes[home] < group.getCommitIndex(); count++) {
@@ -186,7 +206,7 @@ public final class Partition implements StateMachine {
             if (count % PREFETCH_COUNT == 0) {
                 prefetchEntries(group, entryIndex);
             }
-            Entry entry = group.getState().getLog().get(entryIndex).takeDecoded();
+            Entry entry = getEntry(group, entryIndex).takeDecoded();
             if (entry.hasChange()) {
                 processChange(group, entryIndex, entry.getChange());
             } else {
@@ -196,22 +216,20 @@ public final class Partition implements StateMachine {
         }
     }
 
-    @Override
+    /** Returns the index up to which every entry of {@code group} has taken effect. */
     public long getAppliedIndex(RaftGroup group) {
         return Math.min(getProcessedIndex(group), heldChanges.getFirstIndex(group.getHome()) - 1);
     }
 
-    @Override
-    public LogEntry filterErased(LogEntry entry) {
+    /** Returns {@code entry}, without its contents if a tombstone covers them. */
+    PartitionEntry filterErased(PartitionEntry entry) {
         Digest owner = entry.getContentOwner();
-        if (owner == null || entry.getGeneration() >= customers.getHeader(owner).getGeneration()) {
-            return entry;
-        }
-        context.count(Counter.ENTRIES_SCRUBBED);
-        return entry.scrub();
+        return owner == null
+                ? entry
+                : scrubEntry(entry, owner, customers.getHeader(owner).getGeneration());
     }
 
-    @Override
+    /** Returns whether the replica's disk is in the holder set of all three groups, so that it may receive data. */
     public boolean isHolder(RemoteReplica replica) {
         for (RaftGroup group : groups) {
             Holder holder = group.getState()
@@ -225,23 +243,8 @@ public final class Partition implements StateMachine {
         return true;
     }
 
-    @Override
-    public void requestMerge(RemoteReplica leader) {
-        listener.requestMerge(this, leader);
-    }
-
-    @Override
-    public boolean isMerging() {
-        return listener.isMerging(this);
-    }
-
-    @Override
-    public boolean isRecoveryOrdered() {
-        return listener.isRecoveryOrdered();
-    }
-
-    @Override
-    public boolean hasReceivedEntries() {
+    /** Returns whether any of the partition's logs has an entry, which only a holder receives. */
+    boolean hasReceivedEntries() {
         for (RaftGroup group : groups) {
             if (group.getState().getLog().getLastIndex() > 0) {
                 return true;
@@ -250,13 +253,7 @@ public final class Partition implements StateMachine {
         return false;
     }
 
-    @Override
-    public boolean isMergeRunning() {
-        return listener.isMergeRunning(this);
-    }
-
-    @Override
-    public void notifyLeadershipChange(RaftGroup group) {
+    void notifyLeadershipChange(RaftGroup group) {
         waitList.wake(group);
         Leader leader = group.getLeader();
         if (leader != null && leader.isServing() && !leader.equals(announcedLeaders[group.getHome()])) {
@@ -265,10 +262,13 @@ public final class Partition implements StateMachine {
         }
     }
 
-    @Override
-    public void notifyStepDown(RaftGroup group) {
+    void notifyStepDown(RaftGroup group) {
         getProposals(group).abandonAll();
         waitList.wake(group);
+    }
+
+    FreeSpace getFreeSpace() {
+        return freeSpace;
     }
 
     Proposals getProposals(RaftGroup group) {
@@ -277,6 +277,19 @@ public final class Partition implements StateMachine {
 
     boolean isLeadingAnyGroup() {
         return groups.stream().anyMatch(group -> group.getLeader() != null);
+    }
+
+    private static PartitionEntry getEntry(RaftGroup group, long entryIndex) {
+        return PartitionEntry.from(group.getState().getLog().get(entryIndex));
+    }
+
+    /** Returns {@code entry}, without its contents if they are those of {@code digest} from before {@code generation}. */
+    private PartitionEntry scrubEntry(PartitionEntry entry, Digest digest, int generation) {
+        if (entry.getGeneration() >= generation || !digest.equals(entry.getContentOwner())) {
+            return entry;
+        }
+        context.count(Counter.ENTRIES_SCRUBBED);
+        return entry.scrub();
     }
 
     private long getProcessedIndex(RaftGroup group) {
@@ -289,7 +302,7 @@ public final class Partition implements StateMachine {
         long lastIndex = Math.min(group.getCommitIndex(), firstIndex + PREFETCH_COUNT - 1);
         List<Digest> owners = new ArrayList<>(PREFETCH_COUNT);
         for (long entryIndex = firstIndex; entryIndex <= lastIndex; entryIndex++) {
-            LogEntry entry = group.getState().getLog().get(entryIndex);
+            PartitionEntry entry = getEntry(group, entryIndex);
             prefetchSink += entry.prefetchDecoded();
             if (entry.getContentOwner() != null) {
                 owners.add(entry.getContentOwner());
@@ -355,8 +368,9 @@ public final class Partition implements StateMachine {
     private void handlePlacementChange(Digest digest, CustomerHeader previous, CustomerHeader header) {
         if (header.getGeneration() > previous.getGeneration()) {
             for (RaftGroup group : groups) {
-                context.count(
-                        Counter.ENTRIES_SCRUBBED, group.getState().getLog().scrub(digest, header.getGeneration()));
+                group.getState()
+                        .getLog()
+                        .filterEntries(entry -> scrubEntry(PartitionEntry.from(entry), digest, header.getGeneration()));
             }
             listener.notifyGeneration(digest, header.getGeneration());
             // The log may hold contents of the changes that were skipped.

@@ -15,7 +15,7 @@ public interface PartitionListener {
     boolean isMergeRunning(Partition partition);
 
     /** Returns whether an operator has accepted the loss of whatever this shard's disk has forgotten. */
-    boolean isRecoveryOrdered();
+    boolean isRecoveryCommanded();
 
     /** The customer's generation has risen, so any contents of a lower one must be erased. */
     void notifyGeneration(Digest digest, int generation);

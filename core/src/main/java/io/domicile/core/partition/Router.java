@@ -69,11 +69,10 @@ public final class Router {
             }
             defer(task, digest, header);
         } else if (leader == null) {
-            RemoteReplica knownLeader = group.getFollower().getLeader();
+            RemoteReplica knownLeader = partition.findRemoteLeader(group);
             // A replica that has been replaced loses its leader before its map says why, and no other will follow.
-            boolean electing = knownLeader == null
-                    && group.isVoter()
-                    && group.getFollower().getLeaderlessMillis() < ELECTION_WAIT_MILLIS;
+            boolean electing =
+                    knownLeader == null && group.isVoter() && group.getLeaderlessMillis() < ELECTION_WAIT_MILLIS;
             if (electing || !task.redirect(partition, header, knownLeader)) {
                 defer(task, group, header);
             }

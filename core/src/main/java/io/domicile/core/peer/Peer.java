@@ -73,6 +73,11 @@ public final class Peer {
         return region;
     }
 
+    /** Returns the address of the replica {@code replicaId} on this peer. */
+    public Topology.Replica describeReplica(int replicaId) {
+        return new Topology.Replica(replicaId, nodeId, getRegion());
+    }
+
     /** Keeps heartbeats going to a peer for a while, although it may share no partition with this shard. */
     public void keepInContact() {
         contactUntilMillis = context.getNowMillis() + CONTACT_MILLIS;

@@ -1,12 +1,12 @@
 package io.domicile.core.peer;
 
+import io.domicile.core.raft.ReplicaDirectory;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Topology;
-import io.domicile.protocol.wire.Voter;
 import java.util.List;
 
 /** The replicas of one partition according to this shard's topology, which may lag behind the groups' memberships. */
-public final class ReplicaSet {
+public final class ReplicaSet implements ReplicaDirectory {
     private final ShardContext context;
     private final Peers peers;
     private final int partition;
@@ -35,17 +35,29 @@ public final class ReplicaSet {
         return localId;
     }
 
-    /** Returns the listed replicas, this one included. */
+    @Override
     public List<Topology.Replica> getListed() {
         return listed;
+    }
+
+    @Override
+    public String getRegionName(int region) {
+        return context.getJurisdiction().regions().get(region).name();
     }
 
     public List<RemoteReplica> getListedOthers() {
         return listedOthers;
     }
 
-    public RemoteReplica resolve(Voter voter) {
-        return resolve(voter.getReplicaId(), peers.get(voter.getNodeId()), voter.getRegion());
+    /** Returns the link to {@code replica}. It allocates only for a replica that the topology does not list. */
+    public RemoteReplica resolve(Topology.Replica replica) {
+        for (int index = 0; index < listedOthers.size(); index++) {
+            RemoteReplica other = listedOthers.get(index);
+            if (other.id() == replica.id() && other.peer().getNodeId() == replica.nodeId()) {
+                return other;
+            }
+        }
+        return resolve(replica.id(), peers.get(replica.nodeId()), replica.region());
     }
 
     public RemoteReplica resolve(int replicaId, Peer peer, int region) {

@@ -1,10 +1,9 @@
 package io.domicile.core.raft;
 
-import io.domicile.core.peer.Peer;
-import io.domicile.core.peer.RemoteReplica;
-import io.domicile.core.runtime.Counter;
-import io.domicile.protocol.Topology;
-import io.domicile.protocol.wire.Handover;
+import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Topology.Replica;
+import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.protocol.wire.TimeoutNow;
 import io.domicile.protocol.wire.Trust;
 import io.domicile.protocol.wire.VoteReply;
 import io.domicile.protocol.wire.VoteRequest;
@@ -14,7 +13,7 @@ import java.util.BitSet;
  * Campaigns and votes, with pre-vote.
  *
  * <p>A candidate wins with the trusted votes of a quorum. If two regions may have lost state, there is no such quorum, and
- * no log need hold every committed entry. Only an operator can accept that: with an order at every untrusted voter, a
+ * no log need hold every committed entry. Only an operator can accept that: with a command at every untrusted voter, a
  * candidate wins with the votes of all voters. Its log is then the newest that exists, and it reconciles before it serves.
  */
 final class Election {
@@ -29,12 +28,21 @@ final class Election {
         VOTE
     }
 
-    private final RaftGroup group;
+    private final GroupIdentity identity;
+    private final LocalClock clock;
+    private final PersistentState state;
+    private final RaftLog log;
+    private final Members members;
+    private final LeaderSupport support;
+    private final Transport transport;
+    private final LocalNode node;
+    private final RoleTransitions transitions;
+    private final RaftListener listener;
     private final BitSet votes = new BitSet();
     private final BitSet trustedVotes = new BitSet();
-    private final BitSet orderedVotes = new BitSet();
+    private final BitSet commandedVotes = new BitSet();
     private Phase phase = Phase.IDLE;
-    private boolean handover;
+    private boolean leadershipTransfer;
 
     /** The end of the running phase; when idle, the earliest start of the next campaign. */
     private long deadlineMillis;
@@ -42,14 +50,32 @@ final class Election {
     private long nextSendMillis;
     private long nextYieldMillis;
 
-    Election(RaftGroup group) {
-        this.group = group;
+    Election(
+            GroupIdentity identity,
+            LocalClock clock,
+            PersistentState state,
+            Members members,
+            LeaderSupport support,
+            Transport transport,
+            LocalNode node,
+            RoleTransitions transitions,
+            RaftListener listener) {
+        this.identity = identity;
+        this.clock = clock;
+        this.state = state;
+        this.members = members;
+        this.support = support;
+        this.transport = transport;
+        this.node = node;
+        this.transitions = transitions;
+        this.listener = listener;
+        log = state.getLog();
     }
 
     void tick() {
-        long nowMillis = group.context.getNowMillis();
-        if ((!handover && !group.follower.isSupportEnding()) || !mayCampaign()) {
-            cancel();
+        long nowMillis = clock.getNowMillis();
+        if ((!leadershipTransfer && !support.isEnding()) || !mayCampaign()) {
+            cancelCampaign();
         } else if (nowMillis >= deadlineMillis) {
             startPhase(Phase.PRE_VOTE, false);
         } else if (phase == Phase.PRE_VOTE && hasWonPhase()) {
@@ -59,62 +85,62 @@ final class Election {
         }
     }
 
-    void cancel() {
+    void cancelCampaign() {
         phase = Phase.IDLE;
-        handover = false;
+        leadershipTransfer = false;
     }
 
     /** Leaves the next election to the other replicas for at least {@code delayMillis}. */
-    void postpone(long delayMillis) {
-        cancel();
-        deadlineMillis = group.context.drawDeadline(delayMillis);
+    void postponeCampaign(long delayMillis) {
+        cancelCampaign();
+        deadlineMillis = clock.drawDeadline(delayMillis);
     }
 
-    void resetPeer(Peer peer) {
-        for (RemoteReplica voter : group.listOtherVoters()) {
-            if (voter.peer().equals(peer)) {
+    void resetSession(int nodeId) {
+        for (Replica voter : members.listOtherVoters()) {
+            if (voter.nodeId() == nodeId) {
                 votes.clear(voter.id());
                 trustedVotes.clear(voter.id());
-                orderedVotes.clear(voter.id());
+                commandedVotes.clear(voter.id());
             }
         }
     }
 
-    void receiveHandover(Handover message) {
-        if (message.getTerm() == group.state.getTerm() && !group.isRecovering() && mayCampaign()) {
+    void receiveTimeoutNow(TimeoutNow message) {
+        if (message.getTerm() == state.getTerm() && !state.isRecovering() && mayCampaign()) {
             startPhase(Phase.VOTE, true);
         }
     }
 
-    void receiveVoteRequest(RemoteReplica from, VoteRequest request) {
-        boolean committedToLeader = group.getLeader() != null || group.follower.isSupporting();
+    /** A leader or its supporter does not even adopt the term, unless the leader has given up its lease in a transfer. */
+    void receiveVoteRequest(Replica from, VoteRequest request, boolean leading) {
+        boolean committedToLeader = leading || support.isActive();
         boolean granted = false;
-        boolean allowsEarlyPreVote =
-                request.getPreVote() && group.getLeader() == null && group.follower.isSupportEnding();
-        if (request.getHandover() || !committedToLeader || allowsEarlyPreVote) {
+        boolean allowsEarlyPreVote = request.getPreVote() && !leading && support.isEnding();
+        if (request.getLeadershipTransfer() || !committedToLeader || allowsEarlyPreVote) {
             granted = request.getPreVote() ? decidePreVote(from, request) : decideVote(from, request);
         }
         VoteReply.Builder reply = VoteReply.newBuilder()
-                .setTerm(granted ? request.getTerm() : group.state.getTerm())
+                .setTerm(granted ? request.getTerm() : state.getTerm())
                 .setPreVote(request.getPreVote())
                 .setGranted(granted)
-                .setRecovering(group.isRecovering())
-                .setOrdered(group.stateMachine.isRecoveryOrdered());
-        group.context.count(Counter.VOTE_MESSAGES_SENT);
-        from.sendWhenDurable(group.createMessage().setVoteReply(reply));
+                .setRecovering(state.isRecovering())
+                .setCommanded(node.isRecoveryCommanded());
+        listener.countEvent(RaftEvent.VOTE_MESSAGE_SENT);
+        transport.sendWhenDurable(from, PeerMessage.newBuilder().setVoteReply(reply));
     }
 
-    void receiveVoteReply(RemoteReplica from, VoteReply reply) {
+    void receiveVoteReply(Replica from, VoteReply reply) {
         if (!reply.getGranted()) {
-            group.observeTerm(reply.getTerm());
+            transitions.observeTerm(reply.getTerm());
             return;
         }
         if (phase != (reply.getPreVote() ? Phase.PRE_VOTE : Phase.VOTE)
                 || reply.getTerm() != getCampaignTerm()
-                || group.context.getNowMillis() >= deadlineMillis) {
+                || clock.getNowMillis() >= deadlineMillis) {
             return;
         }
-        recordVote(from.id(), reply.getRecovering(), reply.getOrdered());
+        recordVote(from.id(), reply.getRecovering(), reply.getCommanded());
         if (!hasWonPhase()) {
             return;
         }
@@ -122,83 +148,73 @@ final class Election {
             startVoteIfSupportLapsed();
             return;
         }
-        group.context.count(handover ? Counter.HANDOVERS_WON : Counter.ELECTIONS_WON);
-        group.context.count(Counter.UNANIMOUS_ELECTIONS_WON, hasTrustedQuorum() ? 0 : 1);
-        cancel();
-        group.becomeLeader(!hasTrustedQuorum() || group.state.getTrust() == Trust.TRUST_EMPTY);
-        // Only now: after a crash in between, two trusted replicas could elect a leader that does not reconcile.
-        if (group.isRecovering()) {
-            group.recovery.finish();
+        listener.countEvent(leadershipTransfer ? RaftEvent.TRANSFER_WON : RaftEvent.ELECTION_WON);
+        if (!hasTrustedQuorum()) {
+            listener.countEvent(RaftEvent.UNANIMOUS_ELECTION_WON);
         }
+        cancelCampaign();
+        transitions.becomeLeader(!hasTrustedQuorum() || state.getTrust() == Trust.TRUST_EMPTY);
     }
 
     private boolean hasWonPhase() {
         return hasTrustedQuorum()
-                || Quorums.listVoters(group.state.getMembership()).stream()
+                || Quorums.listVoters(state.getMembership()).stream()
                         .allMatch(voter ->
-                                trustedVotes.get(voter.getReplicaId()) || orderedVotes.get(voter.getReplicaId()));
+                                trustedVotes.get(voter.getReplicaId()) || commandedVotes.get(voter.getReplicaId()));
     }
 
     private boolean hasTrustedQuorum() {
-        return Quorums.computeQuorumValue(group.state.getMembership(), id -> trustedVotes.get(id) ? 1 : 0) == 1;
+        return Quorums.computeQuorumValue(state.getMembership(), id -> trustedVotes.get(id) ? 1 : 0) == 1;
     }
 
     /** A candidate's own vote would break the support that it has promised. */
     private void startVoteIfSupportLapsed() {
-        if (!group.follower.isSupporting()) {
+        if (!support.isActive()) {
             startPhase(Phase.VOTE, false);
         }
     }
 
-    private boolean decidePreVote(RemoteReplica from, VoteRequest request) {
-        if (request.getTerm() <= group.state.getTerm()
-                || group.context.getDurability().isStalled()) {
+    private boolean decidePreVote(Replica from, VoteRequest request) {
+        if (request.getTerm() <= state.getTerm() || state.isStorageStalled()) {
             return false;
         }
         // Both survivors notice a lapse together. The tie-break lets exactly one of them go on to a vote.
         int comparison = compareLog(request);
         boolean outranks = phase == Phase.PRE_VOTE
-                && !group.isRecovering()
-                && getRank(group.context.getRegion()) < getRank(from.region());
+                && !state.isRecovering()
+                && identity.getRank(identity.getRegion()) < identity.getRank(from.region());
         if (comparison < 0 || (comparison == 0 && outranks)) {
             nextSendMillis = 0;
             return false;
         }
-        long nowMillis = group.context.getNowMillis();
+        long nowMillis = clock.getNowMillis();
         if (phase != Phase.VOTE && nowMillis >= nextYieldMillis) {
             // Yielding is rate-limited, so that a candidate that never wins cannot block the others.
             nextYieldMillis = nowMillis + YIELD_INTERVAL_MILLIS;
-            postpone(TIMEOUT_MILLIS / 2);
+            postponeCampaign(TIMEOUT_MILLIS / 2);
         }
         return true;
     }
 
-    private boolean decideVote(RemoteReplica from, VoteRequest request) {
-        group.observeTerm(request.getTerm());
-        int votedReplicaId = group.state.getVotedReplicaId();
-        if (request.getTerm() < group.state.getTerm()
+    private boolean decideVote(Replica from, VoteRequest request) {
+        transitions.observeTerm(request.getTerm());
+        int votedReplicaId = state.getVotedReplicaId();
+        if (request.getTerm() < state.getTerm()
                 || (votedReplicaId != PersistentState.NO_VOTE && votedReplicaId != from.id())
                 || compareLog(request) < 0) {
             return false;
         }
         if (votedReplicaId == PersistentState.NO_VOTE) {
-            group.state.setTermAndVote(request.getTerm(), from.id());
-            postpone(TIMEOUT_MILLIS);
+            state.setTermAndVote(request.getTerm(), from.id());
+            postponeCampaign(TIMEOUT_MILLIS);
         }
         return true;
     }
 
     /** Compares the candidate's log with this replica's; positive if the candidate's is newer. */
     private int compareLog(VoteRequest request) {
-        int comparison = Long.compare(request.getLastTerm(), group.log.getLastTerm());
-        return comparison != 0 ? comparison : Long.compare(request.getLastIndex(), group.log.getLastIndex());
-    }
-
-    /** The home ranks first. The other two alternate by partition, so that a takeover splits the load. */
-    private int getRank(int region) {
-        int distance = region - group.getHome();
-        int direction = group.getPartition() / group.context.getTopology().shardCount() % 2 == 0 ? 1 : -1;
-        return Math.floorMod(distance * direction, Topology.REGION_COUNT);
+        int comparison = Long.compare(request.getLastTerm(), log.getLastTerm());
+        return comparison != 0 ? comparison : Long.compare(request.getLastIndex(), log.getLastIndex());
     }
 
     /**
@@ -206,54 +222,53 @@ final class Election {
      * because its log may be the only one that can win. Its own vote does not count, and it hands over at once.
      */
     private boolean mayCampaign() {
-        return (group.state.getTrust() != Trust.TRUST_EMPTY
-                        || (group.isElectable() && group.stateMachine.isRecoveryOrdered()))
-                && (group.isVoter()
+        return (state.getTrust() != Trust.TRUST_EMPTY || (state.isElectable() && node.isRecoveryCommanded()))
+                && (members.isLocalVoter()
                         || phase == Phase.VOTE
-                        || group.follower.getLeaderlessMillis() > NON_VOTER_DELAY_MILLIS)
-                && !group.context.isShuttingDown()
-                && !group.context.getDurability().isStalled();
+                        || support.getLeaderlessMillis() > NON_VOTER_DELAY_MILLIS)
+                && !node.isShuttingDown()
+                && !state.isStorageStalled();
     }
 
     private long getCampaignTerm() {
-        return group.state.getTerm() + (phase == Phase.PRE_VOTE ? 1 : 0);
+        return state.getTerm() + (phase == Phase.PRE_VOTE ? 1 : 0);
     }
 
-    private void startPhase(Phase newPhase, boolean byHandover) {
+    private void startPhase(Phase newPhase, boolean byTransfer) {
         if (newPhase == Phase.VOTE) {
-            group.stepDown();
-            group.state.setTermAndVote(group.state.getTerm() + 1, group.getReplicaId());
+            transitions.stepDown();
+            state.setTermAndVote(state.getTerm() + 1, identity.getReplicaId());
         }
         phase = newPhase;
-        handover = byHandover;
+        leadershipTransfer = byTransfer;
         // A vote waits for two syncs, so a slow disk needs more time than a pre-vote.
-        deadlineMillis = group.context.drawDeadline(newPhase == Phase.VOTE ? 2 * TIMEOUT_MILLIS : TIMEOUT_MILLIS);
+        deadlineMillis = clock.drawDeadline(newPhase == Phase.VOTE ? 2 * TIMEOUT_MILLIS : TIMEOUT_MILLIS);
         votes.clear();
         trustedVotes.clear();
-        orderedVotes.clear();
-        recordVote(group.getReplicaId(), group.isRecovering(), group.stateMachine.isRecoveryOrdered());
+        commandedVotes.clear();
+        recordVote(identity.getReplicaId(), state.isRecovering(), node.isRecoveryCommanded());
         sendRequests();
     }
 
-    private void recordVote(int replicaId, boolean recovering, boolean ordered) {
+    private void recordVote(int replicaId, boolean recovering, boolean commanded) {
         votes.set(replicaId);
-        orderedVotes.set(replicaId, ordered);
+        commandedVotes.set(replicaId, commanded);
         trustedVotes.set(replicaId, !recovering);
     }
 
     private void sendRequests() {
-        nextSendMillis = group.context.getNowMillis() + RESEND_MILLIS;
+        nextSendMillis = clock.getNowMillis() + RESEND_MILLIS;
         VoteRequest request = VoteRequest.newBuilder()
                 .setTerm(getCampaignTerm())
-                .setLastIndex(group.log.getLastIndex())
-                .setLastTerm(group.log.getLastTerm())
+                .setLastIndex(log.getLastIndex())
+                .setLastTerm(log.getLastTerm())
                 .setPreVote(phase == Phase.PRE_VOTE)
-                .setHandover(handover)
+                .setLeadershipTransfer(leadershipTransfer)
                 .build();
-        for (RemoteReplica voter : group.listOtherVoters()) {
-            if (voter.isReachable() && !votes.get(voter.id())) {
-                group.context.count(Counter.VOTE_MESSAGES_SENT);
-                voter.sendWhenDurable(group.createMessage().setVoteRequest(request));
+        for (Replica voter : members.listOtherVoters()) {
+            if (transport.isReachable(voter) && !votes.get(voter.id())) {
+                listener.countEvent(RaftEvent.VOTE_MESSAGE_SENT);
+                transport.sendWhenDurable(voter, PeerMessage.newBuilder().setVoteRequest(request));
             }
         }
     }

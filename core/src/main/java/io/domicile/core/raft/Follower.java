@@ -1,30 +1,27 @@
 package io.domicile.core.raft;
 
-import io.domicile.core.peer.Peer;
-import io.domicile.core.peer.RemoteReplica;
-import io.domicile.core.runtime.Counter;
+import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.wire.Append;
 import io.domicile.protocol.wire.AppendReply;
 import io.domicile.protocol.wire.Claim;
 import io.domicile.protocol.wire.ClaimReply;
+import io.domicile.protocol.wire.PeerMessage;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** Accepts a leader's entries, and promises it support. */
-public final class Follower {
-    /** After a withdrawal, the time left to a successor that the leader may have chosen. */
-    private static final long HANDOVER_GRACE_MILLIS = 80;
-
-    /** A pre-vote binds nobody, so its round trip may overlap this much of the support time. */
-    private static final long PRE_VOTE_OVERLAP_MILLIS = 40;
-
-    private final RaftGroup group;
-    private @Nullable RemoteReplica leader;
-    /** Starts long ago, because a replica that has just started knows of no election worth waiting for. */
-    private long leaderlessSinceMillis = Integer.MIN_VALUE;
-
-    /** Until then this replica neither votes nor campaigns, except in a handover. */
-    private long supportUntilMillis;
+/** Accepts a leader's entries and claims. */
+final class Follower {
+    private final GroupIdentity identity;
+    private final PersistentState state;
+    private final RaftLog log;
+    private final Committer committer;
+    private final LeaderSupport support;
+    private final TrustRecovery recovery;
+    private final Transport transport;
+    private final StateMachine stateMachine;
+    private final DiskCapacity capacity;
+    private final HolderAdmission admission;
+    private final RoleTransitions transitions;
+    private final RaftListener listener;
 
     /** The leader's session and heartbeat round of the last claim; 0 before the first. */
     private long claimSession;
@@ -36,96 +33,93 @@ public final class Follower {
     /** The matching index to acknowledge at the next flush, or -1. */
     private long unacknowledgedIndex = -1;
 
-    Follower(RaftGroup group) {
-        this.group = group;
+    Follower(
+            GroupIdentity identity,
+            PersistentState state,
+            Committer committer,
+            LeaderSupport support,
+            TrustRecovery recovery,
+            Transport transport,
+            StateMachine stateMachine,
+            DiskCapacity capacity,
+            HolderAdmission admission,
+            RoleTransitions transitions,
+            RaftListener listener) {
+        this.identity = identity;
+        this.state = state;
+        this.committer = committer;
+        this.support = support;
+        this.recovery = recovery;
+        this.transport = transport;
+        this.stateMachine = stateMachine;
+        this.capacity = capacity;
+        this.admission = admission;
+        this.transitions = transitions;
+        this.listener = listener;
+        log = state.getLog();
     }
 
-    public @Nullable RemoteReplica getLeader() {
-        return leader;
-    }
-
-    public long getLeaderlessMillis() {
-        return leader == null ? group.context.getNowMillis() - leaderlessSinceMillis : 0;
-    }
-
-    public boolean isCaughtUp() {
-        return leader != null && caughtUp && !group.isRecovering() && !group.stateMachine.isMerging();
-    }
-
-    boolean isSupporting() {
-        return group.context.getNowMillis() < supportUntilMillis;
-    }
-
-    /** Returns whether support has lapsed, or will within the time of a pre-vote. */
-    boolean isSupportEnding() {
-        return group.context.getNowMillis() >= supportUntilMillis - PRE_VOTE_OVERLAP_MILLIS;
+    boolean isCaughtUp() {
+        return support.getLeader() != null && caughtUp && !state.isRecovering() && !stateMachine.isMerging();
     }
 
     long getReplicatedIndex() {
         return replicatedIndex;
     }
 
-    public ClaimReply.Builder receiveClaim(RemoteReplica from, Claim claim, long round) {
+    ClaimReply.Builder receiveClaim(Replica from, Claim claim, long round) {
         ClaimReply.Builder reply = ClaimReply.newBuilder()
                 .setPartition(claim.getPartition())
                 .setHome(claim.getHome())
-                .setFromReplicaId(group.getReplicaId());
-        if (claim.getTerm() >= group.state.getTerm()) {
-            follow(from, claim.getTerm());
-            extendSupport();
-            claimSession = from.getSession();
+                .setFromReplicaId(identity.getReplicaId());
+        if (claim.getTerm() >= state.getTerm()) {
+            followLeader(from, claim.getTerm());
+            support.supportLeader(from);
+            claimSession = transport.getSession(from);
             claimRound = round;
             replicatedIndex = claim.getReplicatedIndex();
             caughtUp = claim.getCaughtUp();
-            group.advanceCommitIndex(Math.min(claim.getCommitIndex(), group.log.getLastIndex()));
-            reply.setSupported(!group.isRecovering()).setReady(isCaughtUp());
+            committer.advanceCommitIndex(Math.min(claim.getCommitIndex(), log.getLastIndex()));
+            reply.setSupported(!state.isRecovering()).setReady(isCaughtUp());
         }
-        return reply.setTerm(group.state.getTerm()).setHolder(isHolder());
+        return reply.setTerm(state.getTerm()).setHolder(admission.isLocalHolder());
     }
 
-    /** An initial replica is a holder from the start, even if it has never received an entry. */
-    private boolean isHolder() {
-        return group.stateMachine.hasReceivedEntries()
-                || group.state
-                                .getHolders()
-                                .find(
-                                        group.getReplicaId(),
-                                        group.context.getIdentity().diskId())
-                        != null;
-    }
-
-    /** Ends support early if the leader's later heartbeat omitted the claim, which means that it stepped down. */
-    public void checkWithdrawal(Peer from, long round) {
-        if (leader != null && from.equals(leader.peer()) && claimSession == from.getSession() && claimRound < round) {
-            supportUntilMillis = 0;
-            group.election.postpone(HANDOVER_GRACE_MILLIS);
+    /** Ends support, and returns true, if the leader's later heartbeat omitted the claim, which means that it stepped down. */
+    boolean tryEndSupport(int nodeId, long round) {
+        Replica leader = support.getLeader();
+        boolean withdrawn = leader != null
+                && leader.nodeId() == nodeId
+                && claimRound < round
+                && claimSession == transport.getSession(leader);
+        if (withdrawn) {
+            support.endSupport();
             forgetLeader();
         }
+        return withdrawn;
     }
 
-    void receiveAppend(RemoteReplica from, Append append, List<LogEntry> entries) {
-        if (append.getTerm() < group.state.getTerm()) {
-            reject(from, append, 0);
+    void receiveAppend(Replica from, Append append, List<LogEntry> entries) {
+        if (append.getTerm() < state.getTerm()) {
+            rejectAppend(from, append, 0);
             return;
         }
-        follow(from, append.getTerm());
-        if (!group.recovery.mayAppend(from, append)) {
+        followLeader(from, append.getTerm());
+        if (!recovery.mayAppend(from, append)) {
             return;
         }
-        RaftLog log = group.log;
         long index = append.getPreviousIndex();
         if (index >= log.getBaseIndex() && !log.contains(index, append.getPreviousTerm())) {
             if (append.getTruncated()) {
-                group.stateMachine.requestMerge(from);
+                stateMachine.requestMerge(from);
             }
-            reject(from, append, index > log.getLastIndex() ? log.getLastIndex() : group.getCommitIndex());
+            rejectAppend(from, append, index > log.getLastIndex() ? log.getLastIndex() : log.getCommitIndex());
             return;
         }
-        boolean acceptsContents = FreeSpace.acceptsContents(group, from) && !group.context.isBacklogged();
+        boolean acceptsContents = capacity.acceptsContents(state.getMembership(), from);
         for (LogEntry entry : entries) {
             if (index >= log.getBaseIndex() && !log.contains(index + 1, entry.getTerm())) {
-                if (entry.getContentOwner() != null
-                        && !(acceptsContents && group.context.getHost().log().hasCapacity())) {
+                if (entry.hasContents() && !(acceptsContents && capacity.hasLogCapacity())) {
                     break;
                 }
                 writeEntry(index + 1, entry);
@@ -133,26 +127,28 @@ public final class Follower {
             index++;
         }
         // Committed entries match the log of every leader of this term or a later one.
-        long matchIndex = Math.max(index, group.getCommitIndex());
+        long matchIndex = Math.max(index, log.getCommitIndex());
         unacknowledgedIndex = Math.max(unacknowledgedIndex, matchIndex);
-        group.advanceCommitIndex(Math.min(append.getCommitIndex(), matchIndex));
-        group.recovery.observeMatch(matchIndex);
+        committer.advanceCommitIndex(Math.min(append.getCommitIndex(), matchIndex));
+        recovery.observeMatch(matchIndex);
     }
 
     void tick() {
-        if (leader != null && !isSupporting()) {
+        if (support.getLeader() != null && !support.isActive()) {
             forgetLeader();
         }
     }
 
+    /** Acknowledges all appends of a batch with one reply, which waits for their sync. */
     void flush() {
+        Replica leader = support.getLeader();
         if (leader != null && unacknowledgedIndex >= 0) {
             AppendReply.Builder reply = AppendReply.newBuilder()
-                    .setTerm(group.state.getTerm())
+                    .setTerm(state.getTerm())
                     .setAccepted(true)
                     .setIndex(unacknowledgedIndex)
-                    .setRecovering(group.isRecovering());
-            leader.sendWhenDurable(group.createMessage().setAppendReply(reply));
+                    .setRecovering(state.isRecovering());
+            transport.sendWhenDurable(leader, PeerMessage.newBuilder().setAppendReply(reply));
             unacknowledgedIndex = -1;
         }
     }
@@ -161,47 +157,32 @@ public final class Follower {
         unacknowledgedIndex = -1;
         claimSession = 0;
         caughtUp = false;
-        if (leader != null) {
-            leader = null;
-            restartLeaderlessTime();
+        support.forgetLeader();
+    }
+
+    private void followLeader(Replica from, long term) {
+        transitions.observeTerm(term);
+        if (!from.equals(support.getLeader())) {
+            state.recordLeader(from.id());
+            transitions.stepDown();
+            support.supportLeader(from);
+            listener.notifyLeadershipChange();
         }
-    }
-
-    void restartLeaderlessTime() {
-        leaderlessSinceMillis = group.context.getNowMillis();
-    }
-
-    private void follow(RemoteReplica from, long term) {
-        group.observeTerm(term);
-        if (!from.equals(leader)) {
-            group.stepDown();
-            leader = from;
-            extendSupport();
-            group.stateMachine.notifyLeadershipChange(group);
-        }
-    }
-
-    private void extendSupport() {
-        supportUntilMillis =
-                group.context.getNowMillis() + group.context.getSettings().supportMillis();
     }
 
     private void writeEntry(long index, LogEntry entry) {
-        if (index <= group.getCommitIndex()) {
-            throw new IllegalStateException("group " + group + ": the leader replaces committed index " + index);
+        if (index <= log.getLastIndex()) {
+            listener.countEvent(RaftEvent.LOG_CONFLICT);
         }
-        if (index <= group.log.getLastIndex()) {
-            group.context.count(Counter.LOG_CONFLICTS);
-        }
-        group.state.writeEntry(index, group.stateMachine.filterErased(entry));
+        state.writeEntry(index, stateMachine.filterEntry(entry));
     }
 
-    private void reject(RemoteReplica from, Append append, long hintIndex) {
+    private void rejectAppend(Replica from, Append append, long hintIndex) {
         AppendReply.Builder reply = AppendReply.newBuilder()
-                .setTerm(group.state.getTerm())
+                .setTerm(state.getTerm())
                 .setIndex(append.getPreviousIndex())
                 .setHintIndex(hintIndex)
-                .setMerging(group.stateMachine.isMergeRunning());
-        from.send(group.createMessage().setAppendReply(reply));
+                .setMerging(stateMachine.isMergeRunning());
+        transport.send(from, PeerMessage.newBuilder().setAppendReply(reply));
     }
 }

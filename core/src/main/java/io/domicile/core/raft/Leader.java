@@ -1,84 +1,105 @@
 package io.domicile.core.raft;
 
-import io.domicile.core.peer.Peer;
-import io.domicile.core.peer.RemoteReplica;
-import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ReplyTimer;
-import io.domicile.core.runtime.ShardContext;
+import static io.domicile.core.raft.Invariants.checkInvariant;
+
+import io.domicile.core.time.LocalClock;
+import io.domicile.core.time.ReplyTimer;
+import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.wire.AppendReply;
 import io.domicile.protocol.wire.Claim;
 import io.domicile.protocol.wire.ClaimReply;
-import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.Heartbeat;
 import io.domicile.protocol.wire.HeartbeatReply;
+import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Membership;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One term of leadership: it appends, commits and holds the lease. It is discarded when the replica steps down. */
 public final class Leader {
-    /** The share of the support time that a lease lasts. The rest covers clock drift. */
-    private static final double LEASE_FRACTION = 0.9;
-
     private static final long COMMIT_TIMEOUT_MILLIS = 2_000;
     private static final long CAMPAIGN_BACKOFF_MILLIS = 500;
 
-    private final RaftGroup group;
-    private final ShardContext context;
-    private final List<Replicator> replicators = new ArrayList<>();
+    private final GroupIdentity identity;
+    private final LocalClock clock;
+    private final PersistentState state;
+    private final RaftLog log;
+    private final Committer committer;
+    private final Members members;
+    private final ReplicatorSet replicators;
+    private final Lease lease;
+    private final LeadershipTransfer transfer;
+    private final DiskCapacity capacity;
+    private final RoleTransitions transitions;
+    private final RaftListener listener;
     private final ReplyTimer commitTimer = new ReplyTimer();
-    private final Succession succession;
+    private final long term;
+
+    /** The index of the first entry of this term. */
     private final long firstIndex;
+
     private long lastMembershipIndex;
     private long lastHolderIndex;
     private long durableIndex;
     private long syncRequestedIndex;
-    private long lastSupportMillis;
-    private long leaseUntilMillis;
-    private long leaseUntilWallMillis;
-    private long confirmedRound;
     private boolean claimed;
     private boolean reconciled;
     private boolean announceCommit;
+    private boolean steppedDown;
 
-    Leader(RaftGroup group) {
-        this.group = group;
-        context = group.context;
-        group.listRemoteReplicas().forEach(replica -> replicators.add(new Replicator(group, replica, false)));
-        succession = new Succession(group, replicators);
-        firstIndex = group.log.getLastIndex() + 1;
-        lastSupportMillis = context.getNowMillis();
-        commitTimer.start(lastSupportMillis, COMMIT_TIMEOUT_MILLIS);
+    Leader(
+            GroupIdentity identity,
+            LocalClock clock,
+            PersistentState state,
+            Committer committer,
+            Members members,
+            ReplicatorSet replicators,
+            Lease lease,
+            LeadershipTransfer transfer,
+            DiskCapacity capacity,
+            RoleTransitions transitions,
+            RaftListener listener) {
+        this.identity = identity;
+        this.clock = clock;
+        this.state = state;
+        this.committer = committer;
+        this.members = members;
+        this.replicators = replicators;
+        this.lease = lease;
+        this.transfer = transfer;
+        this.capacity = capacity;
+        this.transitions = transitions;
+        this.listener = listener;
+        log = state.getLog();
+        term = state.getTerm();
+        firstIndex = log.getLastIndex() + 1;
+        commitTimer.start(clock.getNowMillis(), COMMIT_TIMEOUT_MILLIS);
     }
 
-    void start(boolean forced) {
-        Membership membership = group.state.getMembership();
-        propose(Entry.newBuilder()
-                .setMembership(membership.toBuilder().setReconciling(forced || membership.getReconciling()))
-                .addAllHolders(group.state.getHolders().getHolders()));
+    public long getTerm() {
+        return term;
     }
 
-    /** Returns whether every entry of earlier terms is committed and no handover is in progress. */
+    /** Returns whether every entry of earlier terms is committed and no leadership transfer is in progress. */
     public boolean mayPropose() {
-        return group.getCommitIndex() >= firstIndex && !succession.isInProgress();
+        return log.getCommitIndex() >= firstIndex && !transfer.isInProgress();
     }
 
-    /** Returns whether this leader may act on customers. */
+    /** Returns whether this leader may propose, and has no reconciliation to finish. */
     public boolean isServing() {
-        reconciled = reconciled || !group.isReconciling();
+        reconciled = reconciled || !log.isReconciling();
         return reconciled && mayPropose();
     }
 
-    /** Returns whether no other replica can have been elected. The wall clock reveals a suspended machine. */
+    /** Returns whether no other replica can have been elected. */
     public boolean hasLease() {
-        return context.getNowMillis() < leaseUntilMillis && context.getWallMillis() < leaseUntilWallMillis;
+        return !steppedDown && lease.isValid();
     }
 
-    /** Returns the latest heartbeat round in which a follower confirmed this leadership. */
+    /** Returns the latest heartbeat round in which a quorum confirmed this leadership. */
     public long getConfirmedRound() {
-        return confirmedRound;
+        return lease.getConfirmedRound();
     }
 
     /** Returns whether no heartbeat has carried this leadership yet. */
@@ -88,21 +109,33 @@ public final class Leader {
 
     /** Returns whether a change of the holder set is proposed but not committed. */
     public boolean isChangingHolders() {
-        return lastHolderIndex > group.getCommitIndex();
+        return lastHolderIndex > log.getCommitIndex();
     }
 
     public long getUncommittedBytes() {
-        return group.log.countBytes(group.getCommitIndex(), group.log.getLastIndex());
+        return log.countBytes(log.getCommitIndex(), log.getLastIndex());
     }
 
-    /** Appends an entry and returns its index. */
-    public long propose(Entry.Builder entry) {
-        long index = group.log.getLastIndex() + 1;
-        group.state.writeEntry(
-                index, LogEntry.encode(entry.setTerm(group.state.getTerm()).build()));
-        lastMembershipIndex = entry.hasMembership() ? index : lastMembershipIndex;
-        lastHolderIndex = entry.getHoldersCount() > 0 ? index : lastHolderIndex;
+    /** Appends {@code entry}, which must have {@link #getTerm}, and returns its index. */
+    public long propose(LogEntry entry) {
+        long index = log.getLastIndex() + 1;
+        checkInvariant(
+                !steppedDown, identity, "index %d is proposed after the leader of term %d stepped down", index, term);
+        checkInvariant(
+                entry.getTerm() == term, identity, "an entry of term %d is proposed in term %d", entry.getTerm(), term);
+        state.writeEntry(index, entry);
+        lastMembershipIndex = entry.getMembership() != null ? index : lastMembershipIndex;
         return index;
+    }
+
+    /** Proposes to merge {@code holders} into the holder set. */
+    public void proposeHolders(List<Holder> holders) {
+        proposeControlEntry(null, holders);
+    }
+
+    /** Proposes the entry after whose commit a group that an operator has restarted serves again. */
+    public void finishReconciliation() {
+        proposeControlEntry(state.getMembership().toBuilder().clearReconciling().build(), List.of());
     }
 
     /** Tells the followers the commit index at the next flush, instead of with the next entry or heartbeat. */
@@ -110,180 +143,174 @@ public final class Leader {
         announceCommit = true;
     }
 
-    /** Adds this leadership to a heartbeat, if {@code peer} hosts one of its followers. */
-    public void addClaim(Peer peer, Heartbeat.Builder heartbeat) {
+    /** Adds this leadership to a heartbeat for {@code nodeId}, if that node hosts one of its followers. */
+    public void addClaim(int nodeId, Heartbeat.Builder heartbeat) {
         claimed = true;
-        for (Replicator replicator : replicators) {
-            if (replicator.getReplica().peer().equals(peer)) {
+        for (Replicator replicator : replicators.getAll()) {
+            if (replicator.getReplica().nodeId() == nodeId) {
                 heartbeat.addClaims(Claim.newBuilder()
-                        .setPartition(group.getPartition())
-                        .setHome(group.getHome())
-                        .setFromReplicaId(group.getReplicaId())
+                        .setPartition(identity.partition())
+                        .setHome(identity.home())
+                        .setFromReplicaId(identity.getReplicaId())
                         .setToReplicaId(replicator.getReplica().id())
-                        .setTerm(group.state.getTerm())
-                        .setCommitIndex(Math.min(group.getCommitIndex(), replicator.getMatchIndex()))
+                        .setTerm(term)
+                        .setCommitIndex(Math.min(log.getCommitIndex(), replicator.getMatchIndex()))
                         .setReplicatedIndex(getReplicatedIndex())
                         .setCaughtUp(replicator.isCaughtUp()));
             }
         }
     }
 
+    /** Follows the directory: starts and stops replication, and takes the next step of a membership change. */
+    public void reconfigure() {
+        replicators.updateReplicas(members.listRemoteReplicas());
+        if (isServing() && lastMembershipIndex <= log.getCommitIndex()) {
+            Membership next = Reconfiguration.selectNext(
+                    state.getMembership(), identity.getReplicaId(), members, replicators.getAll());
+            if (next != null) {
+                listener.countEvent(RaftEvent.MEMBERSHIP_CHANGE);
+                proposeControlEntry(next, List.of());
+            }
+        }
+    }
+
+    /** Appends the first entry of the term, whose commit also commits all earlier entries. */
+    void startTerm(boolean forced) {
+        Membership membership = state.getMembership();
+        proposeControlEntry(
+                membership.toBuilder()
+                        .setReconciling(forced || membership.getReconciling())
+                        .build(),
+                state.getHolders().getHolders());
+    }
+
+    void markSteppedDown() {
+        steppedDown = true;
+    }
+
     /** Processes the answer to a claim of this term. */
-    public void receiveClaimReply(ClaimReply reply, HeartbeatReply heartbeat) {
-        Replicator sender = findReplicator(reply.getFromReplicaId());
+    void receiveClaimReply(ClaimReply reply, HeartbeatReply heartbeat) {
+        Replicator sender = replicators.findReplicator(reply.getFromReplicaId());
         if (sender == null) {
             return;
         }
         sender.receiveClaimReply(reply, heartbeat);
-        if (reply.getHolder()) {
-            sender.getReplica().peer().confirmHolder(sender.getReplica());
-        }
         long round = computeQuorumValue(
                 Long.MAX_VALUE, replicator -> replicator.getLastSupport().getRound());
-        if (round > confirmedRound) {
-            // The quorum's oldest support bounds the lease.
-            HeartbeatReply support = replicators.stream()
+        if (round > lease.getConfirmedRound()) {
+            lease.renewFrom(replicators.getAll().stream()
                     .map(Replicator::getLastSupport)
                     .filter(candidate -> candidate.getRound() == round)
                     .findFirst()
-                    .orElseThrow();
-            long leaseMillis = (long) (context.getSettings().supportMillis() * LEASE_FRACTION);
-            confirmedRound = round;
-            leaseUntilMillis = support.getSentAtMillis() + leaseMillis;
-            leaseUntilWallMillis = support.getSentAtWallMillis() + leaseMillis;
-            lastSupportMillis = context.getNowMillis();
-            group.stateMachine.notifyLeadershipChange(group);
+                    .orElseThrow());
+            listener.notifyLeadershipChange();
         }
     }
 
-    void receiveAppendReply(RemoteReplica from, AppendReply reply) {
-        Replicator sender = findReplicator(from.id());
+    void receiveAppendReply(Replica from, AppendReply reply) {
+        Replicator sender = replicators.findReplicator(from.id());
         if (sender != null) {
             sender.receiveAppendReply(reply);
             updateCommitIndex();
         }
     }
 
-    void resetPeer(Peer peer) {
-        replicators.replaceAll(replicator -> replicator.getReplica().peer().equals(peer)
-                ? new Replicator(group, replicator.getReplica(), true)
-                : replicator);
+    void resetSession(int nodeId) {
+        replicators.resetSession(nodeId);
     }
 
     long getRetentionBytes() {
-        return replicators.stream()
-                .mapToLong(Replicator::getRetentionBytes)
-                .max()
-                .orElse(0);
+        return replicators.computeMaximum(Replicator::getRetentionBytes);
     }
 
     long getReplicatedIndex() {
-        long index = group.log.getLastIndex();
-        for (Replicator replicator : replicators) {
-            index = Math.min(index, replicator.getMatchIndex());
-        }
-        return index;
-    }
-
-    /** Follows the topology: starts and stops replication, and takes the next step of a membership change. */
-    public void reconfigure() {
-        List<RemoteReplica> replicas = group.listRemoteReplicas();
-        replicators.removeIf(replicator -> !replicas.contains(replicator.getReplica()));
-        replicas.stream()
-                .filter(replica -> findReplicator(replica.id()) == null)
-                .forEach(replica -> replicators.add(new Replicator(group, replica, true)));
-        if (isServing() && lastMembershipIndex <= group.getCommitIndex()) {
-            Membership next = Reconfiguration.selectNext(group, replicators);
-            if (next != null) {
-                context.count(Counter.MEMBERSHIP_CHANGES);
-                propose(Entry.newBuilder().setMembership(next));
-            }
-        }
+        return replicators.getReplicatedIndex(log.getLastIndex());
     }
 
     void tick() {
-        long nowMillis = context.getNowMillis();
-        boolean isIdle = group.getCommitIndex() == group.log.getLastIndex();
-        // A successor could not commit without space either, and would not even serve reads.
-        if (isIdle || FreeSpace.blocksCommit(group)) {
+        long nowMillis = clock.getNowMillis();
+        boolean isIdle = log.getCommitIndex() == log.getLastIndex();
+        // Another leader could not commit without space either, and would not even serve reads.
+        if (isIdle || capacity.blocksCommit(state.getMembership())) {
             commitTimer.start(nowMillis, COMMIT_TIMEOUT_MILLIS);
         }
-        if (nowMillis - lastSupportMillis > context.getSettings().supportMillis()) {
-            context.count(Counter.QUORUM_LOSSES);
-            group.stepDown();
-        } else if (context.getDurability().isStalled()) {
-            resign(Counter.DISK_STALLS);
-        } else if (!isIdle && commitTimer.isExpired(nowMillis, getBacklogMillis())) {
-            resign(Counter.COMMIT_TIMEOUTS);
+        if (lease.isQuorumLost()) {
+            listener.countEvent(RaftEvent.QUORUM_LOSS);
+            transitions.stepDown();
+        } else if (state.isStorageStalled()) {
+            stepDown(RaftEvent.DISK_STALL);
+        } else if (!isIdle
+                && commitTimer.isExpired(nowMillis, replicators.computeMaximum(Replicator::getBacklogMillis))) {
+            stepDown(RaftEvent.COMMIT_TIMEOUT);
         } else {
-            replicators.forEach(Replicator::tick);
-            succession.tick();
+            replicators.getAll().forEach(Replicator::tick);
+            transfer.tick();
         }
     }
 
+    /** Replicates in parallel with the local sync. That is safe because the leader counts itself only up to {@code durableIndex}. */
     void flush() {
-        long lastIndex = group.log.getLastIndex();
+        long lastIndex = log.getLastIndex();
         if (lastIndex > syncRequestedIndex) {
             syncRequestedIndex = lastIndex;
-            context.getDurability().runWhenDurable(() -> {
-                if (equals(group.getLeader())) {
+            state.runWhenDurable(() -> {
+                if (!steppedDown) {
                     durableIndex = lastIndex;
                     updateCommitIndex();
                 }
             });
         }
-        for (Replicator replicator : replicators) {
+        for (Replicator replicator : replicators.getAll()) {
             replicator.flush(announceCommit);
         }
         announceCommit = false;
-        succession.flush();
-    }
-
-    private long getBacklogMillis() {
-        long backlogMillis = 0;
-        for (Replicator replicator : replicators) {
-            backlogMillis =
-                    Math.max(backlogMillis, replicator.getReplica().peer().getBacklogMillis());
+        Replicator transferee = transfer.findReadyTransferee();
+        if (transferee != null) {
+            transitions.stepDownAndPostponeCampaign(LeadershipTransfer.TIMEOUT_MILLIS);
+            transferee.sendTimeoutNow();
         }
-        return backlogMillis;
     }
 
-    private void resign(Counter reason) {
-        context.count(reason);
-        group.stepDown();
-        group.election.postpone(CAMPAIGN_BACKOFF_MILLIS);
+    private void proposeControlEntry(@Nullable Membership membership, List<Holder> holders) {
+        checkInvariant(
+                membership == null || lastMembershipIndex <= log.getCommitIndex(),
+                identity,
+                "a membership is proposed while that of index %d is above commit index %d",
+                lastMembershipIndex,
+                log.getCommitIndex());
+        long index = propose(state.createControlEntry(membership, holders));
+        lastHolderIndex = holders.isEmpty() ? lastHolderIndex : index;
     }
 
-    /** Commits the highest index of this term that is durable in two regions. */
+    private void stepDown(RaftEvent reason) {
+        listener.countEvent(reason);
+        transitions.stepDownAndPostponeCampaign(CAMPAIGN_BACKOFF_MILLIS);
+    }
+
+    /**
+     * Commits the highest index of this term that is durable in two regions. An entry of an earlier term is not committed
+     * by its own quorum, because a candidate whose last term is higher could still win and replace it.
+     */
     private void updateCommitIndex() {
         long quorumIndex = computeQuorumValue(durableIndex, Replicator::getQuorumIndex);
-        if (quorumIndex >= firstIndex && quorumIndex > group.getCommitIndex()) {
-            boolean firstCommit = group.getCommitIndex() < firstIndex;
-            commitTimer.start(context.getNowMillis(), COMMIT_TIMEOUT_MILLIS);
-            group.advanceCommitIndex(quorumIndex);
+        if (quorumIndex >= firstIndex && quorumIndex > log.getCommitIndex()) {
+            checkInvariant(
+                    log.contains(quorumIndex, term),
+                    identity,
+                    "quorum index %d is no entry of term %d",
+                    quorumIndex,
+                    term);
+            boolean firstCommit = log.getCommitIndex() < firstIndex;
+            commitTimer.start(clock.getNowMillis(), COMMIT_TIMEOUT_MILLIS);
+            committer.advanceCommitIndex(quorumIndex);
             if (firstCommit) {
                 announceCommit = true;
-                group.stateMachine.notifyLeadershipChange(group);
+                listener.notifyLeadershipChange();
             }
         }
     }
 
-    private long computeQuorumValue(long ownValue, ToLongFunction<Replicator> followerValue) {
-        return Quorums.computeQuorumValue(group.state.getMembership(), replicaId -> {
-            Replicator replicator = findReplicator(replicaId);
-            if (replicator != null) {
-                return followerValue.applyAsLong(replicator);
-            }
-            return replicaId == group.getReplicaId() ? ownValue : 0;
-        });
-    }
-
-    private @Nullable Replicator findReplicator(int replicaId) {
-        for (Replicator replicator : replicators) {
-            if (replicator.getReplica().id() == replicaId) {
-                return replicator;
-            }
-        }
-        return null;
+    private long computeQuorumValue(long localValue, ToLongFunction<Replicator> followerValue) {
+        return replicators.computeQuorumValue(state.getMembership(), localValue, followerValue);
     }
 }

@@ -1,46 +1,37 @@
 package io.domicile.core.raft;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.WireFormat;
-import io.domicile.core.runtime.Durability;
-import io.domicile.protocol.Digest;
+import static io.domicile.core.raft.Invariants.checkInvariant;
+
 import io.domicile.protocol.wire.HardState;
-import io.domicile.protocol.wire.IndexedEntry;
+import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.LogBase;
-import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.Trust;
-import io.domicile.storage.WriteAheadLog;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The state of one group that survives a restart. Every change is appended to the write-ahead log. */
+/** The state of one group that survives a restart. Every change is appended to the {@link LogStorage}. */
 public final class PersistentState {
     static final int NO_VOTE = 0;
 
     /** After a truncation, entries are replayed before the record that gives their base's term. */
     private static final long UNKNOWN_TERM = -1;
 
-    /** Two tags and two lengths. */
-    private static final int MAX_PREFIX_BYTES = 12;
-
-    private final Durability durability;
-    private final int partition;
-    private final int replicaId;
-    private final int home;
-    private final RaftLog log = new RaftLog();
+    private final GroupIdentity identity;
+    private final LogStorage storage;
+    private final RaftLog log;
     private final HolderSet holders = new HolderSet();
     private long term;
     private int votedReplicaId = NO_VOTE;
     private Trust trust = Trust.TRUST_FULL;
 
-    PersistentState(Durability durability, int partition, int replicaId, int home) {
-        this.replicaId = replicaId;
-        this.durability = durability;
-        this.partition = partition;
-        this.home = home;
+    /** The replica that this process has seen leading {@link #term}, or 0. It only serves an invariant check. */
+    private int termLeaderId;
+
+    PersistentState(GroupIdentity identity, LogStorage storage) {
+        this.identity = identity;
+        this.storage = storage;
+        log = new RaftLog(identity);
     }
 
     public RaftLog getLog() {
@@ -53,7 +44,7 @@ public final class PersistentState {
 
     /** Returns the membership in force, which is the last one in the log even if it is not committed. */
     public Membership getMembership() {
-        return log.getMembership(log.getLastIndex());
+        return log.getLastMembership();
     }
 
     public long getTerm() {
@@ -68,10 +59,52 @@ public final class PersistentState {
         return trust;
     }
 
+    boolean isRecovering() {
+        return trust != Trust.TRUST_FULL;
+    }
+
+    boolean isElectable() {
+        return trust != Trust.TRUST_EMPTY || log.getLastIndex() > 0;
+    }
+
+    boolean isStorageStalled() {
+        return storage.isStalled();
+    }
+
+    /** Runs {@code action} once the present state is durable. */
+    void runWhenDurable(Runnable action) {
+        storage.runWhenDurable(action);
+    }
+
     void setTermAndVote(long newTerm, int candidateId) {
+        checkInvariant(newTerm >= term, identity, "term %d decreases to %d", term, newTerm);
+        checkInvariant(
+                newTerm > term || votedReplicaId == NO_VOTE,
+                identity,
+                "replica %d gets a second vote of term %d",
+                candidateId,
+                term);
+        termLeaderId = newTerm > term ? 0 : termLeaderId;
         term = newTerm;
         votedReplicaId = candidateId;
         persistHardState();
+    }
+
+    /** Makes this replica refuse every candidate of the present term. */
+    void forfeitVote() {
+        votedReplicaId = identity.getReplicaId();
+        persistHardState();
+    }
+
+    /** Checks that {@code leaderId} is the only leader of the present term. */
+    void recordLeader(int leaderId) {
+        checkInvariant(
+                termLeaderId == 0 || termLeaderId == leaderId,
+                identity,
+                "replicas %d and %d lead the same term",
+                termLeaderId,
+                leaderId);
+        termLeaderId = leaderId;
     }
 
     void setTrust(Trust newTrust) {
@@ -79,11 +112,19 @@ public final class PersistentState {
         persistHardState();
     }
 
+    LogEntry createControlEntry(@Nullable Membership membership, List<Holder> changedHolders) {
+        return storage.createControlEntry(term, membership, changedHolders);
+    }
+
     /** Writes {@code entry} at {@code index}, replacing the entries from there on. */
     void writeEntry(long index, LogEntry entry) {
+        long entryTerm = entry.getTerm();
+        checkInvariant(entryTerm <= term, identity, "entry term %d is above current term %d", entryTerm, term);
         log.truncateFrom(index);
+        long lastTerm = log.getLastTerm();
+        checkInvariant(entryTerm >= lastTerm, identity, "entry term %d follows entry term %d", entryTerm, lastTerm);
         log.append(entry);
-        persistEntry(index);
+        storage.appendEntry(index, entry);
     }
 
     /** Returns the base that the log can have once the store has saved the entries up to {@code index}. */
@@ -100,12 +141,12 @@ public final class PersistentState {
     public void rewriteAfter(LogBase base) {
         persistHardState();
         for (long index = base.getIndex() + 1; index <= log.getLastIndex(); index++) {
-            persistEntry(index);
+            storage.appendEntry(index, log.get(index));
         }
     }
 
     public void persistBase(LogBase base) {
-        durability.append(createRecord().setBase(base).build());
+        storage.appendBase(base);
     }
 
     /** Replaces the log by one that starts after {@code base}. */
@@ -120,37 +161,24 @@ public final class PersistentState {
         return log.getTerm(log.getBaseIndex()) != UNKNOWN_TERM;
     }
 
-    public void replay(LogRecord record) throws InvalidProtocolBufferException {
-        switch (record.getBodyCase()) {
-            case HARD_STATE -> {
-                HardState state = record.getHardState();
-                term = state.getTerm();
-                votedReplicaId = state.getVotedReplicaId();
-                trust = state.getTrust();
-            }
-            case ENTRY ->
-                replayEntry(
-                        record.getEntry().getIndex(),
-                        LogEntry.decode(record.getEntry().getEntry()));
-            case BASE -> replayBase(record.getBase());
-            default -> throw new IllegalStateException("unknown log record type " + record.getBodyCase());
-        }
+    public void replayHardState(HardState hardState) {
+        term = hardState.getTerm();
+        votedReplicaId = hardState.getVotedReplicaId();
+        trust = hardState.getTrust();
     }
 
-    private void replayEntry(long index, LogEntry entry) {
+    public void replayEntry(long index, LogEntry entry) {
         if (index <= log.getBaseIndex() || log.contains(index, entry.getTerm())) {
             return;
         }
         if (index > log.getLastIndex() + 1) {
             log.reset(index - 1, UNKNOWN_TERM, Membership.getDefaultInstance());
         }
-        // A whole log of decoded entries would take several times its size in memory.
-        entry.takeDecoded();
         log.truncateFrom(index);
         log.append(entry);
     }
 
-    private void replayBase(LogBase base) {
+    public void replayBase(LogBase base) {
         base.getHoldersList().forEach(holders::merge);
         if (base.getReset()) {
             log.reset(base.getIndex(), base.getTerm(), base.getMembership());
@@ -165,50 +193,10 @@ public final class PersistentState {
     }
 
     void persistHardState() {
-        HardState.Builder state = HardState.newBuilder()
+        storage.appendHardState(HardState.newBuilder()
                 .setTerm(term)
                 .setVotedReplicaId(votedReplicaId)
-                .setTrust(trust);
-        durability.append(createRecord().setHardState(state).build());
-    }
-
-    /** An entry with contents is written scrubbed, followed by an erasable field that overrides it with the whole entry. */
-    private void persistEntry(long index) {
-        LogEntry entry = log.get(index);
-        Digest owner = entry.getContentOwner();
-        ByteString permanentBytes =
-                owner == null ? entry.getEncoded() : entry.removeContents().toByteString();
-        LogRecord record = createRecord()
-                .setEntry(IndexedEntry.newBuilder().setIndex(index).setEntry(permanentBytes))
-                .build();
-        if (owner == null) {
-            durability.append(record);
-        } else {
-            durability.append(
-                    record,
-                    new WriteAheadLog.Contents(owner, entry.getGeneration(), encodeOverride(entry.getEncoded())));
-        }
-    }
-
-    /** Encodes a {@link LogRecord} that has only {@code entry.entry}, without copying {@code encodedEntry}. */
-    private static ByteString encodeOverride(ByteString encodedEntry) {
-        byte[] prefix = new byte[MAX_PREFIX_BYTES];
-        CodedOutputStream output = CodedOutputStream.newInstance(prefix);
-        try {
-            output.writeTag(LogRecord.ENTRY_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-            output.writeUInt32NoTag(CodedOutputStream.computeBytesSize(IndexedEntry.ENTRY_FIELD_NUMBER, encodedEntry));
-            output.writeTag(IndexedEntry.ENTRY_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-            output.writeUInt32NoTag(encodedEntry.size());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return ByteString.copyFrom(prefix, 0, output.getTotalBytesWritten()).concat(encodedEntry);
-    }
-
-    private LogRecord.Builder createRecord() {
-        return LogRecord.newBuilder()
-                .setPartition(partition)
-                .setReplicaId(replicaId)
-                .setHome(home);
+                .setTrust(trust)
+                .build());
     }
 }

@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 
 /** Quorum arithmetic. A membership has one voter per region, so every quorum spans two regions. */
-final class Quorums {
+public final class Quorums {
     private Quorums() {}
 
     /** Returns the highest value that two regions have reached, both before and after a change in progress. */
-    static long computeQuorumValue(Membership membership, IntToLongFunction valueByReplicaId) {
+    public static long computeQuorumValue(Membership membership, IntToLongFunction valueByReplicaId) {
         long[] values = new long[membership.getVotersCount()];
         for (int region = 0; region < values.length; region++) {
             values[region] =
@@ -35,7 +35,7 @@ final class Quorums {
         return voters;
     }
 
-    static boolean isVoter(Membership membership, int replicaId) {
+    public static boolean isVoter(Membership membership, int replicaId) {
         return listVoters(membership).stream().anyMatch(voter -> voter.getReplicaId() == replicaId);
     }
 

@@ -1,27 +1,28 @@
 package io.domicile.core.raft;
 
-import io.domicile.core.peer.Peer;
-import io.domicile.core.peer.RemoteReplica;
-import io.domicile.core.peer.ReplicaSet;
-import io.domicile.core.runtime.ShardContext;
+import static io.domicile.core.raft.Invariants.checkInvariant;
+
+import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Topology.Replica;
+import io.domicile.protocol.wire.Claim;
+import io.domicile.protocol.wire.ClaimReply;
+import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.LogBase;
 import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.Trust;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * One replica of one Raft group. It holds the state that the roles share, and makes the transitions between them:
+ * One replica of one Raft group. The host replays its log into {@link #getState}, calls {@link #start}, and then passes
+ * in messages, claims and ticks, with a {@link #flush} after each batch. This class connects the roles, and makes the
+ * transitions between them:
  *
  * <pre>
  * follower -> pre-candidate    support for the leader is ending                    {@link Election}
  * pre-candidate -> candidate   a quorum would vote for it, and support lapsed
- * follower -> candidate        the leader handed over
+ * follower -> candidate        the leader transferred its leadership
  * candidate -> leader          a quorum voted for it                               {@link Leader}
  * any -> follower              a higher term, a leader, or a leader steps down     {@link Follower}
  * </pre>
@@ -29,67 +30,86 @@ import org.slf4j.LoggerFactory;
  * A replica leads at most once per term, so one that steps down never holds a lease in that term again.
  */
 public final class RaftGroup {
-    private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
+    /** After a withdrawal, the time left to a transferee that the leader may have chosen. */
+    private static final long TRANSFER_GRACE_MILLIS = 80;
 
-    final ShardContext context;
-    final StateMachine stateMachine;
-    final PersistentState state;
-    final RaftLog log;
-    final ReplicaSet replicas;
-    final Follower follower;
-    final Election election;
-    final Recovery recovery;
-    private final int partition;
-    private final int home;
+    private final GroupIdentity identity;
+    private final RaftSettings settings;
+    private final LocalClock clock;
+    private final LogStorage storage;
+    private final Transport transport;
+    private final ReplicaDirectory directory;
+    private final StateMachine stateMachine;
+    private final LocalNode node;
+    private final DiskCapacity capacity;
+    private final HolderAdmission admission;
+    private final RaftListener listener;
+    private final RoleTransitions transitions = new Transitions();
+    private final PersistentState state;
+    private final RaftLog log;
+    private final Committer committer;
+    private final Members members;
+    private final LeaderSupport support;
+    private final TrustRecovery recovery;
+    private final Follower follower;
+    private final Election election;
     private @Nullable Leader leader;
-    private long commitIndex;
 
-    public RaftGroup(ShardContext context, ReplicaSet replicas, int home, StateMachine stateMachine) {
-        this.context = context;
-        partition = replicas.getPartition();
-        this.home = home;
-        this.replicas = replicas;
+    public RaftGroup(
+            GroupIdentity identity,
+            RaftSettings settings,
+            LocalClock clock,
+            LogStorage storage,
+            Transport transport,
+            ReplicaDirectory directory,
+            StateMachine stateMachine,
+            LocalNode node,
+            DiskCapacity capacity,
+            HolderAdmission admission,
+            RaftListener listener) {
+        this.identity = identity;
+        this.settings = settings;
+        this.clock = clock;
+        this.storage = storage;
+        this.transport = transport;
+        this.directory = directory;
         this.stateMachine = stateMachine;
-        state = new PersistentState(context.getDurability(), partition, replicas.getLocalId(), home);
+        this.node = node;
+        this.capacity = capacity;
+        this.admission = admission;
+        this.listener = listener;
+        state = new PersistentState(identity, storage);
         log = state.getLog();
-        follower = new Follower(this);
-        election = new Election(this);
-        recovery = new Recovery(this);
+        committer = new Committer(log, stateMachine);
+        members = new Members(identity.localReplica(), state, directory);
+        support = new LeaderSupport(clock, settings.supportMillis());
+        recovery = new TrustRecovery(
+                identity, clock, state, members, transport, stateMachine, node, transitions, listener);
+        follower = new Follower(
+                identity,
+                state,
+                committer,
+                support,
+                recovery,
+                transport,
+                stateMachine,
+                capacity,
+                admission,
+                transitions,
+                listener);
+        election = new Election(identity, clock, state, members, support, transport, node, transitions, listener);
     }
 
     public int getPartition() {
-        return partition;
-    }
-
-    public int getReplicaId() {
-        return replicas.getLocalId();
-    }
-
-    /** Returns the replica that sent a message from {@code peer}. */
-    public RemoteReplica resolve(int replicaId, Peer peer) {
-        return replicas.resolve(replicaId, peer, peer.getRegion());
-    }
-
-    public Membership getCommittedMembership() {
-        return log.getMembership(commitIndex);
-    }
-
-    /** Lists the other voters and the other replicas that the topology names, which are learners or leaving. */
-    public List<RemoteReplica> listRemoteReplicas() {
-        Set<RemoteReplica> others = new LinkedHashSet<>(replicas.getListedOthers());
-        others.addAll(listOtherVoters());
-        return List.copyOf(others);
-    }
-
-    public List<RemoteReplica> listOtherVoters() {
-        return Quorums.listVoters(state.getMembership()).stream()
-                .filter(voter -> voter.getNodeId() != context.getIdentity().nodeId())
-                .map(replicas::resolve)
-                .toList();
+        return identity.partition();
     }
 
     public int getHome() {
-        return home;
+        return identity.home();
+    }
+
+    public int getReplicaId() {
+        return identity.getReplicaId();
     }
 
     public PersistentState getState() {
@@ -97,7 +117,20 @@ public final class RaftGroup {
     }
 
     public long getCommitIndex() {
-        return commitIndex;
+        return log.getCommitIndex();
+    }
+
+    public Membership getCommittedMembership() {
+        return log.getMembership(log.getCommitIndex());
+    }
+
+    /** Lists the other voters and the other replicas that the directory names, which are learners or leaving. */
+    public List<Replica> listRemoteReplicas() {
+        return members.listRemoteReplicas();
+    }
+
+    public List<Replica> listOtherVoters() {
+        return members.listOtherVoters();
     }
 
     /** Returns this replica's leadership, or null if it does not lead. */
@@ -105,65 +138,38 @@ public final class RaftGroup {
         return leader;
     }
 
-    public Follower getFollower() {
-        return follower;
+    /** Returns the other replica that this one follows, or null. */
+    public @Nullable Replica getRemoteLeader() {
+        return support.getLeader();
+    }
+
+    /** Returns for how long this follower has known no leader. */
+    public long getLeaderlessMillis() {
+        return support.getLeaderlessMillis();
+    }
+
+    /** Returns whether this replica follows a leader closely enough to take over. */
+    public boolean isCaughtUpFollower() {
+        return follower.isCaughtUp();
     }
 
     /** Returns whether the membership in force includes this replica. */
     public boolean isVoter() {
-        return Quorums.isVoter(state.getMembership(), getReplicaId());
+        return members.isLocalVoter();
     }
 
     public boolean isRecovering() {
-        return state.getTrust() != Trust.TRUST_FULL;
+        return state.isRecovering();
     }
 
     /** Returns whether an operator has restarted the group, and the end of its reconciliation is not committed. */
     public boolean isReconciling() {
-        return log.isReconciling(commitIndex);
+        return log.isReconciling();
     }
 
     /** Returns whether this replica has a state from which an operator can restart the group. */
     public boolean isElectable() {
-        return state.getTrust() != Trust.TRUST_EMPTY || log.getLastIndex() > 0;
-    }
-
-    /** Returns whether this replica has processed every entry that its present leader inherited. */
-    public boolean hasCommittedInTerm() {
-        return (leader != null || follower.getLeader() != null) && log.getTerm(commitIndex) == state.getTerm();
-    }
-
-    /** Returns the base that a peer may adopt once it has copied this replica's customers. */
-    public LogBase describeApplied() {
-        return recovery.awaitsMerge()
-                ? LogBase.getDefaultInstance()
-                : state.describeBase(stateMachine.getAppliedIndex(this));
-    }
-
-    /**
-     * Ends replay.
-     *
-     * @param incomplete the store may lack the effect of applied entries. The log is kept: it can be the last copy.
-     */
-    public void start(boolean untrusted, boolean incomplete) {
-
-        if (!state.hasBase() || (incomplete && log.getLastIndex() == 0)) {
-            state.setTrust(Trust.TRUST_EMPTY);
-            state.resetLog(LogBase.getDefaultInstance());
-        } else if (incomplete
-                || isEmpty()
-                || (log.getLastIndex() == 0 && context.getHost().log().isDamaged())) {
-            state.setTrust(Trust.TRUST_EMPTY);
-        } else if (untrusted) {
-            distrust();
-        } else {
-            // Every start advances the durable position, by which peers recognize an old disk.
-            state.persistHardState();
-        }
-        // The store may have saved a tombstone before the log was truncated. Applying it again scrubs nothing.
-        log.filterEntries(stateMachine::filterErased);
-        commitIndex = log.getBaseIndex();
-        recovery.requireMerge(state.getTrust() == Trust.TRUST_EMPTY ? log.getBaseIndex() : 0);
+        return state.isElectable();
     }
 
     /** Returns whether this replica has neither a membership nor an entry. */
@@ -171,8 +177,48 @@ public final class RaftGroup {
         return log.getLastIndex() == 0 && state.getMembership().getVersion() == 0;
     }
 
+    /** Returns whether this replica has processed every entry that its present leader inherited. */
+    public boolean hasCommittedInTerm() {
+        return (leader != null || support.getLeader() != null) && log.getTerm(log.getCommitIndex()) == state.getTerm();
+    }
+
+    /** Returns the base that a peer may adopt once it has merged this replica's state. */
+    public LogBase describeApplied() {
+        return recovery.awaitsMerge() ? LogBase.getDefaultInstance() : state.describeBase(getAppliedIndex());
+    }
+
+    /**
+     * Ends replay.
+     *
+     * @param untrusted the log may lack votes and entries that this replica acknowledged
+     * @param incomplete the state machine may lack applied entries. The log is kept: it can be the last copy.
+     */
+    public void start(boolean untrusted, boolean incomplete) {
+        if (!state.hasBase() || (incomplete && log.getLastIndex() == 0)) {
+            state.setTrust(Trust.TRUST_EMPTY);
+            state.resetLog(LogBase.getDefaultInstance());
+        } else if (incomplete || isEmpty() || (log.getLastIndex() == 0 && storage.isDamaged())) {
+            state.setTrust(Trust.TRUST_EMPTY);
+        } else if (untrusted) {
+            distrust();
+        } else {
+            // Every start advances the durable position, by which peers recognize an old disk.
+            state.persistHardState();
+        }
+        // The state machine may be ahead of the log, and would not filter the entries that it skips.
+        log.filterEntries(stateMachine::filterEntry);
+        log.setCommitIndex(log.getBaseIndex());
+        recovery.requireMerge(state.getTrust() == Trust.TRUST_EMPTY ? log.getBaseIndex() : 0);
+    }
+
     /** Makes an empty replica a first voter of a new group. A crash between the two records leaves it empty. */
     public void bootstrap(LogBase base) {
+        checkInvariant(
+                isEmpty(),
+                identity,
+                "bootstrap would discard last index %d and membership version %d",
+                log.getLastIndex(),
+                state.getMembership().getVersion());
         state.setTrust(Trust.TRUST_FULL);
         state.resetLog(base);
         recovery.reset();
@@ -185,7 +231,8 @@ public final class RaftGroup {
         recovery.reset();
     }
 
-    public void receive(RemoteReplica from, PeerMessage message, List<LogEntry> appendedEntries) {
+    /** Processes {@code message}. For an append, the host has decoded its entries into {@code appendedEntries}. */
+    public void receiveMessage(Replica from, PeerMessage message, List<LogEntry> appendedEntries) {
         switch (message.getBodyCase()) {
             case APPEND -> follower.receiveAppend(from, message.getAppend(), appendedEntries);
             case APPEND_REPLY -> {
@@ -194,12 +241,32 @@ public final class RaftGroup {
                     leader.receiveAppendReply(from, message.getAppendReply());
                 }
             }
-            case VOTE_REQUEST -> election.receiveVoteRequest(from, message.getVoteRequest());
+            case VOTE_REQUEST -> election.receiveVoteRequest(from, message.getVoteRequest(), leader != null);
             case VOTE_REPLY -> election.receiveVoteReply(from, message.getVoteReply());
-            case HANDOVER -> election.receiveHandover(message.getHandover());
+            case TIMEOUT_NOW -> election.receiveTimeoutNow(message.getTimeoutNow());
             case TERM_QUERY -> recovery.receiveTermQuery(from);
             case TERM_REPLY -> recovery.receiveTermReply(from, message.getTermReply());
             default -> throw new IllegalArgumentException(message.getBodyCase() + " is not a Raft message");
+        }
+    }
+
+    /** Answers a claim that {@link Leader#addClaim} put into the heartbeat of {@code round}. */
+    public ClaimReply.Builder receiveClaim(Replica from, Claim claim, long round) {
+        return follower.receiveClaim(from, claim, round);
+    }
+
+    /** Processes {@code reply}, which arrived in {@code heartbeat}. That echoes the round and send times of the claim. */
+    public void receiveClaimReply(ClaimReply reply, HeartbeatReply heartbeat) {
+        observeTerm(reply.getTerm());
+        if (leader != null && reply.getTerm() == state.getTerm()) {
+            leader.receiveClaimReply(reply, heartbeat);
+        }
+    }
+
+    /** Follows the claims of each heartbeat from {@code nodeId}. Support ends early if the leader's claim was missing. */
+    public void checkWithdrawal(int nodeId, long round) {
+        if (follower.tryEndSupport(nodeId, round)) {
+            election.postponeCampaign(TRANSFER_GRACE_MILLIS);
         }
     }
 
@@ -221,12 +288,12 @@ public final class RaftGroup {
         }
     }
 
-    /** Forgets what {@code peer} acknowledged, because its new session may have lost it. */
-    public void resetPeer(Peer peer) {
+    /** Forgets what {@code nodeId} acknowledged, because its new session may have lost it. */
+    public void resetSession(int nodeId) {
         if (leader != null) {
-            leader.resetPeer(peer);
+            leader.resetSession(nodeId);
         }
-        election.resetPeer(peer);
+        election.resetSession(nodeId);
     }
 
     /** Adopts {@code term} if it is higher than this replica's. */
@@ -237,20 +304,20 @@ public final class RaftGroup {
         }
     }
 
-    /** Adopts a peer's applied index, once the store durably holds everything that the peer had applied. */
+    /** Adopts a peer's applied index, once the state machine durably holds everything that the peer had applied. */
     public void raiseBase(LogBase base) {
-        if (base.getIndex() > commitIndex && !log.contains(base.getIndex(), base.getTerm())) {
+        if (base.getIndex() > log.getCommitIndex() && !log.contains(base.getIndex(), base.getTerm())) {
             stepDown();
             state.resetLog(base);
         }
-        advanceCommitIndex(base.getIndex());
+        committer.advanceCommitIndex(base.getIndex());
         recovery.observeMerge(base.getIndex());
     }
 
     /** Drops applied entries from memory, except up to {@code shareBytes}, or more for a follower that is catching up. */
     public void compactLog(long shareBytes) {
         long retainedBytes = Math.max(shareBytes, leader != null ? leader.getRetentionBytes() : 0);
-        long appliedIndex = stateMachine.getAppliedIndex(this);
+        long appliedIndex = getAppliedIndex();
         long replicatedIndex = leader != null ? leader.getReplicatedIndex() : follower.getReplicatedIndex();
         long index = Math.max(log.getBaseIndex(), Math.min(appliedIndex, replicatedIndex));
         while (index < appliedIndex && log.countBytes(index, appliedIndex) > retainedBytes) {
@@ -259,39 +326,85 @@ public final class RaftGroup {
         log.compactThrough(index);
     }
 
-    void advanceCommitIndex(long index) {
-        if (index > commitIndex) {
-            commitIndex = index;
-            stateMachine.applyCommitted(this);
-        }
-    }
-
-    /** With {@code forced}, the log or the store may lack committed changes, so the group must reconcile. */
-    void becomeLeader(boolean forced) {
-        LOG.info("{}: leads group {} in term {}", context, this, state.getTerm());
-        follower.forgetLeader();
-        leader = new Leader(this);
-        leader.start(forced);
-    }
-
     /** Becomes a follower that knows no leader. Support that this replica has promised stays in force. */
     public void stepDown() {
-        election.cancel();
+        election.cancelCampaign();
         follower.forgetLeader();
         if (leader != null) {
-            LOG.info("{}: stops leading group {} in term {}", context, this, state.getTerm());
+            leader.markSteppedDown();
             leader = null;
-            follower.restartLeaderlessTime();
-            stateMachine.notifyStepDown(this);
+            support.restartLeaderlessTime();
+            listener.notifyStepDown();
         }
-    }
-
-    PeerMessage.Builder createMessage() {
-        return PeerMessage.newBuilder().setHome(home);
     }
 
     @Override
     public String toString() {
-        return partition + "/" + context.getJurisdiction().regions().get(home).name();
+        return identity.partition() + "/" + directory.getRegionName(identity.home());
+    }
+
+    private long getAppliedIndex() {
+        long appliedIndex = stateMachine.getAppliedIndex();
+        checkInvariant(
+                appliedIndex <= getCommitIndex(),
+                identity,
+                "applied index %d is above commit index %d",
+                appliedIndex,
+                getCommitIndex());
+        return appliedIndex;
+    }
+
+    private Leader createLeader() {
+        long term = state.getTerm();
+        ReplicatorSet replicators = new ReplicatorSet(
+                getReplicaId(),
+                members.listRemoteReplicas(),
+                (replica, probing) ->
+                        new Replicator(replica, term, settings, clock, log, transport, admission, probing));
+        Lease lease = new Lease(clock, settings.supportMillis());
+        LeadershipTransfer transfer = new LeadershipTransfer(identity, clock, log, replicators, node, listener);
+        return new Leader(
+                identity,
+                clock,
+                state,
+                committer,
+                members,
+                replicators,
+                lease,
+                transfer,
+                capacity,
+                transitions,
+                listener);
+    }
+
+    private final class Transitions implements RoleTransitions {
+        @Override
+        public void observeTerm(long term) {
+            RaftGroup.this.observeTerm(term);
+        }
+
+        @Override
+        public void stepDown() {
+            RaftGroup.this.stepDown();
+        }
+
+        @Override
+        public void stepDownAndPostponeCampaign(long delayMillis) {
+            stepDown();
+            election.postponeCampaign(delayMillis);
+        }
+
+        @Override
+        public void becomeLeader(boolean forced) {
+            state.recordLeader(getReplicaId());
+            listener.notifyElection();
+            follower.forgetLeader();
+            leader = createLeader();
+            leader.startTerm(forced);
+            // Only now: after a crash in between, two trusted replicas could elect a leader that does not reconcile.
+            if (isRecovering()) {
+                recovery.restoreTrust();
+            }
+        }
     }
 }

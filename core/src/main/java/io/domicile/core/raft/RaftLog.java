@@ -1,6 +1,7 @@
 package io.domicile.core.raft;
 
-import io.domicile.protocol.Digest;
+import static io.domicile.core.raft.Invariants.checkInvariant;
+
 import io.domicile.protocol.wire.Membership;
 import java.util.Arrays;
 import java.util.Map;
@@ -9,10 +10,11 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The entries of one group that are in memory: those after {@link #getBaseIndex}, in a ring. */
+/** The entries of one group that are in memory, in a ring: those after {@link #getBaseIndex}. Committed ones never change. */
 public final class RaftLog {
     private static final int INITIAL_CAPACITY = 16;
 
+    private final GroupIdentity identity;
     private @Nullable LogEntry[] entries = new LogEntry[INITIAL_CAPACITY];
 
     /** For each entry, the total size of all entries up to and including it. */
@@ -25,6 +27,11 @@ public final class RaftLog {
     private long baseTerm;
     private long baseOffset;
     private long lastIndex;
+    private long commitIndex;
+
+    RaftLog(GroupIdentity identity) {
+        this.identity = identity;
+    }
 
     public long getBaseIndex() {
         return baseIndex;
@@ -32,6 +39,16 @@ public final class RaftLog {
 
     public long getLastIndex() {
         return lastIndex;
+    }
+
+    long getCommitIndex() {
+        return commitIndex;
+    }
+
+    void setCommitIndex(long index) {
+        checkInvariant(index >= commitIndex, identity, "commit index %d decreases to %d", commitIndex, index);
+        checkInvariant(index <= lastIndex, identity, "commit index %d is above last index %d", index, lastIndex);
+        commitIndex = index;
     }
 
     long getLastTerm() {
@@ -49,9 +66,14 @@ public final class RaftLog {
         return entry == null ? Membership.getDefaultInstance() : entry.getValue();
     }
 
-    /** Returns whether a membership in force at {@code index} or later has the flag {@code reconciling}. */
-    boolean isReconciling(long index) {
-        return getMembership(index).getReconciling() || getMembership(lastIndex).getReconciling();
+    Membership getLastMembership() {
+        return getMembership(lastIndex);
+    }
+
+    /** Returns whether the committed or the last membership has the flag {@code reconciling}. */
+    boolean isReconciling() {
+        return getMembership(commitIndex).getReconciling()
+                || getLastMembership().getReconciling();
     }
 
     public boolean contains(long index, long term) {
@@ -62,7 +84,7 @@ public final class RaftLog {
         if (index <= baseIndex || index > lastIndex) {
             throw new IllegalStateException("index " + index + " is outside (" + baseIndex + ", " + lastIndex + "]");
         }
-        return Objects.requireNonNull(entries[getSlot(index)]);
+        return Objects.requireNonNull(entries[getRingIndex(index)]);
     }
 
     /** Returns the size of the retained entries after {@code afterIndex}, up to {@code throughIndex}. */
@@ -74,10 +96,10 @@ public final class RaftLog {
         if (lastIndex - baseIndex == entries.length) {
             grow();
         }
-        long endOffset = getEndOffset(lastIndex) + entry.getEncoded().size();
-        int slot = getSlot(++lastIndex);
-        entries[slot] = entry;
-        endOffsets[slot] = endOffset;
+        long endOffset = getEndOffset(lastIndex) + entry.getSizeBytes();
+        int ringIndex = getRingIndex(++lastIndex);
+        entries[ringIndex] = entry;
+        endOffsets[ringIndex] = endOffset;
         if (entry.getMembership() != null) {
             memberships.put(lastIndex, entry.getMembership());
         }
@@ -85,8 +107,10 @@ public final class RaftLog {
 
     /** Removes the entries from {@code index} on. */
     void truncateFrom(long index) {
+        checkInvariant(
+                index > commitIndex, identity, "truncation from index %d reaches commit index %d", index, commitIndex);
         for (; lastIndex >= index; lastIndex--) {
-            entries[getSlot(lastIndex)] = null;
+            entries[getRingIndex(lastIndex)] = null;
             memberships.remove(lastIndex);
         }
     }
@@ -100,12 +124,14 @@ public final class RaftLog {
             baseTerm = getTerm(index);
             baseOffset = getEndOffset(index);
             while (baseIndex < index) {
-                entries[getSlot(++baseIndex)] = null;
+                entries[getRingIndex(++baseIndex)] = null;
             }
         }
     }
 
     void reset(long index, long term, Membership membership) {
+        checkInvariant(
+                index >= commitIndex, identity, "new base index %d is below commit index %d", index, commitIndex);
         Arrays.fill(entries, null);
         memberships.clear();
         baseIndex = index;
@@ -119,31 +145,28 @@ public final class RaftLog {
         memberships.put(baseIndex, membership);
     }
 
-    /** Removes the contents of the customer's generations below {@code generation}; returns the entry count. */
-    public int scrub(Digest digest, int generation) {
-        int scrubbedCount = 0;
+    /** Replaces each entry by the result of {@code filter}, which keeps its term and membership. */
+    public void filterEntries(UnaryOperator<LogEntry> filter) {
         for (long index = baseIndex + 1; index <= lastIndex; index++) {
             LogEntry entry = get(index);
-            if (entry.getGeneration() < generation && digest.equals(entry.getContentOwner())) {
-                entries[getSlot(index)] = entry.scrub();
-                scrubbedCount++;
+            LogEntry filtered = filter.apply(entry);
+            if (!filtered.equals(entry)) {
+                checkInvariant(
+                        filtered.getTerm() == entry.getTerm(),
+                        identity,
+                        "a filter changes term %d to %d",
+                        entry.getTerm(),
+                        filtered.getTerm());
+                entries[getRingIndex(index)] = filtered;
             }
-        }
-        return scrubbedCount;
-    }
-
-    /** Replaces each entry by the result of {@code filter}, which keeps its term. */
-    void filterEntries(UnaryOperator<LogEntry> filter) {
-        for (long index = baseIndex + 1; index <= lastIndex; index++) {
-            entries[getSlot(index)] = filter.apply(get(index));
         }
     }
 
     private long getEndOffset(long index) {
-        return index <= baseIndex ? baseOffset : endOffsets[getSlot(index)];
+        return index <= baseIndex ? baseOffset : endOffsets[getRingIndex(index)];
     }
 
-    private int getSlot(long index) {
+    private int getRingIndex(long index) {
         return (int) (index & (entries.length - 1));
     }
 
@@ -151,9 +174,9 @@ public final class RaftLog {
         @Nullable LogEntry[] grownEntries = new LogEntry[entries.length * 2];
         long[] grownOffsets = new long[grownEntries.length];
         for (long index = baseIndex + 1; index <= lastIndex; index++) {
-            int slot = (int) (index & (grownEntries.length - 1));
-            grownEntries[slot] = entries[getSlot(index)];
-            grownOffsets[slot] = endOffsets[getSlot(index)];
+            int ringIndex = (int) (index & (grownEntries.length - 1));
+            grownEntries[ringIndex] = entries[getRingIndex(index)];
+            grownOffsets[ringIndex] = endOffsets[getRingIndex(index)];
         }
         entries = grownEntries;
         endOffsets = grownOffsets;

@@ -1,11 +1,14 @@
 package io.domicile.core.raft;
 
-import io.domicile.core.peer.RemoteReplica;
-import io.domicile.core.runtime.ReplyTimer;
+import io.domicile.core.time.LocalClock;
+import io.domicile.core.time.ReplyTimer;
+import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.wire.Append;
 import io.domicile.protocol.wire.AppendReply;
 import io.domicile.protocol.wire.ClaimReply;
 import io.domicile.protocol.wire.HeartbeatReply;
+import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.protocol.wire.TimeoutNow;
 
 /**
  * A leader's view of one follower in one session. It probes with empty appends until the logs match, then streams
@@ -25,8 +28,13 @@ final class Replicator {
 
     private static final long MIN_RETENTION_BYTES = 1 << 20;
 
-    private final RaftGroup group;
-    private final RemoteReplica replica;
+    private final Replica replica;
+    private final long term;
+    private final RaftSettings settings;
+    private final LocalClock clock;
+    private final RaftLog log;
+    private final Transport transport;
+    private final HolderAdmission admission;
     private long nextIndex;
     private long matchIndex;
 
@@ -54,17 +62,30 @@ final class Replicator {
     private long readySinceMillis = NOT_READY;
     private boolean warmingUp;
 
-    Replicator(RaftGroup group, RemoteReplica replica, boolean probing) {
-        this.group = group;
+    Replicator(
+            Replica replica,
+            long term,
+            RaftSettings settings,
+            LocalClock clock,
+            RaftLog log,
+            Transport transport,
+            HolderAdmission admission,
+            boolean probing) {
         this.replica = replica;
+        this.term = term;
+        this.settings = settings;
+        this.clock = clock;
+        this.log = log;
+        this.transport = transport;
+        this.admission = admission;
         this.probing = probing;
-        nextIndex = group.log.getLastIndex() + 1;
+        nextIndex = log.getLastIndex() + 1;
         windowBaseIndex = nextIndex - 1;
         sampledLastIndex = nextIndex;
-        replyTimer.start(group.context.getNowMillis(), probing ? 0 : ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
+        replyTimer.start(clock.getNowMillis(), probing ? 0 : ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
     }
 
-    RemoteReplica getReplica() {
+    Replica getReplica() {
         return replica;
     }
 
@@ -76,25 +97,26 @@ final class Replicator {
         return quorumIndex;
     }
 
+    long getBacklogMillis() {
+        return transport.getBacklogMillis(replica);
+    }
+
     boolean isCaughtUp() {
         return caughtUp;
     }
 
     /** Returns how many bytes of applied entries this follower justifies, apart from the group's own share. */
     long getRetentionBytes() {
-        if (group.context.getNowMillis() >= retainUntilMillis) {
+        if (clock.getNowMillis() >= retainUntilMillis) {
             return 0;
         }
         // A merge that outlasts the retained entries must be repeated, and under steady writes it would never end.
-        return Math.max(
-                MIN_RETENTION_BYTES, merging ? group.context.getSettings().retainedLogBytes() : 0);
+        return Math.max(MIN_RETENTION_BYTES, merging ? settings.retainedLogBytes() : 0);
     }
 
     /** Returns whether the follower has been able to take over for at least {@code durationMillis}. */
     boolean isReadyFor(long durationMillis) {
-        return caughtUp
-                && replica.peer().isHealthy()
-                && readySinceMillis <= group.context.getNowMillis() - durationMillis;
+        return caughtUp && transport.isHealthy(replica) && readySinceMillis <= clock.getNowMillis() - durationMillis;
     }
 
     /** Returns whether the follower should take over only if no other can. */
@@ -112,13 +134,16 @@ final class Replicator {
             lastSupport = heartbeat;
         }
         warmingUp = reply.getWarmingUp();
-        boolean ready = reply.getReady() && replica.peer().isHealthy();
-        readySinceMillis = ready ? Math.min(readySinceMillis, group.context.getNowMillis()) : NOT_READY;
+        boolean ready = reply.getReady() && transport.isHealthy(replica);
+        readySinceMillis = ready ? Math.min(readySinceMillis, clock.getNowMillis()) : NOT_READY;
+        if (reply.getHolder()) {
+            admission.confirmHolder(replica);
+        }
     }
 
     void receiveAppendReply(AppendReply reply) {
         if (reply.getMerging() || (reply.getAccepted() && reply.getIndex() > matchIndex)) {
-            retainUntilMillis = group.context.getNowMillis() + RETENTION_MILLIS;
+            retainUntilMillis = clock.getNowMillis() + RETENTION_MILLIS;
             merging = reply.getMerging() || (merging && !caughtUp);
         }
         if (reply.getAccepted()) {
@@ -130,13 +155,13 @@ final class Replicator {
                 windowBaseIndex = matchIndex;
                 nextIndex = probing ? matchIndex + 1 : Math.max(nextIndex, matchIndex + 1);
                 probing = false;
-                replyTimer.start(group.context.getNowMillis(), ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
+                replyTimer.start(clock.getNowMillis(), ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
             }
         } else if (reply.getIndex() > matchIndex && (!probing || reply.getIndex() == nextIndex - 1)) {
             probing = true;
             nextIndex = Math.max(matchIndex, Math.min(reply.getIndex() - 1, reply.getHintIndex())) + 1;
             // A follower that is merging, or that makes no progress, is asked again at the normal interval.
-            if (reply.getIndex() > group.log.getBaseIndex() && reply.getHintIndex() != lastHintIndex) {
+            if (reply.getIndex() > log.getBaseIndex() && reply.getHintIndex() != lastHintIndex) {
                 sendProbe();
             }
             lastHintIndex = reply.getHintIndex();
@@ -144,15 +169,14 @@ final class Replicator {
     }
 
     void tick() {
-        long nowMillis = group.context.getNowMillis();
+        long nowMillis = clock.getNowMillis();
         if (nowMillis >= nextSampleMillis) {
-            caughtUp = replica.isReachable() && quorumIndex >= sampledLastIndex;
-            sampledLastIndex = group.log.getLastIndex();
+            caughtUp = transport.isReachable(replica) && quorumIndex >= sampledLastIndex;
+            sampledLastIndex = log.getLastIndex();
             nextSampleMillis = nowMillis + LAG_SAMPLE_MILLIS;
             readySinceMillis = caughtUp ? readySinceMillis : NOT_READY;
         }
-        if ((probing || quorumIndex < nextIndex - 1)
-                && replyTimer.isExpired(nowMillis, replica.peer().getBacklogMillis())) {
+        if ((probing || quorumIndex < nextIndex - 1) && replyTimer.isExpired(nowMillis, getBacklogMillis())) {
             probing = true;
             sendProbe();
         }
@@ -160,7 +184,6 @@ final class Replicator {
 
     /** Sends the entries that fit the window, or with {@code announceCommit} at least the commit index. */
     void flush(boolean announceCommit) {
-        RaftLog log = group.log;
         if (probing || (nextIndex > log.getLastIndex() && !announceCommit) || !mayReceive()) {
             return;
         }
@@ -170,44 +193,55 @@ final class Replicator {
             return;
         }
         if (windowBaseIndex == nextIndex - 1) {
-            replyTimer.start(group.context.getNowMillis(), ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
+            replyTimer.start(clock.getNowMillis(), ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
         }
-        int chunkBytes = group.context.getSettings().chunkBytes();
+        int chunkBytes = settings.chunkBytes();
         boolean sent = false;
         while (nextIndex <= log.getLastIndex()
                 && log.countBytes(windowBaseIndex, nextIndex - 1) < (long) WINDOW_CHUNKS * chunkBytes) {
             Append.Builder append = createAppend();
             do {
-                append.addEntries(log.get(nextIndex++).getEncoded());
+                nextIndex++;
             } while (nextIndex <= log.getLastIndex()
                     && log.countBytes(append.getPreviousIndex(), nextIndex) <= chunkBytes);
-            replica.send(group.createMessage().setAppend(append));
+            transport.sendAppend(replica, append, log, nextIndex - 1);
             sent = true;
         }
         if (announceCommit && !sent) {
-            replica.send(group.createMessage().setAppend(createAppend()));
+            sendEmptyAppend();
         }
     }
 
+    /** Tells the follower to campaign at once. The leader has stepped down. */
+    void sendTimeoutNow() {
+        transport.send(
+                replica,
+                PeerMessage.newBuilder().setTimeoutNow(TimeoutNow.newBuilder().setTerm(term)));
+    }
+
+    private void sendEmptyAppend() {
+        transport.sendAppend(replica, createAppend(), log, nextIndex - 1);
+    }
+
     private void sendProbe() {
-        replyTimer.start(group.context.getNowMillis(), PROBE_INTERVAL_MILLIS);
-        nextIndex = Math.max(nextIndex, group.log.getBaseIndex() + 1);
+        replyTimer.start(clock.getNowMillis(), PROBE_INTERVAL_MILLIS);
+        nextIndex = Math.max(nextIndex, log.getBaseIndex() + 1);
         if (mayReceive()) {
-            replica.send(group.createMessage().setAppend(createAppend()));
+            sendEmptyAppend();
         }
     }
 
     private boolean mayReceive() {
-        return replica.isReachable() && group.stateMachine.isHolder(replica);
+        return transport.isReachable(replica) && admission.isHolder(replica);
     }
 
     private Append.Builder createAppend() {
         return Append.newBuilder()
-                .setTerm(group.state.getTerm())
+                .setTerm(term)
                 .setPreviousIndex(nextIndex - 1)
-                .setPreviousTerm(group.log.getTerm(nextIndex - 1))
-                .setTruncated(nextIndex - 1 == group.log.getBaseIndex())
-                .setCommitIndex(group.getCommitIndex())
-                .setLastIndex(group.log.getLastIndex());
+                .setPreviousTerm(log.getTerm(nextIndex - 1))
+                .setTruncated(nextIndex - 1 == log.getBaseIndex())
+                .setCommitIndex(log.getCommitIndex())
+                .setLastIndex(log.getLastIndex());
     }
 }

@@ -1,38 +1,23 @@
 package io.domicile.core.raft;
 
-import io.domicile.core.peer.RemoteReplica;
+import io.domicile.protocol.Topology.Replica;
 
-/** What a Raft group needs from its partition. */
+/** The state to which one replica applies its committed entries. A merge takes the role of Raft's snapshot. */
 public interface StateMachine {
-    /** Applies the entries up to the group's commit index. */
-    void applyCommitted(RaftGroup group);
+    /** Applies the entries up to {@link RaftGroup#getCommitIndex}, which has risen. */
+    void applyCommitted();
 
     /** Returns the index up to which every entry has taken effect. */
-    long getAppliedIndex(RaftGroup group);
+    long getAppliedIndex();
 
-    /** Returns {@code entry}, without its contents if a tombstone covers them. */
-    LogEntry filterErased(LogEntry entry);
+    /** Returns the entry to store instead of the received or replayed {@code entry}, with the same term and membership. */
+    LogEntry filterEntry(LogEntry entry);
 
-    /** Returns whether the peer's disk is in the holder set of all three groups, so that it may receive data. */
-    boolean isHolder(RemoteReplica peer);
+    /** Starts to copy the state of {@code leader}, whose log lacks needed entries. It ends in {@link RaftGroup#raiseBase}. */
+    void requestMerge(Replica leader);
 
-    /** The leader no longer has the entries that this replica needs. */
-    void requestMerge(RemoteReplica leader);
-
+    /** Returns whether a merge is queued or running. */
     boolean isMerging();
 
-    /** Returns whether an operator has accepted the loss of whatever this replica has forgotten. */
-    boolean isRecoveryOrdered();
-
-    /** Returns whether any of the partition's logs has an entry, which only a holder receives. */
-    boolean hasReceivedEntries();
-
-    /** Returns whether a merge has started, as opposed to waiting for that of another partition. */
     boolean isMergeRunning();
-
-    /** The leader changed, or this replica's leadership advanced: it got support or ended a handover. */
-    void notifyLeadershipChange(RaftGroup group);
-
-    /** This replica stopped leading, so its uncommitted entries have an unknown outcome. */
-    void notifyStepDown(RaftGroup group);
 }

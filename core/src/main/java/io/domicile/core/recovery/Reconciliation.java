@@ -4,6 +4,7 @@ import io.domicile.core.merge.CatchUp;
 import io.domicile.core.move.Border;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
+import io.domicile.core.partition.PartitionEntry;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
@@ -13,7 +14,6 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
-import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.InventoryReply;
 import io.domicile.storage.RecordStore;
 import java.util.HashMap;
@@ -106,7 +106,7 @@ final class Reconciliation {
         if (!partition.getGroups().stream().allMatch(RaftGroup::hasCommittedInTerm)) {
             return;
         }
-        for (RemoteReplica voter : group.listOtherVoters()) {
+        for (RemoteReplica voter : partition.listOtherVoters(group)) {
             if (!mergedVoters.contains(voter)) {
                 if (voter.isReachable()) {
                     services.catchUp().requestMerge(partition, voter, () -> mergedVoters.add(voter));
@@ -116,7 +116,7 @@ final class Reconciliation {
         }
         partition.listGapRepairs(group).forEach(repair -> {
             context.count(Counter.GAPS_REPAIRED);
-            leader.propose(Entry.newBuilder().setChange(repair));
+            proposeChange(repair);
         });
         // A repair in another group's log can release a customer to this group.
         hasAllCustomers = !partition.hasHeldChanges();
@@ -185,7 +185,7 @@ final class Reconciliation {
         if (header.getPlacement().getHome() != group.getHome()
                 || header.getSequence() != listedSequences.getOrDefault(digest, 0L)) {
             if (header.getSequence() > 0) {
-                leader.propose(Entry.newBuilder().setChange(change.setScrubbed(true)));
+                proposeChange(change.setScrubbed(true).build());
             }
             return;
         }
@@ -199,9 +199,13 @@ final class Reconciliation {
                 change);
         CustomerResolver.Outcome outcome = resolver.resolve(wasErased);
         if (header.getSequence() > 0 || resolver.needsHeader()) {
-            leader.propose(Entry.newBuilder().setChange(change));
+            proposeChange(change.build());
             reportOutcome(digest, change.getHeader(), outcome);
         }
+    }
+
+    private void proposeChange(Change change) {
+        leader.propose(PartitionEntry.encodeChange(leader.getTerm(), change));
     }
 
     private void reportOutcome(Digest digest, CustomerHeader header, CustomerResolver.Outcome outcome) {
@@ -219,15 +223,14 @@ final class Reconciliation {
 
     /** A disk can have received data as a holder that only a lost entry named, and receipts must name it. */
     private void finish() {
-        boolean knowsHolders = group.listOtherVoters().stream()
+        boolean knowsHolders = partition.listOtherVoters(group).stream()
                 .allMatch(voter -> group.getState()
                                 .getHolders()
                                 .find(voter.id(), voter.peer().getDiskId())
                         != null);
         if (knowsHolders) {
             context.count(Counter.GROUPS_RECONCILED);
-            leader.propose(Entry.newBuilder()
-                    .setMembership(group.getState().getMembership().toBuilder().clearReconciling()));
+            leader.finishReconciliation();
         }
     }
 }

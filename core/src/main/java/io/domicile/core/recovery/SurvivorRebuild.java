@@ -6,7 +6,6 @@ import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
-import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.Holder;
 import java.util.List;
 import org.slf4j.Logger;
@@ -35,7 +34,7 @@ final class SurvivorRebuild {
                 .filter(leader -> leader != null && !leader.mayPropose())
                 .toList();
         List<RemoteReplica> voters = partition.getGroups().stream()
-                .flatMap(group -> group.listOtherVoters().stream())
+                .flatMap(group -> partition.listOtherVoters(group).stream())
                 .distinct()
                 .toList();
         // The source of an unfinished replica move is a voter too, and may have kept its disk.
@@ -58,7 +57,7 @@ final class SurvivorRebuild {
                         .setDiskId(target.peer().getDiskId())
                         .build())
                 .toList();
-        leaders.forEach(leader -> leader.propose(Entry.newBuilder().addAllHolders(holders)));
+        leaders.forEach(leader -> leader.proposeHolders(holders));
         targets.forEach(this::confirmWhenDurable);
         context.count(Counter.REBUILDS_FORCED);
         LOG.warn(

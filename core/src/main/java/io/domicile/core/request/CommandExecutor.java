@@ -5,7 +5,6 @@ import io.domicile.core.move.MoveDriver;
 import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
-import io.domicile.core.raft.FreeSpace;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Requests;
@@ -180,11 +179,9 @@ final class CommandExecutor {
 
     /** Returns why the write cannot be accepted now, or null. An erase is accepted on a full disk, since it frees space. */
     private Response.@Nullable Builder checkAdmission(OwnedCustomer customer, Request request) {
-        if (!Requests.isErase(request)
-                && !FreeSpace.admitsContents(customer.getGroup())
-                && !isReplay(customer, request)) {
+        if (!Requests.isErase(request) && !customer.admitsContents() && !isReplay(customer, request)) {
             Response.Builder refusal = Failures.createUnavailable("too few replicas have free disk space");
-            refusal.getFailureBuilder().setOutOfSpace(FreeSpace.isExhausted(customer.getGroup()));
+            refusal.getFailureBuilder().setOutOfSpace(customer.isSpaceExhausted());
             return markResidence(refusal, customer.getAppliedHeader());
         }
         if (customer.countGroupProposals() >= context.getSettings().maxPendingRequests()

@@ -63,6 +63,11 @@ public final class Durability {
         stalled = nowMillis - lastProgressMillis > STALL_MILLIS;
     }
 
+    /** Returns whether replay ended at damage. */
+    public boolean isLogDamaged() {
+        return log.isDamaged();
+    }
+
     public boolean isStalled() {
         return stalled;
     }

@@ -3,16 +3,12 @@ package io.domicile.core.runtime;
 import io.domicile.core.host.Host;
 import io.domicile.core.host.ShardIdentity;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Topology;
-import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
 
 /** A shard's identity, devices, clock and counters, and the condition of its disk. */
 public final class ShardContext {
-    /** Unsaved changes, as a multiple of the checkpoint size, at which the shard accepts no more. */
-    private static final int BACKLOG_CHECKPOINTS = 8;
-
     /** A message reaches the network at the end of its batch, which is at most this much later. */
     private static final long MAX_BATCH_MILLIS = 700;
 
@@ -21,13 +17,13 @@ public final class ShardContext {
     private final Host host;
 
     private final String nodeName;
-    private final long startNanos;
-    private final long[] counts = new long[Counter.values().length];
+    private final LocalClock clock;
+    private final Counters counters = new Counters();
+    private final ShardHealth health;
     private final Durability durability;
     private final Incarnations incarnations;
     private Topology topology;
     private Topology.Location location;
-    private boolean shuttingDown;
 
     public ShardContext(ShardIdentity identity, ShardSettings settings, Host host) {
         this.identity = identity;
@@ -36,9 +32,10 @@ public final class ShardContext {
         topology = identity.topology();
         location = topology.locateNode(identity.nodeId());
         nodeName = identity.topology().getNode(identity.nodeId()).name();
-        startNanos = host.clock().getMonotonicNanos();
+        clock = new LocalClock(host.clock(), host.random());
         durability = new Durability(host.log(), () -> count(Counter.LOG_SYNCS));
         incarnations = new Incarnations(durability);
+        health = new ShardHealth(host.log(), host.store(), durability, settings.checkpointBytes());
     }
 
     public ShardIdentity getIdentity() {
@@ -85,18 +82,26 @@ public final class ShardContext {
         return incarnations;
     }
 
+    public LocalClock getClock() {
+        return clock;
+    }
+
+    public ShardHealth getHealth() {
+        return health;
+    }
+
     /** Returns the monotonic time since this shard was created. */
     public long getNowMillis() {
-        return (host.clock().getMonotonicNanos() - startNanos) / 1_000_000;
+        return clock.getNowMillis();
     }
 
     public long getWallMillis() {
-        return host.clock().getWallMillis();
+        return clock.getWallMillis();
     }
 
     /** Returns a time from {@code delayMillis} to twice that in the future. */
     public long drawDeadline(long delayMillis) {
-        return getNowMillis() + delayMillis + host.random().nextLong(delayMillis + 1);
+        return clock.drawDeadline(delayMillis);
     }
 
     /** Returns whether a slow link may still deliver a message that this shard sent up to {@code sentMillis}. */
@@ -106,45 +111,41 @@ public final class ShardContext {
     }
 
     public boolean hasCapacity() {
-        return host.log().hasCapacity() && host.store().hasCapacity();
+        return health.hasCapacity();
     }
 
     /** Returns whether changes arrive faster than checkpoints save them. */
     public boolean isBacklogged() {
-        return host.store().getDirtyBytes() > BACKLOG_CHECKPOINTS * settings.checkpointBytes();
+        return health.isBacklogged();
     }
 
     /** Returns whether this shard is a good choice as a leader. */
     public boolean isHealthy() {
-        return !shuttingDown && !durability.isStalled() && hasCapacity();
+        return health.isHealthy();
     }
 
     public boolean isShuttingDown() {
-        return shuttingDown;
+        return health.isShuttingDown();
     }
 
     public void beginShutdown() {
-        shuttingDown = true;
+        health.beginShutdown();
     }
 
     public void count(Counter counter) {
-        counts[counter.ordinal()]++;
+        counters.count(counter);
     }
 
     public void count(Counter counter, long amount) {
-        counts[counter.ordinal()] += amount;
+        counters.count(counter, amount);
     }
 
     public long getCount(Counter counter) {
-        return counts[counter.ordinal()];
+        return counters.getCount(counter);
     }
 
     public Map<String, Long> getCounts() {
-        Map<String, Long> countsByName = new TreeMap<>();
-        for (Counter counter : Counter.values()) {
-            countsByName.put(counter.name().toLowerCase(Locale.ROOT), counts[counter.ordinal()]);
-        }
-        return countsByName;
+        return counters.getCounts();
     }
 
     @Override

@@ -5,7 +5,8 @@ import java.util.List;
 
 /** Edits of the product's source, each of which breaks a promise. Matching ignores differences in white space. */
 enum PlantedBug {
-    ACKNOWLEDGEMENT_BEFORE_SYNC("core.raft.Follower", "leader.sendWhenDurable(", "leader.send(", Invariant.DURABILITY),
+    ACKNOWLEDGEMENT_BEFORE_SYNC(
+            "core.raft.Follower", "transport.sendWhenDurable(", "transport.send(", Invariant.DURABILITY),
     COMMIT_IN_ONE_REGION(
             "core.raft.Leader",
             "computeQuorumValue(durableIndex, Replicator::getQuorumIndex)",
@@ -16,25 +17,18 @@ enum PlantedBug {
             List.of(
                     new Edit(
                             "core.raft.Follower",
-                            "reply.setTerm(group.state.getTerm())",
-                            "reply.setSupported(!group.isRecovering()).setTerm(claim.getTerm())"),
-                    new Edit(
-                            "core.raft.Leader",
-                            "nowMillis - lastSupportMillis > context.getSettings().supportMillis()",
-                            "false")),
+                            "reply.setTerm(state.getTerm())",
+                            "reply.setSupported(!state.isRecovering()).setTerm(claim.getTerm())"),
+                    new Edit("core.raft.Leader", "lease.isQuorumLost()", "false")),
             Invariant.ONE_LEADER),
     LEASE_WITHOUT_EXPIRY(
-            "core.raft.Leader",
-            "context.getNowMillis() < leaseUntilMillis && context.getWallMillis() < leaseUntilWallMillis",
+            "core.raft.Lease",
+            "clock.getNowMillis() < leaseUntilMillis && clock.getWallMillis() < leaseUntilWallMillis",
             "true",
             Invariant.ONE_LEADER),
     LEASE_IGNORES_SUSPENSION(
-            "core.raft.Leader", "context.getWallMillis() < leaseUntilWallMillis", "true", Invariant.ONE_LEADER),
-    VOTE_DURING_SUPPORT(
-            "core.raft.Election",
-            "group.getLeader() != null || group.follower.isSupporting()",
-            "false",
-            Invariant.ONE_LEADER),
+            "core.raft.Lease", "clock.getWallMillis() < leaseUntilWallMillis", "true", Invariant.ONE_LEADER),
+    VOTE_DURING_SUPPORT("core.raft.Election", "leading || support.isActive()", "false", Invariant.ONE_LEADER),
     VOTE_FROM_EMPTY_DISK(
             "core.raft.Election",
             "trustedVotes.set(replicaId, !recovering)",
@@ -45,8 +39,8 @@ enum PlantedBug {
             "core.lease.Heartbeats", "peer.isStale(newSession, reply)", "false", Invariant.ONE_HOME, Invariant.HISTORY),
     SERVICE_BEFORE_FIRST_COMMIT(
             "core.raft.Leader",
-            "group.getCommitIndex() >= firstIndex && !succession.isInProgress()",
-            "!succession.isInProgress()",
+            "log.getCommitIndex() >= firstIndex && !transfer.isInProgress()",
+            "!transfer.isInProgress()",
             Invariant.ONE_HOME,
             Invariant.HISTORY),
     SKIPPED_SEQUENCE_GAP(

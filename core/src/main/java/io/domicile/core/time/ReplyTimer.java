@@ -1,4 +1,4 @@
-package io.domicile.core.runtime;
+package io.domicile.core.time;
 
 /**
  * The timeout for the reply to a message. It does not run while a slow link still carries the message or the reply,

@@ -1,0 +1,78 @@
+package io.domicile.core.partition;
+
+import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.peer.ReplicaSet;
+import io.domicile.core.raft.DiskCapacity;
+import io.domicile.core.raft.Quorums;
+import io.domicile.core.runtime.ShardHealth;
+import io.domicile.protocol.Topology.Replica;
+import io.domicile.protocol.wire.Membership;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * What the free disk space of a group's voters permits, according to their last heartbeats.
+ *
+ * <p>A shard reports no capacity while its log still has preallocated space. Leaders then admit no more writes, and
+ * the writes that they have admitted commit in that space. Otherwise those would block the group's log, and with it the
+ * first commit of every later leader, on which reads depend.
+ */
+final class FreeSpace implements DiskCapacity {
+    private final ShardHealth health;
+    private final ReplicaSet replicas;
+
+    FreeSpace(ShardHealth health, ReplicaSet replicas) {
+        this.health = health;
+        this.replicas = replicas;
+    }
+
+    /** Returns whether the group's leader, which is this replica, may propose contents. */
+    boolean admitsContents(Membership membership) {
+        return health.hasCapacity() && !blocksCommit(membership);
+    }
+
+    /** Returns whether two regions are known to be full, so that no other leader would admit contents either. */
+    boolean isExhausted(Membership membership) {
+        return !hasQuorum(membership, health.hasCapacity(), peer -> peer.hasCapacity() || !peer.isReachable());
+    }
+
+    @Override
+    public boolean blocksCommit(Membership membership) {
+        return !hasQuorum(membership, true, FreeSpace::canStore);
+    }
+
+    /** A full follower puts contents into its log's preallocated space only if commits need it. */
+    @Override
+    public boolean acceptsContents(Membership membership, Replica leader) {
+        return (health.hasCapacity() || isNeededForCommit(membership, leader)) && !health.isBacklogged();
+    }
+
+    @Override
+    public boolean hasLogCapacity() {
+        return health.hasLogCapacity();
+    }
+
+    private boolean isNeededForCommit(Membership membership, Replica leader) {
+        return Quorums.isVoter(membership, replicas.getLocalId())
+                && !hasQuorum(membership, false, peer -> peer.getNodeId() == leader.nodeId() || canStore(peer));
+    }
+
+    private static boolean canStore(Peer peer) {
+        return peer.hasCapacity() && peer.isReachable();
+    }
+
+    private boolean hasQuorum(Membership membership, boolean countsSelf, Predicate<Peer> countsPeer) {
+        List<RemoteReplica> others = replicas.getListedOthers();
+        return Quorums.computeQuorumValue(membership, replicaId -> {
+                    for (RemoteReplica replica : others) {
+                        if (replica.id() == replicaId) {
+                            return countsPeer.test(replica.peer()) ? 1 : 0;
+                        }
+                    }
+                    // A voter that this node's map does not list yet counts, since nothing shows that it is full.
+                    return countsSelf || replicaId != replicas.getLocalId() ? 1 : 0;
+                })
+                == 1;
+    }
+}

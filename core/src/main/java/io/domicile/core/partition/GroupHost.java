@@ -1,0 +1,143 @@
+package io.domicile.core.partition;
+
+import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.raft.HolderAdmission;
+import io.domicile.core.raft.LocalNode;
+import io.domicile.core.raft.LogEntry;
+import io.domicile.core.raft.RaftEvent;
+import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.raft.RaftListener;
+import io.domicile.core.raft.StateMachine;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.ShardContext;
+import io.domicile.protocol.Topology.Replica;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects one Raft group to its partition and its shard. */
+final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftListener {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
+
+    private final ShardContext context;
+    private final Partition partition;
+    private final int home;
+    private final PartitionListener listener;
+
+    GroupHost(ShardContext context, Partition partition, int home, PartitionListener listener) {
+        this.context = context;
+        this.partition = partition;
+        this.home = home;
+        this.listener = listener;
+    }
+
+    @Override
+    public void applyCommitted() {
+        partition.applyCommitted(getGroup());
+    }
+
+    @Override
+    public long getAppliedIndex() {
+        return partition.getAppliedIndex(getGroup());
+    }
+
+    @Override
+    public LogEntry filterEntry(LogEntry entry) {
+        return partition.filterErased(PartitionEntry.from(entry));
+    }
+
+    @Override
+    public void requestMerge(Replica leader) {
+        listener.requestMerge(partition, partition.getReplicas().resolve(leader));
+    }
+
+    @Override
+    public boolean isMerging() {
+        return listener.isMerging(partition);
+    }
+
+    @Override
+    public boolean isMergeRunning() {
+        return partition.isMergeRunning();
+    }
+
+    @Override
+    public boolean isHealthy() {
+        return context.isHealthy();
+    }
+
+    @Override
+    public boolean isShuttingDown() {
+        return context.isShuttingDown();
+    }
+
+    @Override
+    public boolean isRecoveryCommanded() {
+        return listener.isRecoveryCommanded();
+    }
+
+    @Override
+    public boolean isHolder(Replica replica) {
+        return partition.isHolder(partition.getReplicas().resolve(replica));
+    }
+
+    /** An initial replica is a holder from the start, even if it has never received an entry. */
+    @Override
+    public boolean isLocalHolder() {
+        RaftGroup group = getGroup();
+        return partition.hasReceivedEntries()
+                || group.getState()
+                                .getHolders()
+                                .find(
+                                        group.getReplicaId(),
+                                        context.getIdentity().diskId())
+                        != null;
+    }
+
+    @Override
+    public void confirmHolder(Replica replica) {
+        RemoteReplica holder = partition.getReplicas().resolve(replica);
+        holder.peer().confirmHolder(holder);
+    }
+
+    @Override
+    public void notifyElection() {
+        LOG.info("{}: leads group {} in term {}", context, getGroup(), getTerm());
+    }
+
+    @Override
+    public void notifyLeadershipChange() {
+        partition.notifyLeadershipChange(getGroup());
+    }
+
+    @Override
+    public void notifyStepDown() {
+        LOG.info("{}: stops leading group {} in term {}", context, getGroup(), getTerm());
+        partition.notifyStepDown(getGroup());
+    }
+
+    @Override
+    public void countEvent(RaftEvent event) {
+        context.count(
+                switch (event) {
+                    case LOG_CONFLICT -> Counter.LOG_CONFLICTS;
+                    case VOTE_MESSAGE_SENT -> Counter.VOTE_MESSAGES_SENT;
+                    case ELECTION_WON -> Counter.ELECTIONS_WON;
+                    case UNANIMOUS_ELECTION_WON -> Counter.UNANIMOUS_ELECTIONS_WON;
+                    case TRANSFER_WON -> Counter.HANDOVERS_WON;
+                    case TRANSFER_CANCELLED -> Counter.HANDOVERS_CANCELLED;
+                    case QUORUM_LOSS -> Counter.QUORUM_LOSSES;
+                    case COMMIT_TIMEOUT -> Counter.COMMIT_TIMEOUTS;
+                    case DISK_STALL -> Counter.DISK_STALLS;
+                    case TRUST_RECOVERED -> Counter.GROUPS_RECOVERED;
+                    case MEMBERSHIP_CHANGE -> Counter.MEMBERSHIP_CHANGES;
+                });
+    }
+
+    private RaftGroup getGroup() {
+        return partition.getGroups().get(home);
+    }
+
+    private long getTerm() {
+        return getGroup().getState().getTerm();
+    }
+}

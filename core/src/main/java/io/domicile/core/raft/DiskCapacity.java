@@ -1,0 +1,16 @@
+package io.domicile.core.raft;
+
+import io.domicile.protocol.Topology.Replica;
+import io.domicile.protocol.wire.Membership;
+
+/** Flow control by disk space. It affects progress, never safety. */
+public interface DiskCapacity {
+    /** Returns whether this follower may store entries with contents from {@code leader}. It is asked once per append. */
+    boolean acceptsContents(Membership membership, Replica leader);
+
+    /** Returns whether the log has space for one more entry with contents. */
+    boolean hasLogCapacity();
+
+    /** Returns whether no follower has space, so that no other leader could commit what this one cannot. */
+    boolean blocksCommit(Membership membership);
+}

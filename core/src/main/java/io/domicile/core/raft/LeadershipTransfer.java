@@ -1,0 +1,103 @@
+package io.domicile.core.raft;
+
+import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.wire.Membership;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when leadership passes to another voter: to the home replica once it has caught up and warmed up, or to any
+ * voter when this replica is unhealthy or being replaced. The leader stops proposing, waits until the transferee has its
+ * whole log, and steps down before it sends {@code TimeoutNow}, so its lease has ended before any voter ignores it.
+ */
+final class LeadershipTransfer {
+    static final long TIMEOUT_MILLIS = 150;
+
+    /** How long the home replica must be ready, so that a flapping node does not take its groups back. */
+    private static final long FAILBACK_DELAY_MILLIS = 1_000;
+
+    private static final long RETRY_MILLIS = 1_000;
+
+    private final GroupIdentity identity;
+    private final LocalClock clock;
+    private final RaftLog log;
+    private final ReplicatorSet replicators;
+    private final LocalNode node;
+    private final RaftListener listener;
+    private @Nullable Replicator transferee;
+
+    /** The end of the running transfer, or else the earliest start of the next. */
+    private long deadlineMillis;
+
+    LeadershipTransfer(
+            GroupIdentity identity,
+            LocalClock clock,
+            RaftLog log,
+            ReplicatorSet replicators,
+            LocalNode node,
+            RaftListener listener) {
+        this.identity = identity;
+        this.clock = clock;
+        this.log = log;
+        this.replicators = replicators;
+        this.node = node;
+        this.listener = listener;
+    }
+
+    boolean isInProgress() {
+        return transferee != null;
+    }
+
+    void tick() {
+        long nowMillis = clock.getNowMillis();
+        if (nowMillis < deadlineMillis) {
+            return;
+        }
+        if (transferee != null) {
+            transferee = null;
+            deadlineMillis = nowMillis + RETRY_MILLIS;
+            listener.countEvent(RaftEvent.TRANSFER_CANCELLED);
+            listener.notifyLeadershipChange();
+            return;
+        }
+        transferee = selectTransferee();
+        if (transferee != null) {
+            deadlineMillis = nowMillis + TIMEOUT_MILLIS;
+        }
+    }
+
+    /** Returns the transferee if it has the whole log and all of that is committed, or else null. */
+    @Nullable
+    Replicator findReadyTransferee() {
+        long lastIndex = log.getLastIndex();
+        return transferee != null && transferee.getQuorumIndex() == lastIndex && log.getCommitIndex() == lastIndex
+                ? transferee
+                : null;
+    }
+
+    private @Nullable Replicator selectTransferee() {
+        Membership target = Quorums.complete(log.getLastMembership());
+        boolean staying = target.getVoters(identity.getRegion()).getReplicaId() == identity.getReplicaId();
+        boolean urgent = !staying || !node.isHealthy();
+        if (!urgent && log.isReconciling()) {
+            // A new leader would start the reconciliation again.
+            return null;
+        }
+        Replicator selected = null;
+        for (Replicator replicator : replicators.getAll()) {
+            int region = replicator.getReplica().region();
+            if (target.getVoters(region).getReplicaId()
+                    != replicator.getReplica().id()) {
+                continue;
+            }
+            if (region == identity.home()
+                    && !replicator.isWarmingUp()
+                    && replicator.isReadyFor(urgent ? 0 : FAILBACK_DELAY_MILLIS)) {
+                return replicator;
+            }
+            if (urgent && (selected == null || selected.isWarmingUp()) && replicator.isReadyFor(0)) {
+                selected = replicator;
+            }
+        }
+        return selected;
+    }
+}

@@ -1,0 +1,12 @@
+package io.domicile.core.raft;
+
+/** The condition of the process that hosts a replica. */
+public interface LocalNode {
+    /** Returns whether the node is a good choice as a leader. One that is not transfers its leadership. */
+    boolean isHealthy();
+
+    boolean isShuttingDown();
+
+    /** Returns whether an operator has accepted the loss of whatever this replica has forgotten. */
+    boolean isRecoveryCommanded();
+}

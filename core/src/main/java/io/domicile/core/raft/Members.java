@@ -1,0 +1,48 @@
+package io.domicile.core.raft;
+
+import io.domicile.protocol.Topology.Replica;
+import io.domicile.protocol.wire.Membership;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The replicas of a group: the voters of the membership in force, and those that only the directory lists. */
+final class Members {
+    private final Replica localReplica;
+    private final PersistentState state;
+    private final ReplicaDirectory directory;
+
+    Members(Replica localReplica, PersistentState state, ReplicaDirectory directory) {
+        this.localReplica = localReplica;
+        this.state = state;
+        this.directory = directory;
+    }
+
+    boolean isLocalVoter() {
+        return Quorums.isVoter(state.getMembership(), localReplica.id());
+    }
+
+    /** Lists the replicas on other nodes: voters, learners and those that are leaving. */
+    List<Replica> listRemoteReplicas() {
+        Set<Replica> others = new LinkedHashSet<>(directory.getListed());
+        others.removeIf(replica -> replica.nodeId() == localReplica.nodeId());
+        others.addAll(listOtherVoters());
+        return List.copyOf(others);
+    }
+
+    List<Replica> listOtherVoters() {
+        return listOtherVoters(state.getMembership());
+    }
+
+    List<Replica> listOtherVoters(Membership membership) {
+        return Quorums.listVoters(membership).stream()
+                .filter(voter -> voter.getNodeId() != localReplica.nodeId())
+                .map(voter -> new Replica(voter.getReplicaId(), voter.getNodeId(), voter.getRegion()))
+                .toList();
+    }
+
+    boolean isNewestInRegion(Replica replica) {
+        return directory.getListed().stream()
+                .noneMatch(other -> other.region() == replica.region() && other.id() > replica.id());
+    }
+}

@@ -1,0 +1,15 @@
+package io.domicile.core.raft;
+
+/** Observes one replica's role changes and events. */
+public interface RaftListener {
+    /** This replica has won an election, and is about to append the first entry of its term. */
+    void notifyElection();
+
+    /** The leader changed, or this replica's leadership advanced: a first commit, new support or a cancelled transfer. */
+    void notifyLeadershipChange();
+
+    /** This replica stopped leading, so its uncommitted entries have an unknown outcome. */
+    void notifyStepDown();
+
+    void countEvent(RaftEvent event);
+}

@@ -1,0 +1,84 @@
+package io.domicile.core.raft;
+
+import io.domicile.protocol.Topology.Replica;
+import io.domicile.protocol.wire.Membership;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's replicators, one for each remote replica, and the values that they determine together. */
+final class ReplicatorSet {
+    /** Creates the replicator for one session with {@code replica}. */
+    interface ReplicatorFactory {
+        Replicator createReplicator(Replica replica, boolean probing);
+    }
+
+    private final int localReplicaId;
+    private final ReplicatorFactory factory;
+    private final List<Replicator> replicators = new ArrayList<>();
+
+    /** The first replicators assume that the logs match, which saves a round trip after most elections. */
+    ReplicatorSet(int localReplicaId, List<Replica> replicas, ReplicatorFactory factory) {
+        this.localReplicaId = localReplicaId;
+        this.factory = factory;
+        replicas.forEach(replica -> replicators.add(factory.createReplicator(replica, false)));
+    }
+
+    List<Replicator> getAll() {
+        return replicators;
+    }
+
+    @Nullable
+    Replicator findReplicator(int replicaId) {
+        for (Replicator replicator : replicators) {
+            if (replicator.getReplica().id() == replicaId) {
+                return replicator;
+            }
+        }
+        return null;
+    }
+
+    /** Starts and stops replication, so that it covers exactly {@code replicas}. */
+    void updateReplicas(List<Replica> replicas) {
+        replicators.removeIf(replicator -> !replicas.contains(replicator.getReplica()));
+        replicas.stream()
+                .filter(replica -> findReplicator(replica.id()) == null)
+                .forEach(replica -> replicators.add(factory.createReplicator(replica, true)));
+    }
+
+    void resetSession(int nodeId) {
+        replicators.replaceAll(replicator -> replicator.getReplica().nodeId() == nodeId
+                ? factory.createReplicator(replicator.getReplica(), true)
+                : replicator);
+    }
+
+    /** Returns the highest value that a quorum of {@code membership} has reached. */
+    long computeQuorumValue(Membership membership, long localValue, ToLongFunction<Replicator> followerValue) {
+        return Quorums.computeQuorumValue(membership, replicaId -> {
+            Replicator replicator = findReplicator(replicaId);
+            if (replicator != null) {
+                return followerValue.applyAsLong(replicator);
+            }
+            return replicaId == localReplicaId ? localValue : 0;
+        });
+    }
+
+    /** Returns the highest index, up to {@code lastIndex}, that every follower has. */
+    long getReplicatedIndex(long lastIndex) {
+        long index = lastIndex;
+        for (Replicator replicator : replicators) {
+            index = Math.min(index, replicator.getMatchIndex());
+        }
+        return index;
+    }
+
+    /** Returns the highest {@code followerValue}, or 0. */
+    long computeMaximum(ToLongFunction<Replicator> followerValue) {
+        long maximum = 0;
+        for (Replicator replicator : replicators) {
+            maximum = Math.max(maximum, followerValue.applyAsLong(replicator));
+        }
+        return maximum;
+    }
+}

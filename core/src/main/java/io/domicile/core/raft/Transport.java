@@ -1,0 +1,31 @@
+package io.domicile.core.raft;
+
+import io.domicile.protocol.Topology.Replica;
+import io.domicile.protocol.wire.Append;
+import io.domicile.protocol.wire.PeerMessage;
+
+/**
+ * The links to the other replicas of one group. A message may be lost, but never crosses from one session into another.
+ * The host calls {@link RaftGroup#resetSession} when a node's session ends.
+ */
+public interface Transport {
+    void send(Replica to, PeerMessage.Builder message);
+
+    /** Sends once all records of the {@link LogStorage} so far are durable, unless the session ends first. */
+    void sendWhenDurable(Replica to, PeerMessage.Builder message);
+
+    /** Sends {@code header} with the entries of {@code log} after its previous index, up to {@code throughIndex}. */
+    void sendAppend(Replica to, Append.Builder header, RaftLog log, long throughIndex);
+
+    /** Returns the id of the established session with the node of {@code replica}, or 0. */
+    long getSession(Replica replica);
+
+    /** Returns whether messages have recently passed in both directions. */
+    boolean isReachable(Replica replica);
+
+    /** Returns whether {@code replica} is reachable, and last reported {@link LocalNode#isHealthy}. */
+    boolean isHealthy(Replica replica);
+
+    /** Returns the age of the oldest message, in either direction, that a slow link has not delivered yet, or 0. */
+    long getBacklogMillis(Replica replica);
+}

@@ -1,0 +1,164 @@
+package io.domicile.core.raft;
+
+import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Topology.Replica;
+import io.domicile.protocol.wire.Append;
+import io.domicile.protocol.wire.Empty;
+import io.domicile.protocol.wire.Membership;
+import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.protocol.wire.TermReply;
+import io.domicile.protocol.wire.Trust;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Gives the right to vote to a replica that is new, or whose disk is empty, old or damaged.
+ *
+ * <p>Every vote and acknowledgement that it forgot involved another voter, so their terms bound the terms in which it
+ * acted. It adopts the highest one without a free vote, then copies the log of a leader of at least that term up to the
+ * leader's end. That log holds every entry that was committed with this replica's help.
+ *
+ * <p>That argument fails if a voter of another region has forgotten too. Its answer counts only on an operator's command.
+ */
+final class TrustRecovery {
+    private static final long QUERY_INTERVAL_MILLIS = 100;
+
+    private final GroupIdentity identity;
+    private final LocalClock clock;
+    private final PersistentState state;
+    private final Members members;
+    private final Transport transport;
+    private final StateMachine stateMachine;
+    private final LocalNode node;
+    private final RoleTransitions transitions;
+    private final RaftListener listener;
+    private final BitSet answeredReplicas = new BitSet();
+
+    /** The newest membership that any replica has reported. */
+    private Membership membership = Membership.getDefaultInstance();
+
+    private boolean termsKnown;
+    private long nextQueryMillis;
+    private long targetTerm;
+    private long targetIndex;
+
+    /** The store may lack the effect of the entries up to here, until a merge has restored it. */
+    private long missingIndex;
+
+    TrustRecovery(
+            GroupIdentity identity,
+            LocalClock clock,
+            PersistentState state,
+            Members members,
+            Transport transport,
+            StateMachine stateMachine,
+            LocalNode node,
+            RoleTransitions transitions,
+            RaftListener listener) {
+        this.identity = identity;
+        this.clock = clock;
+        this.state = state;
+        this.members = members;
+        this.transport = transport;
+        this.stateMachine = stateMachine;
+        this.node = node;
+        this.transitions = transitions;
+        this.listener = listener;
+    }
+
+    void reset() {
+        answeredReplicas.clear();
+        termsKnown = false;
+        targetTerm = 0;
+    }
+
+    void requireMerge(long index) {
+        missingIndex = index;
+    }
+
+    /** Notes that the store durably holds the effect of all entries up to {@code index}. */
+    void observeMerge(long index) {
+        missingIndex = index >= missingIndex ? 0 : missingIndex;
+    }
+
+    boolean awaitsMerge() {
+        return missingIndex > 0;
+    }
+
+    void tick() {
+        if (state.isRecovering() && !termsKnown && clock.getNowMillis() >= nextQueryMillis) {
+            nextQueryMillis = clock.getNowMillis() + QUERY_INTERVAL_MILLIS;
+            Set<Replica> targets = new LinkedHashSet<>(members.listRemoteReplicas());
+            targets.addAll(members.listOtherVoters(membership));
+            targets.forEach(replica ->
+                    transport.send(replica, PeerMessage.newBuilder().setTermQuery(Empty.getDefaultInstance())));
+        }
+    }
+
+    void receiveTermQuery(Replica from) {
+        TermReply.Builder reply = TermReply.newBuilder()
+                .setTerm(state.getTerm())
+                .setMembership(state.getMembership())
+                .setRecovering(state.isRecovering())
+                .setCommanded(node.isRecoveryCommanded());
+        transport.send(from, PeerMessage.newBuilder().setTermReply(reply));
+    }
+
+    void receiveTermReply(Replica from, TermReply reply) {
+        if (!state.isRecovering() || termsKnown) {
+            return;
+        }
+        for (Membership known : List.of(state.getMembership(), reply.getMembership())) {
+            membership = known.getVersion() > membership.getVersion() ? known : membership;
+        }
+        boolean counts = !reply.getRecovering()
+                || from.region() == identity.getRegion()
+                || (reply.getCommanded() && node.isRecoveryCommanded());
+        if (counts && !answeredReplicas.get(from.id())) {
+            answeredReplicas.set(from.id());
+            transitions.observeTerm(reply.getTerm());
+            if (state.getVotedReplicaId() == PersistentState.NO_VOTE) {
+                state.forfeitVote();
+            }
+        }
+        termsKnown = membership.getVersion() > 0 && hasEnoughAnswers();
+    }
+
+    /** Returns whether this replica may process {@code append}, whose term is its own. */
+    boolean mayAppend(Replica leader, Append append) {
+        if (termsKnown && awaitsMerge()) {
+            stateMachine.requestMerge(leader);
+        }
+        if (state.isRecovering() && termsKnown && targetTerm != append.getTerm()) {
+            targetTerm = append.getTerm();
+            targetIndex = append.getLastIndex();
+        }
+        return !state.isRecovering() || termsKnown;
+    }
+
+    void observeMatch(long matchIndex) {
+        if (state.isRecovering() && matchIndex >= targetIndex && !awaitsMerge()) {
+            restoreTrust();
+        }
+    }
+
+    void restoreTrust() {
+        // A vote that it gave while recovering may repeat a forgotten one, so it must not be given again as trusted.
+        state.forfeitVote();
+        state.setTrust(Trust.TRUST_FULL);
+        missingIndex = 0;
+        listener.countEvent(RaftEvent.TRUST_RECOVERED);
+    }
+
+    /**
+     * A voter must hear from all the others. A learner needs only a quorum, so that one lost region cannot stop it: any
+     * quorum that it helped to form as an incoming voter included two of these voters, and one of them has answered.
+     */
+    private boolean hasEnoughAnswers() {
+        return Quorums.isVoter(membership, identity.getReplicaId())
+                ? members.listOtherVoters(membership).stream().allMatch(voter -> answeredReplicas.get(voter.id()))
+                : Quorums.computeQuorumValue(membership, id -> answeredReplicas.get(id) ? 1 : 0) == 1;
+    }
+}

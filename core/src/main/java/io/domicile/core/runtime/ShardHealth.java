@@ -1,0 +1,49 @@
+package io.domicile.core.runtime;
+
+import io.domicile.storage.RecordStore;
+import io.domicile.storage.WriteAheadLog;
+
+/** Whether a shard can take more work: the condition of its disk, and whether it is shutting down. */
+public final class ShardHealth {
+    /** Unsaved changes, as a multiple of the checkpoint size, at which the shard accepts no more. */
+    private static final int BACKLOG_CHECKPOINTS = 8;
+
+    private final WriteAheadLog log;
+    private final RecordStore store;
+    private final Durability durability;
+    private final long checkpointBytes;
+    private boolean shuttingDown;
+
+    public ShardHealth(WriteAheadLog log, RecordStore store, Durability durability, long checkpointBytes) {
+        this.log = log;
+        this.store = store;
+        this.durability = durability;
+        this.checkpointBytes = checkpointBytes;
+    }
+
+    public boolean hasCapacity() {
+        return log.hasCapacity() && store.hasCapacity();
+    }
+
+    public boolean hasLogCapacity() {
+        return log.hasCapacity();
+    }
+
+    /** Returns whether changes arrive faster than checkpoints save them. */
+    public boolean isBacklogged() {
+        return store.getDirtyBytes() > BACKLOG_CHECKPOINTS * checkpointBytes;
+    }
+
+    /** Returns whether this shard is a good choice as a leader. */
+    public boolean isHealthy() {
+        return !shuttingDown && !durability.isStalled() && hasCapacity();
+    }
+
+    public boolean isShuttingDown() {
+        return shuttingDown;
+    }
+
+    public void beginShutdown() {
+        shuttingDown = true;
+    }
+}
