@@ -124,7 +124,7 @@ All were reported against `e201a4f`. The tests use new helpers and messages, so 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | Three restored directories served with a green status. A moved balance was spent twice, and an erased customer was readable. | Untrusted replicas could elect a leader unanimously. | That needs an order, and the leader reconciles first (`region-recovery.md`). Witnesses abroad reveal block-level rollbacks. | `RepairIT.reconcilesThreeRestoredRegionsBeforeTheyServe`, `RegionRecoveryTest`, `ForeignWitnessTest` |
-| One flipped footer bit on two nodes lost an acknowledged write. | Any store damage discarded the intact log, and the stale third replica won. | The bit is corrected. Other damage costs one customer, or keeps the log (`damage.md`). | `DamageRepairTest`, `SurvivorRebuildTest.keepsLogsOfTwoReplicasWhoseStoresAreLost` |
+| One flipped footer bit on two nodes lost an acknowledged write. | Any store damage discarded the intact log, and the stale third replica won. | A parity restores up to 4 KiB of a footer. Other damage costs one customer, or keeps the log (`damage.md`). | `DamageRepairTest`, `SurvivorRebuildTest.keepsLogsOfTwoReplicasWhoseStoresAreLost` |
 | `region recover` on a survivor without a cutover left two homes and a stuck move. | It never asked the destination. | The reconciliation. | `SurvivorRebuildTest.finishesMoveWhoseCutoverSurvivorLacks` |
 | On btrfs, erased values stayed under a valid receipt. | Nothing looked at the file system. | `server` refuses to format it, and statements name it. | `VolumeIT`, `ReceiptCommandTest.saysThatTheBytesWereNotOverwritten` |
 | A node on a retired disk stayed `catching_up` and kept erased customers. | Its peers ignored it silently. | They tell it, and it stops with the reason. | `DiskIdentityTest`, `RetiredDiskTest` |

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds, on the shard's thread, the damaged customers, and the segments that the cleaner must reclaim because their
- * footer is damaged or a block is unreadable. A damaged customer keeps its extents: the fault may be transient, and
- * another replica may be damaged too.
+ * footer or its parity is not intact, or a block is unreadable. A damaged customer keeps its extents: the fault may be
+ * transient, and another replica may be damaged too.
  */
 final class DamageTracker {
     private final Storage storage;

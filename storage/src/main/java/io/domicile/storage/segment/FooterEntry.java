@@ -24,6 +24,7 @@ final class FooterEntry {
     static final int EXTENT_ENTRY_BYTES = HEADER_BYTES + Long.BYTES;
     static final int KIND_EXTENT = 1;
     static final int KIND_DESCRIPTOR = 2;
+    static final int KIND_PARITY = 3;
 
     /** The generator of CRC32C, in the bit order of its shift register. */
     private static final int POLYNOMIAL = 0x82F63B78;
@@ -59,10 +60,25 @@ final class FooterEntry {
         }
         FooterEntry entry = new FooterEntry(bytes, offset);
         int lengthBytes = entry.getLengthBytes();
-        boolean intact = (entry.getKind() == KIND_EXTENT || entry.getKind() == KIND_DESCRIPTOR)
+        boolean intact = entry.getKind() >= KIND_EXTENT
+                && entry.getKind() <= KIND_PARITY
                 && entry.hasValidLength()
                 && Bytes.getInt(bytes, offset) == computeChecksum(bytes, offset, lengthBytes, segmentId);
         return intact ? entry : null;
+    }
+
+    /** Returns the offset of the first damaged entry from {@code fromOffset} on, or the length of {@code footer}. */
+    static int skipIntactEntries(byte[] footer, int fromOffset, long segmentId) {
+        int offset = fromOffset;
+        while (parseAt(footer, offset, segmentId) != null) {
+            offset += peekLength(footer, offset);
+        }
+        return offset;
+    }
+
+    /** Returns the unverified length of the entry at {@code offset}. */
+    static int peekLength(byte[] bytes, int offset) {
+        return Bytes.getInt(bytes, offset + LENGTH_OFFSET);
     }
 
     /**
@@ -112,7 +128,7 @@ final class FooterEntry {
     }
 
     int getLengthBytes() {
-        return Bytes.getInt(bytes, offset + LENGTH_OFFSET);
+        return peekLength(bytes, offset);
     }
 
     int getKind() {

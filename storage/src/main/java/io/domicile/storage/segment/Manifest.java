@@ -15,14 +15,21 @@ import org.jspecify.annotations.Nullable;
  */
 record Manifest(long commitNumber, long nextSegmentId, long purgedSegmentId, List<Segment> segments) {
     /** The version of all formats of the store. */
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
 
     static final Manifest EMPTY = new Manifest(0, 1, 0, List.of());
+
+    /** Version 1 has no {@link FooterParity}, and no flag for a damaged customer. */
+    private static final int OLDEST_FORMAT_VERSION = 1;
 
     private static final int MAGIC = 0xD03A2F01;
     private static final int LENGTH_OFFSET = 8;
     private static final int HEADER_BYTES = 40;
     private static final int ROW_BYTES = 24;
+
+    static boolean isSupportedVersion(int formatVersion) {
+        return formatVersion >= OLDEST_FORMAT_VERSION && formatVersion <= FORMAT_VERSION;
+    }
 
     static int computeSizeBytes(int segmentCount) {
         return HEADER_BYTES + ROW_BYTES * segmentCount;
@@ -42,9 +49,9 @@ record Manifest(long commitNumber, long nextSegmentId, long purgedSegmentId, Lis
             return null;
         }
         int formatVersion = buffer.getInt();
-        if (formatVersion != FORMAT_VERSION) {
+        if (!isSupportedVersion(formatVersion)) {
             throw new IllegalStateException("The record store has format version " + formatVersion
-                    + ", but this release supports only version " + FORMAT_VERSION);
+                    + ", but this release supports only versions " + OLDEST_FORMAT_VERSION + " to " + FORMAT_VERSION);
         }
         Manifest manifest = new Manifest(buffer.getLong(), buffer.getLong(), buffer.getLong(), new ArrayList<>());
         while (buffer.position() < lengthBytes) {

@@ -85,7 +85,7 @@ final class Recovery {
     private void openSegments(Disk disk, NavigableSet<Integer> unlistedSlots) {
         for (Segment segment : List.copyOf(log.getSegments())) {
             if (unlistedSlots.contains(segment.slot) && getFileSize(disk, segment.slot) >= segment.sizeBytes) {
-                files.openFile(segment.slot, segment.id);
+                files.openFile(segment.slot, segment);
                 unlistedSlots.remove(segment.slot);
             } else {
                 damageMarker.create();
@@ -94,7 +94,7 @@ final class Recovery {
         }
         log.commit();
         for (int slot : unlistedSlots) {
-            files.clearRange(slot, 0, files.openFile(slot, 0).getSizeBytes());
+            files.clearRange(slot, 0, files.openFile(slot, null).getSizeBytes());
             files.releaseFile(slot);
         }
     }
@@ -116,7 +116,10 @@ final class Recovery {
                 damage.markSegment(segment);
             } else if (segment.id == log.getHeadId()) {
                 files.clearRange(segment.slot, segment.dataEnd, segment.footerStart);
-                log.resumeHead(segment);
+                FooterParity parity = storage.salvageReader().readParity(segment, SalvageReader.Source.PAGE_CACHE);
+                if (parity != null) {
+                    log.resumeHead(segment, parity);
+                }
             }
         }
         if (damageMarker.isPresent()) {

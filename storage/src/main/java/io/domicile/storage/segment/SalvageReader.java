@@ -5,6 +5,7 @@ import io.domicile.storage.disk.UnreadableRangeException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads footers and raw ranges of segments, and returns whatever is left of damaged ones. Any thread may call it. */
 final class SalvageReader {
@@ -51,20 +52,56 @@ final class SalvageReader {
 
     /** Passes the intact and the corrected entries to {@code consumer}, newest first. */
     FooterEntry.Integrity readFooter(Segment segment, Source source, Consumer<FooterEntry> consumer) {
-        Range footer = readRange(segment.slot, segment.footerStart, segment.sizeBytes - segment.footerStart, source);
+        Range footer = readFooterRange(segment, segment.footerStart, source);
+        boolean intact =
+                footer.isReadable && FooterEntry.skipIntactEntries(footer.bytes, 0, segment.id) == footer.bytes.length;
+        if (!intact) {
+            byte[] committed = readRepairedFooter(segment, source);
+            System.arraycopy(committed, 0, footer.bytes, footer.bytes.length - committed.length, committed.length);
+        }
         FooterEntry.Integrity integrity = FooterEntry.parseFooter(footer.bytes, segment.id, consumer);
-        return integrity == FooterEntry.Integrity.INTACT && !footer.isReadable
-                ? FooterEntry.Integrity.CORRECTED
-                : integrity;
+        return integrity == FooterEntry.Integrity.INTACT && !intact ? FooterEntry.Integrity.CORRECTED : integrity;
+    }
+
+    /** Returns the parity of the last commit, or null if it is damaged or the segment has format version 1. */
+    @Nullable
+    FooterParity readParity(Segment segment, Source source) {
+        return readParity(segment, segment.committedBounds.dataEnd(), source);
+    }
+
+    private @Nullable FooterParity readParity(Segment segment, int endOffset, Source source) {
+        int lengthBytes = Math.min(endOffset, FooterParity.getEntryBytes(segment.sizeBytes));
+        return FooterParity.decode(
+                readRange(segment.slot, endOffset - lengthBytes, lengthBytes, source).bytes, segment);
     }
 
     Descriptor readDescriptor(long address) {
-        FooterEntry entry = FooterEntry.parseOrCorrectAt(
-                readAddress(address).bytes, 0, files.getSegmentId(Address.getSlot(address)));
+        Segment segment = files.getSegment(Address.getSlot(address));
+        FooterEntry entry = FooterEntry.parseOrCorrectAt(readAddress(address).bytes, 0, segment.id);
+        if (entry == null) {
+            byte[] footer = readRepairedFooter(segment, Source.PAGE_CACHE);
+            int offset = Address.getOffset(address) - (segment.sizeBytes - footer.length);
+            entry = offset < 0 ? null : FooterEntry.parseAt(footer, offset, segment.id);
+        }
         if (entry == null) {
             throw new CorruptDataException("footer entry", address);
         }
         return Descriptor.decode(entry);
+    }
+
+    /** Returns the committed part of the footer, with the repairs that its parity allows. */
+    private byte[] readRepairedFooter(Segment segment, Source source) {
+        Segment.Bounds bounds = segment.committedBounds;
+        byte[] footer = readFooterRange(segment, bounds.footerStart(), source).bytes;
+        FooterParity parity = readParity(segment, bounds.dataEnd(), source);
+        if (parity != null) {
+            parity.repairFooter(footer, bounds.footerStart());
+        }
+        return footer;
+    }
+
+    private Range readFooterRange(Segment segment, int footerStart, Source source) {
+        return readRange(segment.slot, footerStart, segment.sizeBytes - footerStart, source);
     }
 
     private static boolean tryRead(DiskFile file, long offset, ByteBuffer target, Source source) {

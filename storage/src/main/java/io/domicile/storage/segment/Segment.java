@@ -7,6 +7,9 @@ import java.nio.ByteBuffer;
  * backward from the end.
  */
 final class Segment {
+    /** The bounds of the data and of the footer. */
+    record Bounds(int dataEnd, int footerStart) {}
+
     static final int HEADER_BYTES = 16;
     private static final int MAGIC = 0xD05E6001;
 
@@ -18,6 +21,8 @@ final class Segment {
     final int sizeBytes;
     int dataEnd;
     int footerStart;
+    /** As of the last commit, whose {@link FooterParity} ends the data. Any thread may read it. */
+    volatile Bounds committedBounds;
 
     long liveBytes;
     int entryCount;
@@ -31,6 +36,7 @@ final class Segment {
         this.sizeBytes = sizeBytes;
         this.dataEnd = dataEnd;
         this.footerStart = footerStart;
+        this.committedBounds = new Bounds(dataEnd, footerStart);
     }
 
     byte[] encodeHeader() {
@@ -41,16 +47,22 @@ final class Segment {
                 .array();
     }
 
-    /** Returns the id in the header at the start of {@code bytes}, or 0 if there is no header of this format. */
+    /** Returns the id in the header at the start of {@code bytes}, or 0 if there is no header of a supported format. */
     static long parseId(byte[] bytes) {
         boolean valid = bytes.length >= HEADER_BYTES
                 && Bytes.getInt(bytes, 0) == MAGIC
-                && Bytes.getInt(bytes, Integer.BYTES) == Manifest.FORMAT_VERSION;
+                && Manifest.isSupportedVersion(Bytes.getInt(bytes, Integer.BYTES));
         return valid ? Bytes.getLong(bytes, 2 * Integer.BYTES) : 0;
     }
 
+    /** Returns the room for extents and footer entries, which is negative in a full segment. */
+    int getFreeBytes() {
+        return footerStart - dataEnd - FooterParity.getReservedBytes(sizeBytes);
+    }
+
     long getDeadBytes() {
-        return dataEnd - HEADER_BYTES + (long) (sizeBytes - footerStart) - liveBytes;
+        int overheadBytes = HEADER_BYTES + FooterParity.getEntryBytes(sizeBytes);
+        return Math.max(0, dataEnd - overheadBytes + (long) (sizeBytes - footerStart) - liveBytes);
     }
 
     int getDeadEntryCount() {

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The segment files by slot: reading, allocation, overwriting and reuse. A file is deleted or reused only after it is
@@ -22,8 +23,8 @@ final class SegmentFiles implements AutoCloseable {
     private static final int MAX_SPARE_COUNT = 2;
     private static final int TRANSFER_BYTES = 256 << 10;
 
-    /** An open file and the id of the segment in it. */
-    private record Handle(DiskFile file, long segmentId, long sizeBytes) {}
+    /** An open file and the segment in it, unless the manifest lists none. */
+    private record Handle(DiskFile file, @Nullable Segment segment, long sizeBytes) {}
 
     private interface RangeReader {
         void read(long offset, ByteBuffer target);
@@ -59,8 +60,8 @@ final class SegmentFiles implements AutoCloseable {
         return getHandle(slot).file;
     }
 
-    long getSegmentId(int slot) {
-        return getHandle(slot).segmentId;
+    Segment getSegment(int slot) {
+        return Objects.requireNonNull(getHandle(slot).segment, "segment");
     }
 
     /** Brings a range into the page cache. Its segment may have been released, or its slot reused, since it was live. */
@@ -79,9 +80,9 @@ final class SegmentFiles implements AutoCloseable {
         }
     }
 
-    DiskFile openFile(int slot, long segmentId) {
+    DiskFile openFile(int slot, @Nullable Segment segment) {
         DiskFile file = disk.openFileForRandomReads(getFileName(slot));
-        handles.put(slot, new Handle(file, segmentId, file.getSizeBytes()));
+        handles.put(slot, new Handle(file, segment, file.getSizeBytes()));
         occupiedSlots.set(slot);
         return file;
     }
@@ -100,7 +101,7 @@ final class SegmentFiles implements AutoCloseable {
             if (!allocateDurably(segment.slot, segment.sizeBytes)) {
                 return false;
             }
-            openFile(segment.slot, segment.id);
+            openFile(segment.slot, segment);
         }
         return true;
     }

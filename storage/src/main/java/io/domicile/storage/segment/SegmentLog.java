@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ final class SegmentLog {
     /** Consecutive appends to one segment that have not been written. */
     private static final class Batch {
         final Segment segment;
+        final FooterParity parity;
         final int dataOffset;
         final int footerEnd;
         final List<byte[]> data = new ArrayList<>();
@@ -31,8 +34,9 @@ final class SegmentLog {
         int dataBytes;
         int footerBytes;
 
-        Batch(Segment segment) {
+        Batch(Segment segment, FooterParity parity) {
             this.segment = segment;
+            this.parity = parity;
             this.dataOffset = segment.dataEnd;
             this.footerEnd = segment.footerStart;
         }
@@ -49,6 +53,7 @@ final class SegmentLog {
             footerBytes += entry.length;
             segment.footerStart = footerEnd - footerBytes;
             segment.entryCount++;
+            parity.xorBytes(entry, segment.footerStart);
         }
     }
 
@@ -60,6 +65,9 @@ final class SegmentLog {
 
     private final Deque<Batch> batches = new ArrayDeque<>();
     private final BitSet unsyncedSlots = new BitSet();
+    /** Of the head, and of the other segments with uncommitted appends. */
+    private final Map<Segment, FooterParity> parities = new LinkedHashMap<>();
+
     private @Nullable Segment head;
     private volatile long nextSegmentId;
     private long commitNumber;
@@ -106,8 +114,9 @@ final class SegmentLog {
     }
 
     /** Continues to append to the newest segment, whose unused range must be zero. */
-    void resumeHead(Segment segment) {
+    void resumeHead(Segment segment, FooterParity parity) {
         head = segment;
+        parities.put(segment, parity);
     }
 
     /** Sets {@link Manifest#purgedSegmentId} for the next commit that has other changes. */
@@ -157,6 +166,7 @@ final class SegmentLog {
     /** Omits a segment from the next commit. */
     void removeSegment(Segment segment) {
         segments.remove(segment.slot);
+        parities.remove(segment);
         changed = true;
     }
 
@@ -190,10 +200,23 @@ final class SegmentLog {
             throw new IllegalStateException(batches.size() + " batches are unwritten at a commit");
         }
         if (changed) {
+            parities.forEach(this::writeParity);
+            parities.keySet().removeIf(segment -> !segment.equals(head));
             syncSegments();
             manifestFiles.writeManifest(
                     new Manifest(++commitNumber, nextSegmentId, purgedSegmentId, List.copyOf(segments.values())));
             changed = false;
+        }
+    }
+
+    /** An earlier parity is never overwritten, because the last commit needs it until this one is durable. */
+    private void writeParity(Segment segment, FooterParity parity) {
+        if (segment.footerStart != segment.committedBounds.footerStart()) {
+            byte[] entry = parity.encode();
+            files.getFile(segment.slot).write(segment.dataEnd, ByteBuffer.wrap(entry));
+            unsyncedSlots.set(segment.slot);
+            segment.dataEnd += entry.length;
+            segment.committedBounds = new Segment.Bounds(segment.dataEnd, segment.footerStart);
         }
     }
 
@@ -206,23 +229,30 @@ final class SegmentLog {
         changed = true;
         Batch batch = batches.peekLast();
         Segment segment = head;
-        boolean fitsHead = segment != null && segment.footerStart - segment.dataEnd >= requiredBytes;
+        boolean fitsHead = segment != null && segment.getFreeBytes() >= requiredBytes;
         if (fitsHead && batch != null && batch.dataBytes + batch.footerBytes + requiredBytes <= BATCH_BYTES) {
             return batch;
         }
         writeBatches();
-        batch = segment != null && fitsHead ? new Batch(segment) : startSegment(requiredBytes);
+        batch = segment != null && fitsHead ? createBatch(segment) : startSegment(requiredBytes);
         batches.addLast(batch);
         return batch;
     }
 
+    private Batch createBatch(Segment segment) {
+        return new Batch(segment, Objects.requireNonNull(parities.get(segment)));
+    }
+
     private Batch startSegment(int requiredBytes) {
-        int sizeBytes = Math.max(segmentBytes, Segment.HEADER_BYTES + requiredBytes);
+        int usedBytes = Segment.HEADER_BYTES + requiredBytes;
+        // The reserved bytes grow only with large segments, whose size they less than double.
+        int sizeBytes = Math.max(segmentBytes, usedBytes + FooterParity.getReservedBytes(2 * usedBytes));
         Segment segment = new Segment(files.reserveSlot(), nextSegmentId, sizeBytes, 0, sizeBytes);
         nextSegmentId = segment.id + 1;
         segments.put(segment.slot, segment);
         head = segment;
-        Batch batch = new Batch(segment);
+        parities.put(segment, new FooterParity(segment));
+        Batch batch = createBatch(segment);
         batch.addData(segment.encodeHeader());
         return batch;
     }

@@ -115,7 +115,9 @@ public final class SegmentScanner {
         while (offset < bytes.length) {
             FooterEntry entry = FooterEntry.parseAt(bytes, offset, segmentId);
             if (entry != null) {
-                addFinding(new Finding(entry.getDigest(), entry.getGeneration(), false));
+                if (entry.getKind() != FooterEntry.KIND_PARITY) {
+                    addFinding(new Finding(entry.getDigest(), entry.getGeneration(), false));
+                }
                 if (committed && entry.getKind() == FooterEntry.KIND_DESCRIPTOR) {
                     addHeader(Descriptor.decode(entry));
                 }

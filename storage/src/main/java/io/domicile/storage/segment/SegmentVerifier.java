@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the segments from the device, oldest first and one slice per request: a segment's footer, then the extents that
- * it lists. It reads dead extents too, because an erasure will have to overwrite their blocks.
+ * it lists. It reads dead extents too, because an erasure will have to overwrite their blocks. The cleaner rewrites
+ * a segment without an intact parity, which also upgrades those of format version 1.
  */
 final class SegmentVerifier implements Job {
     private record Request(int maxBytes, Consumer<VerifiedSlice> onVerified) {}
@@ -76,8 +77,10 @@ final class SegmentVerifier implements Job {
                         extents.addFirst(new ListedExtent(entry.getDigest(), entry.getExtentAddress()));
                     }
                 });
+        boolean hasParity = storage.salvageReader().readParity(segment, SalvageReader.Source.DEVICE) != null;
+        boolean lacksParity = !hasParity && segment.committedBounds.dataEnd() > 0;
         return () -> {
-            if (integrity != FooterEntry.Integrity.INTACT) {
+            if (integrity != FooterEntry.Integrity.INTACT || lacksParity) {
                 damage.markSegment(segment);
             }
             finishRequest(current, segment.sizeBytes - segment.footerStart);

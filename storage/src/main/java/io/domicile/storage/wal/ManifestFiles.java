@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  * <p>In every format version, a file starts with the magic number and the version, and ends with its checksum.
  */
 final class ManifestFiles {
-    static final int FORMAT_VERSION = 2;
+    /** It covers the schema of the records too. */
+    static final int FORMAT_VERSION = 3;
+
+    /** Version 2 has the same layout, and a subset of the record types and fields. */
+    private static final int OLDEST_FORMAT_VERSION = 2;
 
     private static final List<String> FILE_NAMES = List.of("manifest-0", "manifest-1");
     private static final int MAGIC = 0x444D574C;
@@ -108,9 +112,9 @@ final class ManifestFiles {
             return null;
         }
         int formatVersion = buffer.getInt();
-        if (formatVersion != FORMAT_VERSION) {
+        if (formatVersion < OLDEST_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
             throw new IllegalStateException("The write-ahead log has format version " + formatVersion
-                    + ", but this release reads only version " + FORMAT_VERSION);
+                    + ", but this release reads only versions " + OLDEST_FORMAT_VERSION + " to " + FORMAT_VERSION);
         }
         List<Integer> storedSizes = List.of(buffer.getInt(), buffer.getInt(), buffer.getInt());
         List<Integer> expectedSizes = List.of(settings.sectorBytes(), settings.blockBytes(), settings.segmentBytes());

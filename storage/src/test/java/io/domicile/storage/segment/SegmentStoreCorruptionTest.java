@@ -32,6 +32,7 @@ class SegmentStoreCorruptionTest {
     /** Coprime with the alignment, so that the flips reach every field of the formats. */
     private static final int STRIDE_BYTES = 7;
 
+    private static final int SECTOR_BYTES = SimulatedDisk.Settings.DEFAULT.sectorBytes();
     private static final StoredRecord SECRET = createRecord("key", "secret".repeat(20));
 
     private final SimulatedStore simulation = new SimulatedStore(1, SimulatedStore.TINY_SETTINGS);
@@ -40,33 +41,87 @@ class SegmentStoreCorruptionTest {
 
     @Test
     void flippedBitDamagesAtMostOneIdentifiedCustomer() {
-        int damagedCount = damageEachOffset(STRIDE_BYTES, disk::corruptBit, store -> {
-            assertThat(store.isDamaged()).isFalse();
-            return checkRecovery(store, 1);
-        });
+        int damagedCount = damageEachOffset(STRIDE_BYTES, disk::corruptBit, store -> checkIdentifiedDamage(store, 1));
 
         assertThat(damagedCount).isGreaterThan(200);
     }
 
     @Test
-    void unreadableSectorNeverYieldsWrongAnswer() {
-        int damagedCount = damageEachOffset(
-                SimulatedDisk.Settings.DEFAULT.sectorBytes(),
-                disk::makeSectorUnreadable,
-                store -> checkRecovery(store, RecordedWorkload.DIGESTS.size()));
+    void unreadableSectorDamagesOnlyIdentifiedCustomers() {
+        int damagedCount =
+                damageEachOffset(SECTOR_BYTES, disk::makeSectorUnreadable, store -> checkIdentifiedDamage(store, 2));
 
         assertThat(damagedCount).isGreaterThan(5);
     }
 
     @Test
-    void twoFlippedBitsNeverYieldWrongAnswer() {
-        ObjIntConsumer<String> damage = (path, offset) -> {
-            disk.corruptBit(path, offset);
-            disk.corruptBit(path, Math.max(0, offset - 1));
-        };
+    void corruptRangeOfSectorSizeDamagesOnlyIdentifiedCustomers() {
+        ObjIntConsumer<String> damage =
+                (path, offset) -> corruptRange(path, Math.max(0, offset - SECTOR_BYTES), offset);
 
-        assertThat(damageEachOffset(5 * STRIDE_BYTES, damage, store -> checkRecovery(store, 2)))
-                .isGreaterThan(100);
+        assertThat(damageEachOffset(3 * STRIDE_BYTES, damage, store -> checkIdentifiedDamage(store, 2)))
+                .isGreaterThan(50);
+    }
+
+    @Test
+    void damageBeyondParityNeverYieldsWrongAnswer() {
+        ObjIntConsumer<String> damage =
+                (path, offset) -> corruptRange(path, Math.max(0, offset - 3 * SECTOR_BYTES), offset);
+
+        int distrustedCount = damageEachOffset(5 * STRIDE_BYTES, damage, store -> {
+            boolean distrusted = store.isDamaged();
+            checkRecovery(store, RecordedWorkload.DIGESTS.size());
+            return distrusted;
+        });
+
+        assertThat(distrustedCount).isGreaterThan(20);
+    }
+
+    @Test
+    void twoFlippedBitsDamageAtMostOneIdentifiedCustomerEach() {
+        ObjIntConsumer<String> damage = (path, offset) -> corruptRange(path, Math.max(0, offset - 1), offset + 1);
+
+        assertThat(damageEachOffset(5 * STRIDE_BYTES, damage, store -> checkIdentifiedDamage(store, 2)))
+                .isGreaterThan(30);
+    }
+
+    /** Without a cache, each header is read from its descriptor in the unreadable block. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unreadableFooterBlockLosesNoHeader(boolean reopens) {
+        int segmentBytes = SegmentStoreSettings.DEFAULT.segmentBytes();
+        int customerCount = 200;
+        SimulatedStore large = new SimulatedStore(1, new SegmentStoreSettings(segmentBytes, 512, 128, 1024, 3, 0));
+        RecordStore store = large.openStore();
+        for (int index = 0; index < customerCount; index++) {
+            store.apply(createDigest(index), createHeader(index + 1, 0), false, List.of(SECRET));
+        }
+        large.awaitCallback(store::checkpoint);
+        store = large.reopenAfterCrash();
+
+        for (int offset = segmentBytes - 8192; offset < segmentBytes - 4096; offset += SECTOR_BYTES) {
+            large.disk.makeSectorUnreadable("store/segment-0", offset);
+        }
+        store = reopens ? large.reopenAfterCrash() : store;
+
+        assertThat(store.isDamaged()).isFalse();
+        for (int index = 0; index < customerCount; index++) {
+            assertThat(store.getHeader(createDigest(index))).isEqualTo(createHeader(index + 1, 0));
+            assertThat(readRecords(store, createDigest(index))).containsExactly(SECRET);
+        }
+    }
+
+    @Test
+    void verificationRewritesSegmentWithoutIntactParity() {
+        RecordStore store = openWithTwoCustomers();
+        Segment segment = listCommittedSegments().getFirst();
+        disk.corruptBit("store/segment-0", segment.dataEnd - 1);
+
+        verifyWholeStore(store);
+        simulation.awaitCallback(store::checkpoint);
+
+        assertThat(listCommittedSegments()).noneMatch(each -> each.id == segment.id);
+        assertThat(readRecords(simulation.reopenAfterCrash(), createDigest(1))).containsExactly(SECRET);
     }
 
     @Test
@@ -202,13 +257,10 @@ class SegmentStoreCorruptionTest {
         RecordStore store = openWithTwoCustomers();
         store.apply(createDigest(1), createHeader(2, 1), true, List.of());
         simulation.awaitCallback(store::purge);
-        int tombstoneOffset = new ManifestFiles(simulation.openDirectory())
-                .readManifest(ManifestFiles.NAMES)
-                .segments()
-                .getFirst()
-                .footerStart;
-        disk.corruptBit("store/segment-0", tombstoneOffset + 16);
-        disk.corruptBit("store/segment-0", tombstoneOffset + 17);
+        Segment segment = listCommittedSegments().getFirst();
+        corruptRange("store/segment-0", segment.footerStart + 16, segment.footerStart + 18);
+        // The parity would restore the tombstone.
+        disk.corruptBit("store/segment-0", segment.dataEnd - 1);
 
         store = simulation.reopenAfterCrash();
         assertThat(listDamagedCustomers(store)).containsExactly(createDigest(1));
@@ -230,13 +282,13 @@ class SegmentStoreCorruptionTest {
     void refusesOtherFormatVersion() {
         workload.run(simulation.openStore());
         byte[] manifest = Manifest.EMPTY.encode();
-        ByteBuffer.wrap(manifest).putInt(12, 2).putInt(4, Bytes.computeChecksum(manifest, 8, manifest.length));
+        ByteBuffer.wrap(manifest).putInt(12, 3).putInt(4, Bytes.computeChecksum(manifest, 8, manifest.length));
         try (DiskFile file = simulation.openDirectory().openFile("manifest-a")) {
             file.write(0, ByteBuffer.wrap(manifest));
             file.sync();
         }
 
-        assertThatThrownBy(simulation::reopenAfterCrash).hasMessageContaining("format version 2");
+        assertThatThrownBy(simulation::reopenAfterCrash).hasMessageContaining("format version 3");
     }
 
     /** Damages one offset of one file at a time, and counts the opened stores for which {@code check} is true. */
@@ -254,6 +306,23 @@ class SegmentStoreCorruptionTest {
             }
         }
         return count;
+    }
+
+    private void corruptRange(String path, int fromOffset, int toOffset) {
+        for (int offset = fromOffset; offset < toOffset; offset++) {
+            disk.corruptBit(path, offset);
+        }
+    }
+
+    private List<Segment> listCommittedSegments() {
+        return new ManifestFiles(simulation.openDirectory())
+                .readManifest(ManifestFiles.NAMES)
+                .segments();
+    }
+
+    private boolean checkIdentifiedDamage(RecordStore store, int maxAffectedCount) {
+        assertThat(store.isDamaged()).isFalse();
+        return checkRecovery(store, maxAffectedCount);
     }
 
     private RecordStore openWithTwoCustomers() {

@@ -24,7 +24,8 @@ import org.junit.jupiter.api.Test;
 
 /** Disk use, merging, large customers and the full disk. */
 class SegmentStoreSpaceTest {
-    private static final int SEGMENT_BYTES = 32 << 10;
+    /** Only six extents fit into 32 KiB, so taking the parity from that would often waste a sixth of a segment. */
+    private static final int SEGMENT_BYTES = (32 << 10) + FooterParity.getReservedBytes(32 << 10);
     /** The newest segment, two spares and the dead bytes that the cleaner always allows. */
     private static final int ALLOWANCE_BYTES = 6 * SEGMENT_BYTES;
 

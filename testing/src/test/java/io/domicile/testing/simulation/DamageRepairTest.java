@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage to a record store costs only the damaged customer, and only until a peer has sent a copy. */
@@ -24,8 +25,9 @@ class DamageRepairTest {
     private static final String VALUE = "stored value ".repeat(200);
     private static final int SCRUB_PASS_MILLIS = 200_000;
 
-    @Test
-    void keepsWriteThatOnlyTwoReplicasWithFlippedFooterBitsHave() {
+    @ParameterizedTest
+    @EnumSource
+    void keepsWriteThatOnlyTwoReplicasWithDamagedFootersHave(Device.FooterDamage damage) {
         FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
             storeValue(script);
             script.getNode(EU, 2).holdDown(true);
@@ -33,7 +35,7 @@ class DamageRepairTest {
             List<SimulatedNode> damaged = List.of(script.getNode(EU, 0), script.getNode(EU, 1));
             for (SimulatedNode node : damaged) {
                 node.holdDown(true);
-                assertThat(node.getDevice().corruptFooter(new SplittableRandom(1)))
+                assertThat(node.getDevice().damageFooter(new SplittableRandom(1), damage))
                         .isTrue();
             }
 

@@ -5,10 +5,19 @@ import io.domicile.storage.disk.SimulatedDisk;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** A disk that a node has or once had, and which customers' markers were written to it. */
 final class Device {
+    /** The damage that a store repairs by itself. */
+    enum FooterDamage {
+        FLIPPED_BIT,
+        CORRUPT_RANGE,
+        UNREADABLE_SECTOR
+    }
+
     private static final int FOOTER_TAIL_BYTES = 80;
+    private static final int CORRUPT_RANGE_BYTES = SimulatedDisk.Settings.DEFAULT.sectorBytes();
 
     final Machine machine;
     final long diskId;
@@ -55,19 +64,26 @@ final class Device {
                 .toList();
     }
 
-    /** Flips one bit in the oldest footer entries of a store segment. Returns false if no segment has a footer. */
-    boolean corruptFooter(RandomGenerator random) {
+    /** Damages the oldest footer entries of a store segment. Returns false if no segment has a footer. */
+    boolean damageFooter(RandomGenerator random, FooterDamage damage) {
         List<String> paths = disk.listPaths().stream()
                 .filter(path -> path.startsWith("store-")
                         && path.contains("/segment-")
-                        && disk.getFileSizeBytes(path) > FOOTER_TAIL_BYTES)
+                        && disk.getFileSizeBytes(path) > FOOTER_TAIL_BYTES + CORRUPT_RANGE_BYTES)
                 .filter(path -> !readFile(path).endsWith("\0".repeat(FOOTER_TAIL_BYTES)))
                 .toList();
-        if (!paths.isEmpty()) {
-            String path = Draws.drawElement(random, paths);
-            disk.corruptBit(path, disk.getFileSizeBytes(path) - 1 - random.nextInt(FOOTER_TAIL_BYTES));
+        if (paths.isEmpty()) {
+            return false;
         }
-        return !paths.isEmpty();
+        String path = Draws.drawElement(random, paths);
+        int offset = disk.getFileSizeBytes(path) - 1 - random.nextInt(FOOTER_TAIL_BYTES);
+        switch (damage) {
+            case FLIPPED_BIT -> disk.corruptBit(path, offset);
+            case CORRUPT_RANGE ->
+                IntStream.range(0, CORRUPT_RANGE_BYTES).forEach(index -> disk.corruptBit(path, offset - index));
+            case UNREADABLE_SECTOR -> disk.makeSectorUnreadable(path, offset);
+        }
+        return true;
     }
 
     String readFile(String path) {

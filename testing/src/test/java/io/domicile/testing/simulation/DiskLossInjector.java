@@ -63,7 +63,7 @@ final class DiskLossInjector {
         }
     }
 
-    /** Flips one bit in a store footer of two nodes. That must need no operator, however far the third node lags. */
+    /** Damages a store footer of two nodes. That must need no operator, however far the third node lags. */
     void corruptTwoFooters(SimulatedNode first, int downMillis) {
         SimulatedNode second = Draws.drawElement(random, cluster.listNodes(first.machine.jurisdiction));
         if (unrecoveredNodes[first.machine.jurisdiction] != null
@@ -75,7 +75,7 @@ final class DiskLossInjector {
         for (SimulatedNode node : List.of(first, second)) {
             beginLoss(node, "footer_corruption", random.nextInt(downMillis));
             node.getDevice().corrupted = true;
-            node.getDevice().corruptFooter(random);
+            node.getDevice().damageFooter(random, Draws.drawElement(random, List.of(Device.FooterDamage.values())));
         }
     }
 

@@ -43,7 +43,7 @@ enum FaultKind {
     DISK_CORRUPTION,
     /** Sectors cannot be read until they are overwritten. */
     READ_ERRORS,
-    /** Two nodes of a jurisdiction each get a flipped bit in a store footer. */
+    /** Two nodes of a jurisdiction each get corrupt bytes or an unreadable sector in a store footer. */
     TWO_DAMAGED_DISKS,
     /** The node gets an empty disk. The old one is retired at once or later. */
     DISK_REPLACEMENT,
