@@ -188,7 +188,8 @@ public final class RaftGroup {
     }
 
     /**
-     * Ends replay.
+     * Ends replay. The host then passes in nothing for {@link RaftSettings#supportMillis}, because the previous process
+     * may have promised support.
      *
      * @param untrusted the log may lack votes and entries that this replica acknowledged
      * @param incomplete the state machine may lack applied entries. The log is kept: it can be the last copy.

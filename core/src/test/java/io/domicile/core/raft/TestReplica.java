@@ -1,0 +1,376 @@
+package io.domicile.core.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Clock;
+import io.domicile.protocol.Topology.Replica;
+import io.domicile.protocol.wire.Append;
+import io.domicile.protocol.wire.Heartbeat;
+import io.domicile.protocol.wire.HeartbeatReply;
+import io.domicile.protocol.wire.Membership;
+import io.domicile.protocol.wire.PeerMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/** One replica and its host. Its node id is its replica id, every disk is a holder, and no deadline has jitter. */
+final class TestReplica
+        implements Clock, Transport, StateMachine, LocalNode, DiskCapacity, HolderAdmission, RaftListener {
+    /** Each append carries one entry, so that a script can deliver entries singly. */
+    private static final RaftSettings SETTINGS = new RaftSettings(400, TestEntry.SIZE_BYTES, 0);
+
+    private final Replica address;
+    private final ReplicaDirectory directory;
+    private final TestNetwork network;
+    private final Map<Integer, TestReplica> replicasById;
+    private final TestStorage storage = new TestStorage();
+    private final List<LogEntry> appliedEntries = new ArrayList<>();
+
+    /** The part of {@link #appliedEntries} that survives a crash. Only a merge saves it. */
+    private int savedEntryCount;
+
+    private RaftGroup group;
+    private LocalClock clock;
+    private Replica mergeSource;
+    private long monotonicMillis;
+    private long wallMillis;
+    private long earliestStartMillis;
+    private long session;
+    private long heartbeatRound;
+    private boolean running;
+    private boolean shuttingDown;
+    private boolean recoveryCommanded;
+    private boolean diskFull;
+
+    TestReplica(
+            Replica address, ReplicaDirectory directory, TestNetwork network, Map<Integer, TestReplica> replicasById) {
+        this.address = address;
+        this.directory = directory;
+        this.network = network;
+        this.replicasById = replicasById;
+    }
+
+    Replica getAddress() {
+        return address;
+    }
+
+    RaftGroup getGroup() {
+        return group;
+    }
+
+    TestStorage getStorage() {
+        return storage;
+    }
+
+    List<LogEntry> getAppliedEntries() {
+        return appliedEntries;
+    }
+
+    boolean isRunning() {
+        return running;
+    }
+
+    boolean hasLease() {
+        return running && group.getLeader() != null && group.getLeader().hasLease();
+    }
+
+    void startProcess(boolean untrusted) {
+        assertThat(wallMillis)
+                .as("a start follows the end of the support that the last process promised")
+                .isGreaterThanOrEqualTo(earliestStartMillis);
+        session++;
+        running = true;
+        clock = new LocalClock(this, () -> 0);
+        group = new RaftGroup(
+                new GroupIdentity(0, 0, address, true),
+                SETTINGS,
+                clock,
+                storage,
+                this,
+                directory,
+                this,
+                this,
+                this,
+                this,
+                this);
+        storage.replayRecords(group.getState());
+        group.start(untrusted, false);
+    }
+
+    void crashProcess() {
+        running = false;
+        session++;
+        earliestStartMillis = wallMillis + SETTINGS.supportMillis();
+        mergeSource = null;
+        storage.dropUnsyncedRecords();
+        appliedEntries.subList(savedEntryCount, appliedEntries.size()).clear();
+        network.dropMessages(message -> message.fromId() == address.id() || message.toId() == address.id());
+    }
+
+    void advanceClocks(long durationMillis, boolean suspended) {
+        wallMillis += durationMillis;
+        monotonicMillis += suspended ? 0 : durationMillis;
+    }
+
+    void beginShutdown() {
+        shuttingDown = true;
+    }
+
+    void commandRecovery() {
+        recoveryCommanded = true;
+    }
+
+    void setDiskFull(boolean full) {
+        diskFull = full;
+    }
+
+    void runTimers() {
+        group.tick();
+        if (group.getLeader() != null) {
+            group.getLeader().reconfigure();
+        }
+        group.flush();
+    }
+
+    /** Returns whether the sync released any action. */
+    boolean syncLog() {
+        boolean released = storage.syncRecords();
+        group.flush();
+        return released;
+    }
+
+    /** Processes up to {@code maxCount} messages as one batch, and returns whether there was any. */
+    boolean receiveMessages(int maxCount) {
+        List<TestNetwork.Message> messages = network.takeMessages(address.id(), maxCount);
+        messages.forEach(message -> message.delivery().accept(this));
+        group.flush();
+        return !messages.isEmpty();
+    }
+
+    void proposePayload(String payload) {
+        Leader leader = group.getLeader();
+        assertThat(leader != null && leader.isServing())
+                .as("replica %d is a serving leader", address.id())
+                .isTrue();
+        leader.propose(new TestEntry(leader.getTerm(), payload, null));
+        group.flush();
+    }
+
+    void sendHeartbeats() {
+        heartbeatRound++;
+        for (Replica to : group.listRemoteReplicas()) {
+            Heartbeat.Builder builder = Heartbeat.newBuilder()
+                    .setRound(heartbeatRound)
+                    .setSentAtMillis(clock.getNowMillis())
+                    .setSentAtWallMillis(wallMillis);
+            if (group.getLeader() != null) {
+                group.getLeader().addClaim(to.nodeId(), builder);
+            }
+            Heartbeat heartbeat = builder.build();
+            transmitMessage(
+                    to,
+                    TraceFormat.formatHeartbeat(heartbeat),
+                    receiver -> receiver.answerHeartbeat(address, heartbeat));
+        }
+    }
+
+    /** Copies the state of the replica that {@link #requestMerge} named. */
+    void finishMerge() {
+        assertThat(mergeSource)
+                .as("the merge source of replica %d", address.id())
+                .isNotNull();
+        TestReplica source = replicasById.get(mergeSource.id());
+        appliedEntries.addAll(source.appliedEntries.subList(appliedEntries.size(), source.appliedEntries.size()));
+        savedEntryCount = appliedEntries.size();
+        mergeSource = null;
+        group.observeTerm(source.group.getState().getTerm());
+        group.raiseBase(source.group.describeApplied());
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return monotonicMillis * 1_000_000;
+    }
+
+    @Override
+    public long getWallMillis() {
+        return wallMillis;
+    }
+
+    @Override
+    public void send(Replica to, PeerMessage.Builder message) {
+        sendMessage(to, message.build(), List.of());
+    }
+
+    @Override
+    public void sendWhenDurable(Replica to, PeerMessage.Builder message) {
+        long expectedSession = getSession(to);
+        storage.runWhenDurable(() -> {
+            if (getSession(to) == expectedSession) {
+                send(to, message);
+            }
+        });
+    }
+
+    @Override
+    public void sendAppend(Replica to, Append.Builder header, RaftLog log, long throughIndex) {
+        List<LogEntry> entries = LongStream.rangeClosed(header.getPreviousIndex() + 1, throughIndex)
+                .mapToObj(log::get)
+                .toList();
+        sendMessage(to, PeerMessage.newBuilder().setAppend(header).build(), entries);
+    }
+
+    @Override
+    public long getSession(Replica replica) {
+        return replicasById.get(replica.id()).session;
+    }
+
+    @Override
+    public boolean isReachable(Replica replica) {
+        return replicasById.get(replica.id()).running && network.isConnected(address.id(), replica.id());
+    }
+
+    @Override
+    public boolean isHealthy(Replica replica) {
+        return isReachable(replica) && replicasById.get(replica.id()).isHealthy();
+    }
+
+    @Override
+    public boolean isHealthy() {
+        return !shuttingDown && !diskFull && !storage.isStalled();
+    }
+
+    @Override
+    public long getBacklogMillis(Replica replica) {
+        return 0;
+    }
+
+    @Override
+    public void applyCommitted() {
+        while (getAppliedIndex() < group.getCommitIndex()) {
+            appliedEntries.add(group.getState().getLog().get(getAppliedIndex() + 1));
+        }
+        traceEvent("commits index " + group.getCommitIndex());
+    }
+
+    @Override
+    public long getAppliedIndex() {
+        return appliedEntries.size();
+    }
+
+    @Override
+    public LogEntry filterEntry(LogEntry entry) {
+        return entry;
+    }
+
+    @Override
+    public void requestMerge(Replica leader) {
+        mergeSource = leader;
+        traceEvent("requests a merge from " + leader.id());
+    }
+
+    @Override
+    public boolean isMerging() {
+        return mergeSource != null;
+    }
+
+    @Override
+    public boolean isMergeRunning() {
+        return isMerging();
+    }
+
+    @Override
+    public boolean isShuttingDown() {
+        return shuttingDown;
+    }
+
+    @Override
+    public boolean isRecoveryCommanded() {
+        return recoveryCommanded;
+    }
+
+    @Override
+    public boolean acceptsContents(Membership membership, Replica leader) {
+        return !diskFull;
+    }
+
+    @Override
+    public boolean hasLogCapacity() {
+        return true;
+    }
+
+    @Override
+    public boolean blocksCommit(Membership membership) {
+        return false;
+    }
+
+    @Override
+    public boolean isHolder(Replica replica) {
+        return true;
+    }
+
+    @Override
+    public boolean isLocalHolder() {
+        return true;
+    }
+
+    @Override
+    public void confirmHolder(Replica replica) {}
+
+    @Override
+    public void notifyElection() {
+        traceEvent("leads term " + group.getState().getTerm());
+    }
+
+    @Override
+    public void notifyLeadershipChange() {}
+
+    @Override
+    public void notifyStepDown() {
+        traceEvent("steps down");
+    }
+
+    @Override
+    public void countEvent(RaftEvent event) {
+        if (event != RaftEvent.VOTE_MESSAGE_SENT) {
+            traceEvent("counts " + event);
+        }
+    }
+
+    private void answerHeartbeat(Replica from, Heartbeat heartbeat) {
+        HeartbeatReply.Builder builder = HeartbeatReply.newBuilder()
+                .setRound(heartbeat.getRound())
+                .setSentAtMillis(heartbeat.getSentAtMillis())
+                .setSentAtWallMillis(heartbeat.getSentAtWallMillis());
+        heartbeat
+                .getClaimsList()
+                .forEach(claim -> builder.addClaims(group.receiveClaim(from, claim, heartbeat.getRound())));
+        group.checkWithdrawal(from.nodeId(), heartbeat.getRound());
+        HeartbeatReply reply = builder.build();
+        transmitMessage(
+                from,
+                TraceFormat.formatHeartbeatReply(reply),
+                receiver -> reply.getClaimsList().forEach(claim -> receiver.group.receiveClaimReply(claim, reply)));
+    }
+
+    private void sendMessage(Replica to, PeerMessage message, List<LogEntry> entries) {
+        transmitMessage(
+                to,
+                TraceFormat.formatMessage(message, entries),
+                receiver -> receiver.group.receiveMessage(address, message, entries));
+    }
+
+    private void transmitMessage(Replica to, String description, Consumer<TestReplica> delivery) {
+        traceEvent("-> " + to.id() + " " + description + (isReachable(to) ? "" : " (lost)"));
+        if (isReachable(to)) {
+            network.addMessage(new TestNetwork.Message(address.id(), to.id(), delivery));
+        }
+    }
+
+    private void traceEvent(String description) {
+        network.addTraceLine(address.id() + " " + description);
+    }
+}
