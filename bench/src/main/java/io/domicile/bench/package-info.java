@@ -1,2 +1,2 @@
-/** The benchmark's entry point, and the interface through which it reaches a cluster. */
+/** A benchmark's options, and the interface through which it reaches a cluster. */
 package io.domicile.bench;

@@ -3,7 +3,7 @@ package io.domicile.cli.audit;
 import io.domicile.cli.console.CheckedOptions;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
-import io.domicile.cli.deploy.ClusterDirectory;
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.server.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,13 +1,13 @@
 package io.domicile.cli.bench;
 
-import io.domicile.bench.Bench;
 import io.domicile.bench.BenchOptions;
 import io.domicile.bench.GeneratorShare;
+import io.domicile.bench.load.Bench;
 import io.domicile.bench.report.BenchReport;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.console.ShutdownGuard;
-import io.domicile.cli.deploy.ClusterDirectory;
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.local.LocalCluster;
 import io.domicile.cli.local.LocalOptions;
 import java.io.IOException;

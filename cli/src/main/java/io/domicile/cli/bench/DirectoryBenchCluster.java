@@ -3,7 +3,7 @@ package io.domicile.cli.bench;
 import io.domicile.bench.BenchCluster;
 import io.domicile.bench.FaultAction;
 import io.domicile.bench.LocalNode;
-import io.domicile.cli.deploy.ClusterDirectory;
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.local.LocalCluster;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.Move;

@@ -3,8 +3,8 @@ package io.domicile.cli.connection;
 import static io.domicile.cli.console.CommandException.requireArgument;
 
 import io.domicile.cli.console.CommandException;
-import io.domicile.cli.deploy.ClusterDirectory;
-import io.domicile.cli.deploy.CredentialFiles;
+import io.domicile.cli.directory.ClusterDirectory;
+import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.client.ClientBuilder;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;

@@ -1,6 +1,6 @@
 package io.domicile.cli.connection;
 
-import io.domicile.cli.deploy.ClusterDirectory;
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.client.BlockingClient;
 import io.domicile.client.ClientBuilder;
 import io.domicile.client.DomicileClient;

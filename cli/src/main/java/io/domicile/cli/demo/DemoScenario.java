@@ -1,7 +1,7 @@
 package io.domicile.cli.demo;
 
-import io.domicile.bench.Bench;
 import io.domicile.bench.BenchOptions;
+import io.domicile.bench.load.Bench;
 import io.domicile.bench.report.BenchReport;
 import io.domicile.cli.bench.DirectoryBenchCluster;
 import io.domicile.cli.connection.Router;

@@ -7,6 +7,8 @@ import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Table;
+import io.domicile.cli.directory.ClusterDirectory;
+import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;

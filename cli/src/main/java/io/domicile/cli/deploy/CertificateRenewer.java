@@ -3,6 +3,7 @@ package io.domicile.cli.deploy;
 import static io.domicile.cli.console.CommandException.requireArgument;
 
 import io.domicile.cli.console.CommandException;
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.server.pki.PemFiles;

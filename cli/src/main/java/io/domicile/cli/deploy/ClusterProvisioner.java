@@ -3,6 +3,8 @@ package io.domicile.cli.deploy;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.CommandFiles;
 import io.domicile.cli.console.ProgressThrottle;
+import io.domicile.cli.directory.ClusterDirectory;
+import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig;

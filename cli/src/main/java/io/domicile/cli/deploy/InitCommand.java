@@ -2,6 +2,7 @@ package io.domicile.cli.deploy;
 
 import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Table;
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.protocol.Topology;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,7 @@
 package io.domicile.cli.deploy;
 
 import io.domicile.cli.console.CommandException;
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.client.DomicileClient;
 import io.domicile.core.catalog.ClusterView;
 import io.domicile.core.catalog.MapEdits;

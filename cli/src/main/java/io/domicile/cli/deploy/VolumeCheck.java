@@ -2,6 +2,7 @@ package io.domicile.cli.deploy;
 
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.CommandFiles;
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig;
 import io.domicile.server.VolumeInspector;

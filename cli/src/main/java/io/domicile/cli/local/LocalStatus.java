@@ -1,7 +1,7 @@
 package io.domicile.cli.local;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.domicile.cli.deploy.CredentialFiles;
+import io.domicile.cli.directory.CredentialFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -3,8 +3,8 @@ package io.domicile.cli.local;
 import static java.util.Objects.requireNonNullElse;
 
 import io.domicile.cli.console.CommandFiles;
-import io.domicile.cli.deploy.ClusterDirectory;
 import io.domicile.cli.deploy.FirstStart;
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig;
 import io.domicile.server.TopologyHolder;

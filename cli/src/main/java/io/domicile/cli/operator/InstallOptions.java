@@ -2,9 +2,9 @@ package io.domicile.cli.operator;
 
 import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Table;
-import io.domicile.cli.deploy.ClusterDirectory;
 import io.domicile.cli.deploy.DirectoryOption;
 import io.domicile.cli.deploy.NodeInstaller;
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.protocol.Topology;
 import java.nio.file.Path;
 import java.util.List;

@@ -10,7 +10,7 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.Move;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Role;
-import io.domicile.server.json.MoveJson;
+import io.domicile.server.pki.MoveJson;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

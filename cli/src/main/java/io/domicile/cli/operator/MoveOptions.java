@@ -6,7 +6,7 @@ import io.domicile.cli.console.CommandFiles;
 import io.domicile.cli.console.Console;
 import io.domicile.client.BlockingClient;
 import io.domicile.client.Move;
-import io.domicile.server.json.MoveJson;
+import io.domicile.server.pki.MoveJson;
 import io.domicile.server.pki.ReceiptJson;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package io.domicile.cli.operator;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Table;
-import io.domicile.cli.deploy.ClusterDirectory;
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.operator.ReceiptFiles.VerifiedReceipt;
 import io.domicile.server.pki.ReceiptJson;
 import io.domicile.transport.Credentials;

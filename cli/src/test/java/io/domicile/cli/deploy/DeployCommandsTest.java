@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.domicile.cli.CommandResult;
 import io.domicile.cli.console.CommandFiles;
+import io.domicile.cli.directory.ClusterDirectory;
+import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig;

@@ -1,4 +1,4 @@
-/** Certificate authorities, signatures and the offline verification of erasure receipts. */
+/** Certificate authorities, signatures, and erasure receipts: their offline verification, and their JSON within a move. */
 @NullMarked
 package io.domicile.server.pki;
 

@@ -1,6 +1,6 @@
 package io.domicile.testing.harness;
 
-import io.domicile.cli.deploy.ClusterDirectory;
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.protocol.Topology;
 import io.domicile.server.pki.PemFiles;
 import io.domicile.testing.history.Call;

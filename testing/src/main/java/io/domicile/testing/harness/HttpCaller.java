@@ -1,7 +1,7 @@
 package io.domicile.testing.harness;
 
 import com.google.protobuf.ByteString;
-import io.domicile.cli.deploy.CredentialFiles;
+import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Operation;

@@ -1,9 +1,9 @@
 package io.domicile.testing.harness;
 
 import io.domicile.cli.console.DirectoryLock;
-import io.domicile.cli.deploy.ClusterDirectory;
-import io.domicile.cli.deploy.CredentialFiles;
 import io.domicile.cli.deploy.NodeInstaller;
+import io.domicile.cli.directory.ClusterDirectory;
+import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.cli.local.LocalCluster;
 import io.domicile.cli.local.LocalOptions;
 import io.domicile.cli.local.LocalStatus;

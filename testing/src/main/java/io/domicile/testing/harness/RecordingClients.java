@@ -2,7 +2,7 @@ package io.domicile.testing.harness;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
-import io.domicile.cli.deploy.ClusterDirectory;
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.client.DomicileClient;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;

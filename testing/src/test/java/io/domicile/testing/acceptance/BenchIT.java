@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.domicile.bench.BenchCluster;
 import io.domicile.cli.bench.DirectoryBenchCluster;
-import io.domicile.cli.deploy.ClusterDirectory;
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.Move;
 import io.domicile.protocol.Role;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.domicile.cli.connection.Router;
-import io.domicile.cli.deploy.ClusterDirectory;
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.viewer.ConsoleViewer;
 import io.domicile.protocol.Role;
 import java.io.IOException;

@@ -3,8 +3,8 @@ package io.domicile.testing.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.domicile.cli.deploy.ClusterDirectory;
 import io.domicile.cli.deploy.FirstStart;
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.local.LocalOptions;
 import io.domicile.protocol.Topology;
 import io.domicile.server.DomicileServer;

@@ -3,10 +3,10 @@ package io.domicile.comparison.ycsb;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.domicile.cli.deploy.ClusterDirectory;
 import io.domicile.cli.deploy.ClusterProvisioner;
 import io.domicile.cli.deploy.FirstStart;
 import io.domicile.cli.deploy.TopologyFile;
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.local.LocalOptions;
 import io.domicile.protocol.Topology;
 import io.domicile.server.DomicileServer;

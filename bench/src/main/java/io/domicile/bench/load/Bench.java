@@ -1,6 +1,8 @@
-package io.domicile.bench;
+package io.domicile.bench.load;
 
-import io.domicile.bench.load.BenchRun;
+import io.domicile.bench.BenchCluster;
+import io.domicile.bench.BenchOptions;
+import io.domicile.bench.ProgressListener;
 import io.domicile.bench.report.BenchReport;
 import io.domicile.bench.report.LatencyBaseline;
 import io.domicile.bench.workload.Workload;

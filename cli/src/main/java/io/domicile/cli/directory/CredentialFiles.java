@@ -1,4 +1,4 @@
-package io.domicile.cli.deploy;
+package io.domicile.cli.directory;
 
 import io.domicile.client.ClientBuilder;
 import io.domicile.client.DomicileClient;
@@ -12,7 +12,7 @@ import java.util.List;
 /** The PEM files of one end of a mutual TLS connection. */
 public record CredentialFiles(Path ca, Path cert, Path key) {
     /** Returns {@code ca.pem}, {@code <name>.pem} and {@code <name>.key} in {@code directory}. */
-    static CredentialFiles resolve(Path directory, String name) {
+    public static CredentialFiles resolve(Path directory, String name) {
         return new CredentialFiles(
                 directory.resolve("ca.pem"), directory.resolve(name + ".pem"), directory.resolve(name + ".key"));
     }
@@ -21,7 +21,7 @@ public record CredentialFiles(Path ca, Path cert, Path key) {
         return DomicileClient.builder().setEndpoints(endpoints).setCredentials(ca, cert, key);
     }
 
-    void write(CertificateAuthority authority, Credential credential) throws IOException {
+    public void write(CertificateAuthority authority, Credential credential) throws IOException {
         PemFiles.writeCertificate(ca, authority.getCertificate());
         credential.write(cert, key);
     }

@@ -1,4 +1,4 @@
-package io.domicile.cli.deploy;
+package io.domicile.cli.directory;
 
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.CommandFiles;
@@ -28,10 +28,10 @@ public record ClusterDirectory(Path root, Topology topology) {
     /** Only {@code local start} writes this file. */
     public static final String LOCAL_SETTINGS_FILE = "local.json";
 
-    static final String TOPOLOGY_FILE = "cluster.json";
-    static final String AUTHORITIES = "authorities";
-    static final String CREDENTIALS = "credentials";
-    static final String NODES = "nodes";
+    public static final String TOPOLOGY_FILE = "cluster.json";
+    public static final String AUTHORITIES = "authorities";
+    public static final String CREDENTIALS = "credentials";
+    public static final String NODES = "nodes";
 
     public ClusterDirectory {
         root = root.toAbsolutePath().normalize();
@@ -112,23 +112,23 @@ public record ClusterDirectory(Path root, Topology topology) {
         return getCredentialFiles(region, role).createClientBuilder(endpoints);
     }
 
-    CertificateAuthority readAuthority(String jurisdiction) throws IOException {
+    public CertificateAuthority readAuthority(String jurisdiction) throws IOException {
         return CertificateAuthority.read(getAuthorityCertificateFile(jurisdiction), getAuthorityKeyFile(jurisdiction));
     }
 
-    Path getAuthorityDirectory(String jurisdiction) {
+    public Path getAuthorityDirectory(String jurisdiction) {
         return root.resolve(AUTHORITIES).resolve(jurisdiction);
     }
 
-    Path getAuthorityKeyFile(String jurisdiction) {
+    public Path getAuthorityKeyFile(String jurisdiction) {
         return getAuthorityDirectory(jurisdiction).resolve("ca.key");
     }
 
-    Path getSecretFile() {
+    public Path getSecretFile() {
         return root.resolve(AUTHORITIES).resolve("cluster.secret");
     }
 
-    Path getCredentialDirectory(String region) {
+    public Path getCredentialDirectory(String region) {
         return root.resolve(CREDENTIALS).resolve(region);
     }
 }

@@ -1,9 +1,7 @@
-package io.domicile.server.json;
+package io.domicile.server.pki;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.domicile.client.Move;
-import io.domicile.server.pki.ReceiptJson;
-import io.domicile.server.pki.Receipts;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

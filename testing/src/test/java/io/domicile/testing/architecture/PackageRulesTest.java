@@ -1,0 +1,24 @@
+package io.domicile.testing.architecture;
+
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Packages depend downward only. Maven already forbids cycles between modules. */
+class PackageRulesTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"protocol", "transport", "client", "server", "bench", "cli", "testing"})
+    void hasNoPackageCycle(String module) {
+        JavaClasses classes = new ClassFileImporter()
+                .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+                .withImportOption(location -> !location.contains("-tests.jar"))
+                .importPackages("io.domicile." + module);
+        assertThat(classes).isNotEmpty();
+        slices().matching("io.domicile.(**)").should().beFreeOfCycles().check(classes);
+    }
+}
