@@ -149,6 +149,9 @@ All were reported against `e201a4f`. The tests use new helpers and messages, so 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | Erasures were signed while the values were on the device. | After a failed sync the page cache showed zeros, and recovery skipped the overwrite. | Recovery and read-backs read the device (`device-errors.md`). | `SegmentStoreDeviceErrorTest`; planted bug `OVERWRITE_SKIPPED_FOR_CACHED_ZEROS` |
+| Other jurisdictions could not locate a customer who was damaged on every replica. | Every border message waited for intact records, decisions included. | Only chunks after the first wait. | `DamageRepairTest` |
+| With one full disk and one node down, writes retried until their timeout. | An unreachable voter counted as having space. | They are refused at once. | `FullDiskTest` |
+| `local start` would time out with a full disk or an unrepairable customer (from the source). | It waited for problems that need an operator. | It reports them and returns. | `ShardReportsTest` |
 | An unreadable sector in a log or manifest stopped the node at every start. | Every read error was fatal. | It is overwritten, and is damage if it may have held records. | `SegmentedLogTest` |
 | With two full disks, writes hung, leaders resigned, and reads failed. | Followers refused admitted entries, and clients repeated the refusal. | Admitted entries commit in preallocated space, and the refusal ends the call. | `FullDiskTest` |
 | A node could not restart on a full volume, or could not vote afterwards. | The start wrote files, and its checkpoint copied more than the log had room for. | The files have fallbacks, and the checkpoint waits. | `FullDiskTest`, `TopologyHolderTest`, `NativeLibrariesTest` |

@@ -27,4 +27,7 @@ two nodes therefore lost acknowledged writes. Nothing read cold data, so damage 
 The parity raised the peak disk use of `SegmentStoreSpaceTest` from 4.14 to 4.24 MB, above its bound of 4.20 MB. Its 224 bytes
 are only 0.7% of the test's 32 KiB segments; the rest is probably worse packing. Those segments now have 32 KiB beside the parity.
 
+Bits flipped at random offsets rarely hit live records: 300 seeds repaired 9 customers and rolled no copy forward. With flips
+aimed at the records of a running node, 1,000 seeds repaired 430 and rolled 3 forward. Only a script reaches header adoption.
+
 The scrubber's cost under load was not measured.

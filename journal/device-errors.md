@@ -34,7 +34,7 @@ failures aimed at the sync that leaves a whole file zero, 4 of 600 seeds catch i
 | Cause | Fix |
 |---|---|
 | Full followers refused entries that were already admitted. The leader resigned, and no successor could make the first commit that reads need. | A full follower uses its log's preallocated space if the commit depends on it. Always accepting was rejected: with one full disk it would use up the space that erasure needs. |
-| The client repeated `unavailable` until its timeout. | The refusal says when two regions are known to be full. With one, the client still waits for the handover. |
+| The client repeated `unavailable` until its timeout. | The refusal says when fewer than two reachable regions have space. Otherwise the client still waits for the handover. |
 | The checkpoint after a restart copied the whole log, and blocked it. | A checkpoint waits until the log has preallocated room. |
 | A start wrote the map, the audit directory and Netty's native libraries. | Each has a fallback. |
 

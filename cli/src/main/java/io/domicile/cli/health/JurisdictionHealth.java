@@ -92,6 +92,14 @@ public record JurisdictionHealth(
                 nodes);
     }
 
+    /** Returns whether it serves, and a full disk or an unrepairable customer keeps it from having no problems. */
+    public boolean isServingWithLastingProblem() {
+        return serving
+                && catalogAvailable
+                && nodes.stream().allMatch(node -> node.isUp() || node.diskFull())
+                && nodes.stream().anyMatch(node -> node.diskFull() || node.unrepairableCustomerCount() > 0);
+    }
+
     /** Returns what is left to repair or hand over. */
     public List<String> listProblems() {
         List<String> problems = new ArrayList<>();

@@ -111,7 +111,10 @@ public final class LocalCluster {
         waitUntilSettled();
     }
 
-    /** Returns once every replica is caught up and every group has a leader in its home region. */
+    /**
+     * Returns once every replica is caught up and every group has a leader in its home region. It only reports the
+     * problems of a serving jurisdiction that need an operator.
+     */
     public void waitUntilSettled() {
         List<NodeProcess> nodes = listMembers(listProcesses());
         for (Topology.Jurisdiction jurisdiction : getDirectory().topology().jurisdictions()) {
@@ -125,6 +128,11 @@ public final class LocalCluster {
                                 CommandException.UNAVAILABLE,
                                 "the nodes run, but two regions of jurisdiction " + jurisdiction.name()
                                         + " may have lost state; see 'region recover'");
+                    }
+                    if (health.isServingWithLastingProblem()) {
+                        progress.accept("jurisdiction %s serves, but: %s"
+                                .formatted(jurisdiction.name(), String.join(", ", health.listProblems())));
+                        return List.of();
                     }
                     return health.listProblems();
                 });

@@ -104,6 +104,22 @@ class ShardReportsTest {
     }
 
     @Test
+    void laggingReplicaIsLastingProblemOnlyWithFullDisk() {
+        ShardStatus.Builder lagging = createStatus(0, 0, 2);
+        lagging.getGroupsBuilder(0).setCaughtUp(false);
+        ShardReport first = createReport(0, createStatus(0, 0, 2));
+        ShardReport third = createReport(2, createStatus(0, 0, 2));
+
+        assertThat(createHealth(first, createReport(1, lagging), third).isServingWithLastingProblem())
+                .isFalse();
+        assertThat(createHealth(first, createReport(1, lagging.setDiskFull(true)), third)
+                        .isServingWithLastingProblem())
+                .isTrue();
+        assertThat(createHealth(first, createReport(1, lagging)).isServingWithLastingProblem())
+                .isFalse();
+    }
+
+    @Test
     void reportsRefusalInsteadOfOutage() {
         DomicileException refusal = new DomicileException(ErrorCode.PERMISSION_DENIED, "needs role admin");
 

@@ -132,6 +132,12 @@ public final class BorderInbox {
             RecordFragments.joinRecords(message.getChunk(), key -> store.getRecord(Border.getDigest(message), key));
         }
 
+        /** Decisions and queries use only the header, and the first chunk of a stream replaces all records. */
+        @Override
+        protected boolean needsIntactRecords(CustomerHeader header) {
+            return message.getChunk().getIndex() > 0;
+        }
+
         @Override
         protected boolean execute(OwnedCustomer customer) {
             if (isObsolete(message)) {

@@ -32,9 +32,10 @@ final class FreeSpace implements DiskCapacity {
         return health.hasCapacity() && !blocksCommit(membership);
     }
 
-    /** Returns whether two regions are known to be full, so that no other leader would admit contents either. */
+    /** Returns whether too few reachable voters have space, so that no other leader would admit contents either. */
     boolean isExhausted(Membership membership) {
-        return !hasQuorum(membership, health.hasCapacity(), peer -> peer.hasCapacity() || !peer.isReachable());
+        return hasQuorum(membership, true, Peer::isReachable)
+                && !hasQuorum(membership, health.hasCapacity(), FreeSpace::canStore);
     }
 
     @Override

@@ -91,7 +91,7 @@ public final class OwnedCustomer {
         return partition.getFreeSpace().admitsContents(group.getState().getMembership());
     }
 
-    /** Returns whether two regions are known to be full, so that no other leader would admit contents either. */
+    /** Returns whether too few reachable voters have space, so that no other leader would admit contents either. */
     public boolean isSpaceExhausted() {
         return partition.getFreeSpace().isExhausted(group.getState().getMembership());
     }

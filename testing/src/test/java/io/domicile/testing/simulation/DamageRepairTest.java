@@ -1,12 +1,15 @@
 package io.domicile.testing.simulation;
 
 import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.FaultScript.US;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Empty;
+import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Response;
@@ -116,6 +119,51 @@ class DamageRepairTest {
             script.waitForMove(MoveId.parse(erasure.getMove().getMoveId()).attempt(), MoveState.MOVE_STATE_DONE);
             assertThat(script.cluster.listNodes(EU))
                     .allMatch(node -> node.findShard(0).getStatus().getDamagedCustomerCount() == 0);
+        });
+    }
+
+    @Test
+    void otherJurisdictionLocatesCustomerWhoIsDamagedEverywhere() {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            storeValue(script);
+            script.cluster.listNodes(EU).forEach(node -> damageValue(script, node, false));
+            assertThat(script.call(EU, script.createGet("large")).hasFailure()).isTrue();
+
+            Response location = script.call(
+                    US,
+                    script.customer
+                            .createRequest()
+                            .setLocate(Empty.getDefaultInstance())
+                            .build());
+
+            assertThat(location.getPlacement().getJurisdiction()).isEqualTo("eu");
+        });
+    }
+
+    @Test
+    void laggingReplicaAdoptsHeaderOfDamagedPeerUntilIntactPeerReturns() {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            SimulatedNode damaged = script.getNode(EU, 0);
+            SimulatedNode intact = script.getNode(EU, 1);
+            SimulatedNode lagging = script.getNode(EU, 2);
+            lagging.holdDown(true);
+            storeValue(script);
+            storeValue(script);
+            intact.holdDown(true);
+            // The restart drops the log entries that the lagging replica needs.
+            damaged.holdDown(true);
+            damaged.getDevice().corruptRecords(script.customer);
+
+            damaged.release();
+            lagging.release();
+
+            script.runForMillis(10_000);
+            assertThat(script.getCounter(lagging, "damaged_headers_adopted")).isOne();
+            assertThat(script.listGroups(lagging)).allMatch(GroupStatus::getCaughtUp);
+            assertThat(script.call(EU, script.createGet("large")).hasFailure()).isTrue();
+            intact.release();
+            script.waitUntil(() -> script.getCounter(lagging, "customers_repaired") == 1);
+            assertThat(readReplica(script, lagging, "large")).isEqualTo(VALUE);
         });
     }
 

@@ -86,6 +86,17 @@ final class Device {
         return true;
     }
 
+    /** Flips a bit before each of the customer's markers in the store, so that the byte search still finds them. */
+    void corruptRecords(Customer customer) {
+        String marker = Markers.createContentsMarker(customer.index());
+        for (String path : disk.listPaths()) {
+            String bytes = path.startsWith("store-") ? readFile(path) : "";
+            for (int offset = bytes.indexOf(marker, 1); offset >= 0; offset = bytes.indexOf(marker, offset + 1)) {
+                disk.corruptBit(path, offset - 1);
+            }
+        }
+    }
+
     String readFile(String path) {
         return new String(disk.copyRawBytes(path), StandardCharsets.ISO_8859_1);
     }

@@ -20,6 +20,7 @@ import java.util.function.BooleanSupplier;
  */
 final class DiskLossInjector {
     private static final int POLL_MILLIS = 200;
+    private static final int CORRUPTION_INTERVAL_MILLIS = 100;
     private static final int ISOLATION_MILLIS = 1_500;
     private static final int RETIRE_RETRY_MILLIS = 500;
 
@@ -60,6 +61,26 @@ final class DiskLossInjector {
             } else {
                 device.disk.corruptRandomBit("");
             }
+        }
+    }
+
+    /** Damages the stored records of random customers again and again, while the node runs. */
+    void corruptRecords(SimulatedNode node, int durationMillis) {
+        if (!mayLoseState(node)) {
+            return;
+        }
+        int jurisdiction = node.machine.jurisdiction;
+        Device device = node.getDevice();
+        unrecoveredNodes[jurisdiction] = node;
+        device.corrupted = true;
+        boolean[] healed = {false};
+        active.addFault(jurisdiction, "record corruption of " + device, durationMillis, () -> healed[0] = true);
+        for (int delayMillis = 0; delayMillis < durationMillis; delayMillis += CORRUPTION_INTERVAL_MILLIS) {
+            events.scheduleMillis(delayMillis, () -> {
+                if (!healed[0]) {
+                    device.corruptRecords(Draws.drawElement(random, cluster.monitor.customers));
+                }
+            });
         }
     }
 

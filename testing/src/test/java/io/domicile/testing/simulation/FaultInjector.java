@@ -178,6 +178,7 @@ final class FaultInjector implements PlacementTracker.MoveListener {
             }
             case SYNC_FAILURE -> syncFailures.failSync(device);
             case DISK_CORRUPTION, READ_ERRORS -> diskLosses.corruptDisk(node, millis, kind == FaultKind.READ_ERRORS);
+            case RECORD_CORRUPTION -> diskLosses.corruptRecords(node, millis);
             case TWO_DAMAGED_DISKS -> diskLosses.corruptTwoFooters(node, millis);
             case DISK_REPLACEMENT -> diskLosses.replaceDisk(node, millis);
             case FLAGGED_RESTORE, UNFLAGGED_RESTORE ->

@@ -41,6 +41,8 @@ enum FaultKind {
     DISK_FULL,
     SYNC_FAILURE,
     DISK_CORRUPTION,
+    /** Bits flip in the stored records of a running node. */
+    RECORD_CORRUPTION,
     /** Sectors cannot be read until they are overwritten. */
     READ_ERRORS,
     /** Two nodes of a jurisdiction each get corrupt bytes or an unreadable sector in a store footer. */

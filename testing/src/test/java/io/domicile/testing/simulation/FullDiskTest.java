@@ -96,6 +96,23 @@ class FullDiskTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 2", "0, 2", "1, 0"})
+    void oneFullDiskAndOneNodeDownRefuseWritesAtOnce(int fullRegion, int stoppedRegion) {
+        FaultScript.run(script -> {
+            script.getNode(EU, stoppedRegion).holdDown(true);
+            script.write(EU, "key", "old");
+            setFull(script, fullRegion, true);
+            script.runForMillis(5_000);
+
+            checkRefusalsAndReads(script);
+
+            script.getNode(EU, stoppedRegion).release();
+            script.runForMillis(3_000);
+            script.write(EU, "key", "new");
+        });
+    }
+
     private static void checkRefusalsAndReads(FaultScript script) {
         for (int count = 0; count < 20; count++) {
             script.runForMillis(300);

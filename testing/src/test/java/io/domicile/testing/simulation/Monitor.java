@@ -30,7 +30,7 @@ final class Monitor {
     final ResidencyChecker residency;
     final LeaderChecker leaders = new LeaderChecker();
     private final Environment environment;
-    private final List<Customer> customers;
+    final List<Customer> customers;
     private final ReceiptChecker receipts;
     private final List<Device> devices = new ArrayList<>();
     private final List<PlacementTracker> trackers = new ArrayList<>();

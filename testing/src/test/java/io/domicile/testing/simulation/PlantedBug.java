@@ -56,6 +56,18 @@ enum PlantedBug {
             "{ if (!(observer instanceof Export)) observer.observe(change); }",
             Invariant.HISTORY,
             Invariant.REPLICAS_AGREE),
+    REPAIR_WITHOUT_RECORDS(
+            "core.partition.Customers",
+            "addToImport(digest, damage.listMutationsAfter(header.getSequence()));",
+            "beginImport(digest, header.getGeneration());",
+            Invariant.HISTORY,
+            Invariant.REPLICAS_AGREE),
+    REPAIR_WITHOUT_ROLL_FORWARD(
+            "core.partition.Customers",
+            "addToImport(digest, damage.listMutationsAfter(header.getSequence()));",
+            "",
+            Invariant.HISTORY,
+            Invariant.REPLICAS_AGREE),
     WRITE_DURING_FREEZE(
             "core.request.CommandExecutor", "residence == Residence.RESIDENCE_FROZEN", "false", Invariant.ONE_HOME),
     LATE_CHUNK_AFTER_ABORT(

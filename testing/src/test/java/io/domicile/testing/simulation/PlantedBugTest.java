@@ -27,6 +27,7 @@ class PlantedBugTest {
             PlantedBug.VOTE_DURING_SUPPORT,
             PlantedBug.VOTE_FROM_EMPTY_DISK,
             PlantedBug.OLD_DISK_UNDETECTED,
+            PlantedBug.REPAIR_WITHOUT_ROLL_FORWARD,
             PlantedBug.LATE_CHUNK_AFTER_ABORT,
             PlantedBug.DONE_BEFORE_EARLIER_MOVE,
             PlantedBug.OVERWRITE_SKIPPED_FOR_CACHED_ZEROS,

@@ -103,6 +103,12 @@ final class Simulation {
         liveness.awaitEqualReplicas();
         liveness.awaitSettledCluster();
         cluster.nodes.forEach(SimulatedNode::collectCounters);
+        // Checksums reveal all injected damage, so a mismatch is a divergence, which the scrubber's repair would hide.
+        long mismatchCount = environment.getCounters().get("shard.scrub_mismatches");
+        require(
+                mismatchCount == 0,
+                Invariant.REPLICAS_AGREE,
+                () -> "the scrubber found " + mismatchCount + " mismatches between replicas");
         List<Violation> violations =
                 HistoryChecker.findViolations(cluster.monitor.selectIntactHistory(recorder.getHistory()));
         require(
