@@ -119,11 +119,12 @@ fits the same pattern, but named a customer who had been erased 1.5 s earlier; i
 
 ## Lost state, receipts, retries, input and access
 
-All were reported against `e201a4f`. The tests use new helpers and messages, so most do not compile there.
+Most were reported against `e201a4f`; the others are gaps in the first fixes. The tests use new helpers and messages, so most do not compile there.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | Three restored directories served with a green status. A moved balance was spent twice, and an erased customer was readable. | Untrusted replicas could elect a leader unanimously. | That needs an order, and the leader reconciles first (`region-recovery.md`). Witnesses abroad reveal block-level rollbacks. | `RepairIT.reconcilesThreeRestoredRegionsBeforeTheyServe`, `RegionRecoveryTest`, `ForeignWitnessTest` |
+| The first `local start` of a new cluster once failed with "two regions may have lost state". | Inferred from the source and the logs: two shards answered before their bootstrap, and the third after the first election. | A second survey must confirm the loss. | `ShardReportsTest.reportsLostStateOnlyIfASecondSurveyConfirmsIt` |
 | One flipped footer bit on two nodes lost an acknowledged write. | Any store damage discarded the intact log, and the stale third replica won. | A parity restores up to 4 KiB of a footer. Other damage costs one customer, or keeps the log (`damage.md`). | `DamageRepairTest`, `SurvivorRebuildTest.keepsLogsOfTwoReplicasWhoseStoresAreLost` |
 | `region recover` on a survivor without a cutover left two homes and a stuck move. | It never asked the destination. | The reconciliation. | `SurvivorRebuildTest.finishesMoveWhoseCutoverSurvivorLacks` |
 | On btrfs, erased values stayed under a valid receipt. | Nothing looked at the file system. | `server` refuses to format it, and statements name it. | `VolumeIT`, `ReceiptCommandTest.saysThatTheBytesWereNotOverwritten` |

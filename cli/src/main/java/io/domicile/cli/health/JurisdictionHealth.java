@@ -11,6 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -34,6 +37,7 @@ public record JurisdictionHealth(
         int homeLeaderCount,
         List<NodeHealth> nodes) {
     private static final int MAJORITY = Topology.REGION_COUNT / 2 + 1;
+    private static final Executor CONFIRMATION_EXECUTOR = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
 
     /** One replica's belief about who leads its group. */
     private record Leadership(int partition, int home, long term, int leaderRegion) {}
@@ -43,8 +47,21 @@ public record JurisdictionHealth(
 
     /** Asks every shard of the client's jurisdiction. The client needs role admin. */
     public static CompletableFuture<JurisdictionHealth> fetch(DomicileClient client) {
-        return client.getShardReports()
-                .thenApply(reports -> create(client.getTopology(), client.getJurisdiction(), reports));
+        return fetchWithConfirmation(() -> client.getShardReports()
+                .thenApply(reports -> create(client.getTopology(), client.getJurisdiction(), reports)));
+    }
+
+    /**
+     * Repeats a survey that finds {@link #needsRecovery}. Shards answer at different times, so in a new cluster two answers
+     * from before the bootstrap and one from after the first election look like two lost disks.
+     */
+    public static CompletableFuture<JurisdictionHealth> fetchWithConfirmation(
+            Supplier<CompletableFuture<JurisdictionHealth>> survey) {
+        return survey.get()
+                .thenCompose(health -> health.needsRecovery()
+                        ? CompletableFuture.supplyAsync(survey, CONFIRMATION_EXECUTOR)
+                                .thenCompose(result -> result)
+                        : CompletableFuture.completedFuture(health));
     }
 
     /** Throws the error of a report whose shard refused the caller, so that it is not mistaken for an outage. */

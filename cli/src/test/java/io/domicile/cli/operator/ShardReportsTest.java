@@ -13,6 +13,7 @@ import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.ShardStatus;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -94,6 +95,21 @@ class ShardReportsTest {
     }
 
     @Test
+    void reportsLostStateOnlyIfASecondSurveyConfirmsIt() {
+        ShardStatus.Builder empty =
+                ShardStatus.newBuilder().addGroups(GroupStatus.newBuilder().setRecovering(true));
+        ShardStatus.Builder elected = ShardStatus.newBuilder()
+                .addGroups(GroupStatus.newBuilder().setTerm(1).setElectable(true));
+        JurisdictionHealth lost =
+                createHealth(createReport(0, empty), createReport(1, empty), createReport(2, elected));
+        JurisdictionHealth bootstrapped =
+                createHealth(createReport(0, elected), createReport(1, elected), createReport(2, elected));
+
+        assertThat(fetchHealth(lost, bootstrapped).needsRecovery()).isFalse();
+        assertThat(fetchHealth(lost, lost).needsRecovery()).isTrue();
+    }
+
+    @Test
     void namesNodeWithFullDisk() {
         JurisdictionHealth health = createHealth(
                 createReport(0, createStatus(0, 1, 2)),
@@ -147,6 +163,12 @@ class ShardReportsTest {
                         new Disk("n0", "0000000000000003", "in_use"),
                         new Disk("n1", "0000000000000001", "in_use"),
                         new Disk("n2", "0000000000000001", "unreachable"));
+    }
+
+    private static JurisdictionHealth fetchHealth(JurisdictionHealth... surveys) {
+        var iterator = List.of(surveys).iterator();
+        return JurisdictionHealth.fetchWithConfirmation(() -> CompletableFuture.completedFuture(iterator.next()))
+                .join();
     }
 
     private static JurisdictionHealth createHealth(ShardReport... reports) {
