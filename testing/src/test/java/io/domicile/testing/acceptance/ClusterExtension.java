@@ -28,7 +28,8 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 
 /**
  * A cluster from {@code local start}, which is whole again before each test. The classes that
- * {@link SharedClusterOrderer} lists share one, so their customer ids must differ. Any other class gets its own.
+ * {@link SharedClusterOrderer} lists share one, so their customer ids and markers must differ. Any other class gets
+ * its own.
  */
 final class ClusterExtension implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback {
     static final ObjectMapper MAPPER = new ObjectMapper();

@@ -54,8 +54,8 @@ class RepairIT {
         List<String> regions = List.of("br-1", "br-2", "br-3");
         Curl brazil = new Curl(CLUSTER, "br-1", "admin");
         Curl europe = new Curl(CLUSTER, "eu-1", "admin");
-        Marker departed = new Marker(1, Marker.Field.VALUE);
-        Marker erased = new Marker(2, Marker.Field.VALUE);
+        Marker departed = new Marker(3, Marker.Field.VALUE);
+        Marker erased = new Marker(4, Marker.Field.VALUE);
         for (String name : List.of("left", "receipt", "audited", "stayed")) {
             brazil.createCustomer("br:" + name);
         }
@@ -83,6 +83,7 @@ class RepairIT {
         for (String region : regions) {
             DataFiles.replaceDirectory(backup.resolve(region), getDataDirectory(region));
         }
+        assertThat(CLUSTER.findMarkers("br")).contains(departed, erased);
 
         assertThat(CLUSTER.runCommand("local", "start").stderr()).contains("see 'region recover'");
         assertThat(CLUSTER.runCommand("status").stdout()).contains("service needs 'region recover'");
