@@ -367,6 +367,11 @@ public final class Shard {
         }
 
         @Override
+        public void requestFullPurge() {
+            checkpointer.requestFullPurge(() -> {});
+        }
+
+        @Override
         public void notifyMoveChange(Digest digest) {
             moveDriver.wake(digest);
         }

@@ -70,6 +70,10 @@ public abstract class Call {
     // Routing state.
     int home = NONE;
     long minSequence;
+
+    /** The incarnation of the jurisdiction in which {@link #minSequence} counts. */
+    int incarnation;
+
     boolean isRelayed;
 
     /** The encoded {@link #placementFields} of the current attempt. */

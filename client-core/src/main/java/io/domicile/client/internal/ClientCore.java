@@ -242,6 +242,11 @@ public final class ClientCore {
     /** Nodes on disks from before a recovery can form a quorum of their own, until another node reveals them. */
     private Response filterObsolete(Call call, Response response) {
         incarnation = Math.max(incarnation, response.getIncarnation());
+        if (call.incarnation < incarnation) {
+            // A recovery can lower a customer's sequence number.
+            call.incarnation = incarnation;
+            call.minSequence = 0;
+        }
         if (response.getIncarnation() == incarnation || response.hasRedirect() || call.target != null) {
             return response;
         }

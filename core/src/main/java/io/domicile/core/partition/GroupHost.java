@@ -7,6 +7,7 @@ import io.domicile.core.raft.LogEntry;
 import io.domicile.core.raft.RaftEvent;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.raft.RaftListener;
+import io.domicile.core.raft.RaftLog;
 import io.domicile.core.raft.StateMachine;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
@@ -43,6 +44,14 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     @Override
     public LogEntry filterEntry(LogEntry entry) {
         return partition.filterErased(PartitionEntry.from(entry));
+    }
+
+    @Override
+    public void notifyTruncation(long index) {
+        RaftLog log = getGroup().getState().getLog();
+        for (long each = Math.max(index, log.getBaseIndex() + 1); each <= log.getLastIndex(); each++) {
+            partition.discardEntry(PartitionEntry.from(log.get(each)));
+        }
     }
 
     @Override

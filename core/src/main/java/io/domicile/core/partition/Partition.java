@@ -229,6 +229,14 @@ public final class Partition {
                 : scrubEntry(entry, owner, customers.getHeader(owner).getGeneration());
     }
 
+    /** No header here records a chunk that was never committed, and a recovery can make its source forget the move. */
+    void discardEntry(PartitionEntry entry) {
+        Digest owner = entry.getContentOwner();
+        if (owner != null && !Customers.isResident(customers.getHeader(owner))) {
+            listener.requestFullPurge();
+        }
+    }
+
     /** Returns whether the replica's disk is in the holder set of all three groups, so that it may receive data. */
     public boolean isHolder(RemoteReplica replica) {
         for (RaftGroup group : groups) {

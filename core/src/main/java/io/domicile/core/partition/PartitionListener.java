@@ -23,6 +23,9 @@ public interface PartitionListener {
     /** A tombstone has covered contents that this replica stored. */
     void requestPurge();
 
+    /** The log holds contents that no tombstone covers. */
+    void requestFullPurge();
+
     /** The placement of a customer with unfinished moves has changed. */
     void notifyMoveChange(Digest digest);
 

@@ -173,6 +173,7 @@ final class Follower {
     private void writeEntry(long index, LogEntry entry) {
         if (index <= log.getLastIndex()) {
             listener.countEvent(RaftEvent.LOG_CONFLICT);
+            stateMachine.notifyTruncation(index);
         }
         state.writeEntry(index, stateMachine.filterEntry(entry));
     }

@@ -309,6 +309,7 @@ public final class RaftGroup {
     public void raiseBase(LogBase base) {
         if (base.getIndex() > log.getCommitIndex() && !log.contains(base.getIndex(), base.getTerm())) {
             stepDown();
+            stateMachine.notifyTruncation(log.getCommitIndex() + 1);
             state.resetLog(base);
         }
         committer.advanceCommitIndex(base.getIndex());

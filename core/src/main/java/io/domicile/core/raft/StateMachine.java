@@ -13,6 +13,9 @@ public interface StateMachine {
     /** Returns the entry to store instead of the received or replayed {@code entry}, with the same term and membership. */
     LogEntry filterEntry(LogEntry entry);
 
+    /** Is told that the uncommitted entries from {@code index} on are about to leave the log. */
+    void notifyTruncation(long index);
+
     /** Starts to copy the state of {@code leader}, whose log lacks needed entries. It ends in {@link RaftGroup#raiseBase}. */
     void requestMerge(Replica leader);
 

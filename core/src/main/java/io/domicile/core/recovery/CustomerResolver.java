@@ -56,7 +56,10 @@ final class CustomerResolver {
         this.wallMillis = wallMillis;
         this.change = change;
         placement = previous.getPlacement().toBuilder();
-        placement.getMovesList().forEach(move -> moves.put(move.getAttempt(), move));
+        // A restored log can hold an uncommitted move whose attempt a move to another destination then took.
+        placement.getMovesList().stream()
+                .filter(move -> move.getInbound() || Moves.isCommitted(move) || !hasOtherDestination(move))
+                .forEach(move -> moves.put(move.getAttempt(), move));
     }
 
     /**
@@ -99,7 +102,10 @@ final class CustomerResolver {
         int newestAttempt = location == null ? 0 : location.attempt();
         if (decideOtherMoves() && !isHere) {
             // The commit that proved the departure never took effect.
-            isHere = records.stream().noneMatch(record -> record.location().attempt() >= newestAttempt);
+            // A third jurisdiction that is recovering too can have copied it into its hint.
+            isHere = records.stream()
+                    .noneMatch(record -> record.location().attempt() > newestAttempt
+                            || record.location().equals(new Location(newestAttempt, record.jurisdiction())));
         }
         settleArrivals();
         Outcome outcome = Outcome.UNCHANGED;
@@ -110,6 +116,13 @@ final class CustomerResolver {
         }
         Moves.setMoves(change, placement, moves.values());
         return outcome;
+    }
+
+    private boolean hasOtherDestination(Move move) {
+        return records.stream()
+                .anyMatch(record -> record.hasCopyFrom(jurisdiction)
+                        && record.summary().getGeneration() == move.getAttempt()
+                        && !record.jurisdiction().equals(move.getDestinationJurisdiction()));
     }
 
     /** A tie goes to the other jurisdictions, since a restored log can end with an entry that was never committed. */
@@ -178,10 +191,10 @@ final class CustomerResolver {
                 ? known.toBuilder()
                 : Move.newBuilder()
                         .setAttempt(attempt)
-                        .setDestinationJurisdiction(destination.jurisdiction())
                         .setArrivalAttempt(findLastArrival(attempt))
                         .setStartedAtMillis(wallMillis);
         move.setState(state)
+                .setDestinationJurisdiction(destination.jurisdiction())
                 .setIncarnation(incarnation)
                 .setEpoch(destination.summary().getEpoch() + (state == MoveState.MOVE_STATE_ERASING ? 1 : 0))
                 .setDecisionSequence(change.getHeader().getSequence())

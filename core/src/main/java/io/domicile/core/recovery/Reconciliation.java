@@ -25,6 +25,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One leader's work on a group that an operator has restarted. The group serves nothing until it ends, and a successor
@@ -41,6 +43,8 @@ final class Reconciliation {
     /** The collaborators that all reconciliations of a shard share. */
     record Services(
             ShardContext context, Customers customers, CatchUp catchUp, Border border, Consumer<String> lossListener) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(Reconciliation.class);
 
     private final Services services;
     private final ShardContext context;
@@ -198,6 +202,10 @@ final class Reconciliation {
                 context.getWallMillis(),
                 change);
         CustomerResolver.Outcome outcome = resolver.resolve(wasErased);
+        String hint = change.getHeader().getPlacement().getHintJurisdiction();
+        if (wasErased && !hint.isEmpty()) {
+            LOG.warn("{}: erased customer {} is in the restored data of {}; erase it again", context, digest, hint);
+        }
         if (header.getSequence() > 0 || resolver.needsHeader()) {
             proposeChange(change.build());
             reportOutcome(digest, change.getHeader(), outcome);

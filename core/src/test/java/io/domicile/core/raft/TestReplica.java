@@ -262,6 +262,9 @@ final class TestReplica
     }
 
     @Override
+    public void notifyTruncation(long index) {}
+
+    @Override
     public LogEntry filterEntry(LogEntry entry) {
         return entry;
     }

@@ -43,6 +43,7 @@ final class Disaster {
     private final SplittableRandom random;
     private final EventQueue events;
     private final Map<SimulatedNode, SimulatedDisk.Snapshot> snapshots = new HashMap<>();
+    private final Map<SimulatedShard, Long> joinPositions = new HashMap<>();
     private final List<Loss> lossesByRegion = new ArrayList<>();
     private final List<Customer> erasedCustomers = new ArrayList<>();
     private final List<SimulatedNode> laggingNodes = new ArrayList<>();
@@ -77,7 +78,10 @@ final class Disaster {
     String findBrokenPromise() {
         for (Customer customer : customers) {
             PlacementTracker tracker = cluster.monitor.getTracker(customer);
-            if (erasedCustomers.contains(customer) && tracker.getOwner() != TrackedMove.NOWHERE) {
+            // An operator's erasures do not reach an earlier home that was restored too.
+            if (erasedCustomers.contains(customer)
+                    && tracker.getOwner() != TrackedMove.NOWHERE
+                    && tracker.countLosses() == 1) {
                 return customer + " is back after an erasure that the operator repeated";
             }
             CustomerHeader header = tracker.getLatestHeader(jurisdiction);
@@ -125,7 +129,7 @@ final class Disaster {
         if (isPast) {
             return;
         }
-        if (!node.hasJoinedCluster()) {
+        if (!hasJoinedDurably(node)) {
             events.scheduleMillis(SNAPSHOT_RETRY_MILLIS, () -> takeSnapshot(node));
             return;
         }
@@ -135,6 +139,15 @@ final class Disaster {
             node.holdDown(true);
             laggingNodes.add(node);
         }
+    }
+
+    /** A node with a stalled disk can apply entries, but a snapshot of that disk would be empty. */
+    private boolean hasJoinedDurably(SimulatedNode node) {
+        if (!node.hasJoinedCluster()) {
+            return false;
+        }
+        node.getShards().forEach(shard -> joinPositions.putIfAbsent(shard, shard.log.getLastPosition()));
+        return node.getShards().stream().allMatch(shard -> shard.log.getDurablePosition() >= joinPositions.get(shard));
     }
 
     private void loseState() {

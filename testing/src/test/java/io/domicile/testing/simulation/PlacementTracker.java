@@ -46,6 +46,7 @@ final class PlacementTracker {
     private boolean hasLostHistory;
     private boolean livedAbroad;
     private int unrecoveredMask;
+    private int lossMask;
 
     PlacementTracker(Environment environment, Customer customer, List<MoveListener> listeners) {
         this.environment = environment;
@@ -93,6 +94,11 @@ final class PlacementTracker {
         return hasLostHistory;
     }
 
+    /** Returns how many jurisdictions may have lost committed changes of the customer. */
+    int countLosses() {
+        return Integer.bitCount(lossMask);
+    }
+
     /** Forgets the history in {@code jurisdiction}. Until {@link #endLoss}, its headers may contradict the others. */
     void beginLoss(int jurisdiction) {
         int mask = TrackedMove.getJurisdictionMask(jurisdiction);
@@ -103,6 +109,7 @@ final class PlacementTracker {
             livedAbroad = !hasLostHistory && owner != jurisdiction && owner != TrackedMove.NOWHERE && !isPrepared;
             hasLostHistory = true;
             unrecoveredMask |= mask;
+            lossMask |= mask;
             allowedMask = participantMask;
             movesByAttempt.clear();
             headersBySequence.get(jurisdiction).clear();
@@ -164,12 +171,15 @@ final class PlacementTracker {
                 .toList();
         boolean isKnown = Arrays.stream(latestHeaders).anyMatch(Objects::nonNull);
         owner = homes.isEmpty() ? (isKnown ? TrackedMove.NOWHERE : customer.issuer()) : homes.getFirst();
+        if (!isKnown && (unrecoveredMask & TrackedMove.getJurisdictionMask(customer.issuer())) == 0) {
+            // A customer whose creation was lost is another customer when it is created again.
+            latestVersion = 0;
+        }
         if (unrecoveredMask != 0) {
             return;
         }
         require(homes.size() <= 1, Invariant.ONE_HOME, () -> customer + " lives in jurisdictions " + homes);
-        // A customer whose creation was lost is another customer when it is created again.
-        latestVersion = isKnown ? latestVersion : 0;
+
         for (int home : homes) {
             CustomerHeader header = latestHeaders[home];
             require(
