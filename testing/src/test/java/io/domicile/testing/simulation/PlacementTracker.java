@@ -139,7 +139,10 @@ final class PlacementTracker {
             if (residence != Residence.RESIDENCE_ABSENT && residence != Residence.RESIDENCE_RESIDENT) {
                 return describeHeader(header) + " is still moving";
             }
+            // A repeated erasure leaves no hint to an earlier home that was restored too.
+            boolean isRepeatedErasure = header != null && header.getPlacement().getErased() && countLosses() > 1;
             if (header != null
+                    && !isRepeatedErasure
                     && (home == TrackedMove.NOWHERE || (owner != TrackedMove.NOWHERE && followHints(start) != owner))) {
                 return "the hints from " + describeHeader(header) + " do not lead to its home";
             }
