@@ -28,6 +28,6 @@ The parity raised the peak disk use of `SegmentStoreSpaceTest` from 4.14 to 4.24
 are only 0.7% of the test's 32 KiB segments; the rest is probably worse packing. Those segments now have 32 KiB beside the parity.
 
 Bits flipped at random offsets rarely hit live records: 300 seeds repaired 9 customers and rolled no copy forward. With flips
-aimed at the records of a running node, 1,000 seeds repaired 430 and rolled 3 forward. Only a script reaches header adoption.
+aimed at the records of a running node, 5,000 seeds repaired 2,279, rolled 54 forward and adopted one header.
 
 The scrubber's cost under load was not measured.
