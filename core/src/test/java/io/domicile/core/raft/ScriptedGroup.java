@@ -29,6 +29,7 @@ import java.util.stream.Stream;
  * drop [ID...]                drops the messages for ID
  * stabilize [ID...]           repeats deliver and sync until nothing is left
  * advance MILLIS [ID...]      advances time; the monotonic clock of each ID stops, as on a suspended machine
+ * rewind-wall-clock ID MILLIS sets the wall clock back
  * run MILLIS                  repeats advance, tick, heartbeat and stabilize in steps of 10 ms
  * propose ID PAYLOAD          appends an entry at a leader
  * step-down ID...             makes a leader a follower
@@ -83,6 +84,7 @@ final class ScriptedGroup implements ReplicaDirectory {
         switch (words.getFirst()) {
             case "stabilize" -> stabilizeReplicas(selectReplicas(numbers));
             case "advance" -> advanceClocks(numbers.getFirst(), numbers.subList(1, numbers.size()));
+            case "rewind-wall-clock" -> getReplica(numbers.get(0)).rewindWallClock(numbers.get(1));
             case "run" -> runSteps(numbers.getFirst() / STEP_MILLIS);
             case "propose" -> getReplica(numbers.getFirst()).proposePayload(words.getLast());
             case "cut" -> numbers.stream().skip(1).forEach(id -> network.cutLink(numbers.getFirst(), id));

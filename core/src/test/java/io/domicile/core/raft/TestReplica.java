@@ -115,6 +115,10 @@ final class TestReplica
         monotonicMillis += suspended ? 0 : durationMillis;
     }
 
+    void rewindWallClock(long durationMillis) {
+        wallMillis -= durationMillis;
+    }
+
     void beginShutdown() {
         shuttingDown = true;
     }
