@@ -37,6 +37,7 @@ final class RegionRecovery {
      * @param incarnation 0 in the same case
      * @param lostCustomers each by its digest, or by the id of the move that brought it
      * @param uncertainErasures the digests of customers whose erasure was ordered with an unknown outcome
+     * @param unrepeatedErasures the digests of erased customers whom another jurisdiction has restored
      */
     record Result(
             String jurisdiction,
@@ -45,7 +46,8 @@ final class RegionRecovery {
             int incarnation,
             int repeatedErasures,
             List<String> lostCustomers,
-            List<String> uncertainErasures) {
+            List<String> uncertainErasures,
+            List<String> unrepeatedErasures) {
         String formatText() {
             if (incarnation == 0) {
                 return "Jurisdiction " + jurisdiction + " is serving, so nothing was changed.";
@@ -53,11 +55,14 @@ final class RegionRecovery {
             List<String> lines = new ArrayList<>();
             lines.add("Jurisdiction %s serves again. Watch 'status', and retire the destroyed disks in 'disk list'."
                     .formatted(jurisdiction));
-            lines.add(("Customers who had left it were erased there. The given receipts and audit logs prove %d"
-                            + " erasures, which hold. Any other customer who was erased in the lost time may have reappeared.")
+            lines.add(("Customers who had left it were erased there. %d erasures in the given receipts and audit"
+                            + " logs hold there. Any other customer who was erased in the lost time may have reappeared."
+                            + " If another jurisdiction was restored too, locate every erased customer.")
                     .formatted(repeatedErasures));
             uncertainErasures.forEach(digest ->
                     lines.add("The erasure of customer " + digest + " has an unknown outcome, and was not repeated."));
+            unrepeatedErasures.forEach(digest -> lines.add("Not erased: customer " + digest
+                    + " is in the restored data of another jurisdiction. Erase it again."));
             lostCustomers.forEach(customer ->
                     lines.add("Lost: " + customer + " lives here, but its records are gone. It can only be erased."));
             return String.join("\n", lines);
@@ -75,7 +80,7 @@ final class RegionRecovery {
     Result recoverRegions(boolean acceptsDataLoss, ErasureEvidence evidence) {
         JurisdictionReports current = JurisdictionReports.fetch(router, jurisdiction);
         if (isServing(current.health())) {
-            return new Result(jurisdiction, List.of(), "", 0, 0, List.of(), List.of());
+            return new Result(jurisdiction, List.of(), "", 0, 0, List.of(), List.of(), List.of());
         }
         List<RecoveryProcedure.Report> reports = requireAllNodes(current.reports());
         requireRecoveryNeeded(reports);
@@ -108,9 +113,10 @@ final class RegionRecovery {
                 nodeNames,
                 possibleLoss,
                 procedure.getIncarnation(),
-                erased.size(),
+                erased.size() - procedure.listUnrepeatedErasures().size(),
                 procedure.listLostCustomers(),
-                evidence.listUncertain().stream().map(Digest::toString).toList());
+                evidence.listUncertain().stream().map(Digest::toString).toList(),
+                procedure.listUnrepeatedErasures());
     }
 
     private void runProcedure(RecoveryProcedure procedure, List<ShardReport> firstReports) {

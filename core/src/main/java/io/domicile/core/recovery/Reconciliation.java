@@ -42,7 +42,12 @@ import org.slf4j.LoggerFactory;
 final class Reconciliation {
     /** The collaborators that all reconciliations of a shard share. */
     record Services(
-            ShardContext context, Customers customers, CatchUp catchUp, Border border, Consumer<String> lossListener) {}
+            ShardContext context,
+            Customers customers,
+            CatchUp catchUp,
+            Border border,
+            Consumer<String> lossListener,
+            Consumer<Digest> unrepeatedErasureListener) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Reconciliation.class);
 
@@ -205,6 +210,7 @@ final class Reconciliation {
         String hint = change.getHeader().getPlacement().getHintJurisdiction();
         if (wasErased && !hint.isEmpty()) {
             LOG.warn("{}: erased customer {} is in the restored data of {}; erase it again", context, digest, hint);
+            services.unrepeatedErasureListener().accept(digest);
         }
         if (header.getSequence() > 0 || resolver.needsHeader()) {
             proposeChange(change.build());

@@ -42,6 +42,7 @@ public final class RecoveryCoordinator {
     private final Reconciliation.Services services;
     private final Map<Leader, Reconciliation> reconciliations = new LinkedHashMap<>();
     private final Set<String> lostCustomers = new LinkedHashSet<>();
+    private final Set<String> unrepeatedErasures = new LinkedHashSet<>();
 
     /** The jurisdictions that have told this process the highest incarnation that they know. */
     private final Set<String> surveyedJurisdictions = new TreeSet<>();
@@ -64,7 +65,8 @@ public final class RecoveryCoordinator {
         incarnations = context.getIncarnations();
         survivorRebuild = new SurvivorRebuild(context);
         responder = new InventoryResponder(context, partitions, customers, border, this::hasAllCustomers);
-        services = new Reconciliation.Services(context, customers, catchUp, border, this::reportLoss);
+        services = new Reconciliation.Services(
+                context, customers, catchUp, border, this::reportLoss, this::reportUnrepeatedErasure);
     }
 
     /** Returns whether an operator has accepted the loss of whatever this disk has forgotten. */
@@ -101,6 +103,7 @@ public final class RecoveryCoordinator {
         incarnations.start(incarnation);
         erasedDigests = null;
         lostCustomers.clear();
+        unrepeatedErasures.clear();
         surveyedJurisdictions.clear();
         reconciliations.clear();
         for (RaftGroup group : partitions.getGroups()) {
@@ -162,6 +165,7 @@ public final class RecoveryCoordinator {
                 .addAllSurveyed(surveyedJurisdictions)
                 .addAllWaitingFor(awaited)
                 .addAllLostCustomers(lostCustomers)
+                .addAllUnrepeatedErasures(unrepeatedErasures)
                 .build();
     }
 
@@ -198,6 +202,12 @@ public final class RecoveryCoordinator {
         Reconciliation reconciliation = reconciliations.get(group.getLeader());
         return !group.getState().getMembership().getReconciling()
                 || (reconciliation != null && reconciliation.hasAllCustomers());
+    }
+
+    private void reportUnrepeatedErasure(Digest digest) {
+        if (unrepeatedErasures.size() < Limits.MAX_LISTED_MOVES) {
+            unrepeatedErasures.add(digest.toString());
+        }
     }
 
     private void reportLoss(String customer) {

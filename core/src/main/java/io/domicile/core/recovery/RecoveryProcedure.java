@@ -51,6 +51,7 @@ public final class RecoveryProcedure {
     private final Set<String> unsurveyedJurisdictions;
     private final List<Digest> erasedDigests;
     private final Set<String> lostCustomers = new TreeSet<>();
+    private final Set<String> unrepeatedErasures = new TreeSet<>();
     private int incarnation;
     private boolean isStored;
 
@@ -104,6 +105,7 @@ public final class RecoveryProcedure {
         }
         requireOrderCoversLosses(reports);
         statuses.forEach(status -> lostCustomers.addAll(status.getLostCustomersList()));
+        statuses.forEach(status -> unrepeatedErasures.addAll(status.getUnrepeatedErasuresList()));
         return statuses.stream().allMatch(status -> status.getIncarnation() == incarnation && status.getStarted())
                 ? null
                 : createOrder(reports);
@@ -119,6 +121,11 @@ public final class RecoveryProcedure {
     /** Lists the customers whose records are lost, each by its digest or by the id of the move that brought it. */
     public List<String> listLostCustomers() {
         return List.copyOf(lostCustomers);
+    }
+
+    /** Lists the digests of erased customers whom another jurisdiction has restored. They must be erased there. */
+    public List<String> listUnrepeatedErasures() {
+        return List.copyOf(unrepeatedErasures);
     }
 
     /** Returns the incarnation that the run starts, or 0 if it has not chosen one yet. */

@@ -81,7 +81,7 @@ final class Disaster {
             // An operator's erasures do not reach an earlier home that was restored too.
             if (erasedCustomers.contains(customer)
                     && tracker.getOwner() != TrackedMove.NOWHERE
-                    && tracker.countLosses() == 1) {
+                    && !tracker.isRestoredOutside(jurisdiction)) {
                 return customer + " is back after an erasure that the operator repeated";
             }
             CustomerHeader header = tracker.getLatestHeader(jurisdiction);

@@ -48,6 +48,9 @@ final class PlacementTracker {
     private int unrecoveredMask;
     private int lossMask;
 
+    /** The jurisdictions in which the customer was resident after they had lost state. */
+    private int restoredHomeMask;
+
     PlacementTracker(Environment environment, Customer customer, List<MoveListener> listeners) {
         this.environment = environment;
         this.customer = customer;
@@ -94,9 +97,10 @@ final class PlacementTracker {
         return hasLostHistory;
     }
 
-    /** Returns how many jurisdictions may have lost committed changes of the customer. */
-    int countLosses() {
-        return Integer.bitCount(lossMask);
+    /** Returns whether {@code jurisdiction} lost state, and the customer was resident in another after that one did. */
+    boolean isRestoredOutside(int jurisdiction) {
+        int mask = TrackedMove.getJurisdictionMask(jurisdiction);
+        return (lossMask & mask) != 0 && (restoredHomeMask & ~mask) != 0;
     }
 
     /** Forgets the history in {@code jurisdiction}. Until {@link #endLoss}, its headers may contradict the others. */
@@ -140,7 +144,7 @@ final class PlacementTracker {
                 return describeHeader(header) + " is still moving";
             }
             // A repeated erasure leaves no hint to an earlier home that was restored too.
-            boolean isRepeatedErasure = header != null && header.getPlacement().getErased() && countLosses() > 1;
+            boolean isRepeatedErasure = header != null && header.getPlacement().getErased() && isRestoredOutside(start);
             if (header != null
                     && !isRepeatedErasure
                     && (home == TrackedMove.NOWHERE || (owner != TrackedMove.NOWHERE && followHints(start) != owner))) {
@@ -172,6 +176,7 @@ final class PlacementTracker {
                 .filter(index -> latestHeaders[index] != null && Customers.isResident(latestHeaders[index]))
                 .boxed()
                 .toList();
+        homes.forEach(home -> restoredHomeMask |= lossMask & TrackedMove.getJurisdictionMask(home));
         boolean isKnown = Arrays.stream(latestHeaders).anyMatch(Objects::nonNull);
         owner = homes.isEmpty() ? (isKnown ? TrackedMove.NOWHERE : customer.issuer()) : homes.getFirst();
         if (!isKnown && (unrecoveredMask & TrackedMove.getJurisdictionMask(customer.issuer())) == 0) {

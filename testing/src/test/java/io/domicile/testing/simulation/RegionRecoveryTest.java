@@ -155,6 +155,28 @@ class RegionRecoveryTest {
     }
 
     @Test
+    void reportsErasureOfCustomerWhomAnotherJurisdictionRestored() {
+        FaultScript.run(script -> {
+            script.waitForMove(script.startMove(EU, BR), MoveState.MOVE_STATE_DONE);
+            List<SimulatedDisk.Snapshot> sourceSnapshots = takeSnapshots(script, BR);
+            List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
+            script.waitForMove(script.startMove(BR, US), MoveState.MOVE_STATE_DONE);
+            Runnable endSourceLoss = restoreSnapshots(script, BR, sourceSnapshots, true);
+            Runnable endDestinationLoss = restoreSnapshots(script, US, destinationSnapshots, true);
+            RecoveryOperator operator = script.cluster.getRecoveryOperator(US);
+            operator.erasedDigests.add(script.customer.digest());
+
+            operator.start();
+            script.recoverJurisdiction(BR, endSourceLoss);
+            endDestinationLoss.run();
+
+            assertThat(operator.listReports())
+                    .flatMap(report -> report.status().getRecovery().getUnrepeatedErasuresList())
+                    .containsOnly(script.customer.digest().toString());
+        });
+    }
+
+    @Test
     void waitsForJurisdictionThatIsDown() {
         FaultScript.run(script -> {
             Runnable endLoss = restoreSnapshots(script, takeSnapshots(script), true);
@@ -291,8 +313,12 @@ class RegionRecoveryTest {
     }
 
     private static List<SimulatedDisk.Snapshot> takeSnapshots(FaultScript script) {
+        return takeSnapshots(script, EU);
+    }
+
+    private static List<SimulatedDisk.Snapshot> takeSnapshots(FaultScript script, int jurisdiction) {
         script.runForMillis(300);
-        return script.cluster.listNodes(EU).stream()
+        return script.cluster.listNodes(jurisdiction).stream()
                 .map(node -> node.getDevice().disk.takeSnapshot())
                 .toList();
     }
@@ -300,7 +326,12 @@ class RegionRecoveryTest {
     /** Without {@code isFlagged} it is a block-level rollback, which only the other jurisdictions can reveal. */
     private static Runnable restoreSnapshots(
             FaultScript script, List<SimulatedDisk.Snapshot> snapshots, boolean isFlagged) {
-        List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+        return restoreSnapshots(script, EU, snapshots, isFlagged);
+    }
+
+    private static Runnable restoreSnapshots(
+            FaultScript script, int jurisdiction, List<SimulatedDisk.Snapshot> snapshots, boolean isFlagged) {
+        List<SimulatedNode> nodes = script.cluster.listNodes(jurisdiction);
         for (SimulatedNode node : nodes) {
             node.holdDown(true);
             node.getDevice().disk.restoreSnapshot(snapshots.get(nodes.indexOf(node)));
@@ -308,7 +339,7 @@ class RegionRecoveryTest {
                 node.markUntrusted();
             }
         }
-        Runnable endLoss = script.cluster.monitor.acceptDataLoss(EU);
+        Runnable endLoss = script.cluster.monitor.acceptDataLoss(jurisdiction);
         nodes.forEach(SimulatedNode::release);
         return endLoss;
     }
