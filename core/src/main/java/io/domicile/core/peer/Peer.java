@@ -44,7 +44,8 @@ public final class Peer {
     private int region = -1;
     private long contactUntilMillis;
     private long lastReplyMillis;
-    private long wallMillis;
+    private long heartbeatWallMillis;
+    private long heartbeatArrivalMillis;
     private long inboundBacklogMillis;
     private boolean healthy;
     private boolean hasCapacity;
@@ -172,13 +173,16 @@ public final class Peer {
         bulkMessages.clear();
     }
 
-    /** Returns the peer's wall clock as of its last heartbeat, or 0. */
-    public long getWallMillis() {
-        return wallMillis;
+    /** Extrapolates the peer's wall clock from its last heartbeat. Without one, returns the local wall clock. */
+    public long estimateWallMillis() {
+        return heartbeatWallMillis == 0
+                ? context.getWallMillis()
+                : heartbeatWallMillis + context.getNowMillis() - heartbeatArrivalMillis;
     }
 
     public void recordHeartbeat(Heartbeat heartbeat) {
-        wallMillis = heartbeat.getSentAtWallMillis();
+        heartbeatWallMillis = heartbeat.getSentAtWallMillis();
+        heartbeatArrivalMillis = context.getNowMillis();
         inboundBacklogMillis = heartbeat.getBacklogMillis();
     }
 

@@ -93,7 +93,7 @@ final class PlacementCommands {
             }
             release(customer, command.getHome(), pinned, change);
         }
-        fence.recordCommand(change);
+        fence.recordCommand(customer, change);
         return describe(change.getHeader().getPlacement());
     }
 
@@ -150,7 +150,7 @@ final class PlacementCommands {
             Moves.commit(change, placement, move.build());
         } else {
             Moves.putMove(change, placement.toBuilder().setAttempt(move.getAttempt()), move);
-            fence.recordCommand(change);
+            fence.recordCommand(customer, change);
         }
         return describeMove(
                 customer, change.getHeader().getPlacement().getMovesList().getLast());
@@ -194,7 +194,7 @@ final class PlacementCommands {
         Placement placement = customer.getPlacement();
         Moves.abort(
                 change, placement.toBuilder().setEpoch(placement.getEpoch() + 1).build(), move);
-        fence.recordCommand(change);
+        fence.recordCommand(customer, change);
         return describeMove(
                 customer, change.getHeader().getPlacement().getMovesList().getLast());
     }

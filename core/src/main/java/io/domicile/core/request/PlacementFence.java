@@ -11,6 +11,7 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredRecord;
 import java.nio.ByteBuffer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class PlacementFence {
     /** A younger command is concurrent with the others. The margin keeps clock skew from refusing a rapid sequence. */
     private static final long MIN_SUPERSEDED_AGE_MILLIS = 100;
+
+    /** A clock within this difference of a peer's counts as correct. It exceeds the delay of heartbeats to a leader. */
+    private static final long MAX_CLOCK_SKEW_MILLIS = 1_000;
 
     private final ShardContext context;
 
@@ -47,32 +51,44 @@ final class PlacementFence {
     }
 
     /**
-     * Refuses a command that is older than the last one, or returns null. A recorded time in the future comes from a wrong
-     * clock and refuses nothing, so that the fault does not outlast that clock.
+     * Refuses a command that is older than the last one, or returns null. A recorded time far in the future comes from
+     * wrong clocks and refuses nothing, so that the fault does not outlast them.
      */
     Response.@Nullable Builder checkAge(OwnedCustomer customer, Request request) {
         StoredRecord record = customer.getLatestRecord(SystemKeys.LAST_PLACEMENT_COMMAND);
         if (record == null || request.getAgeMillis() < MIN_SUPERSEDED_AGE_MILLIS) {
             return null;
         }
-        long lastAgeMillis = context.getWallMillis()
+        long lastAgeMillis = getQuorumWallMillis(customer)
                 - record.getValue().asReadOnlyByteBuffer().getLong();
-        if (lastAgeMillis < 0 || lastAgeMillis >= request.getAgeMillis()) {
+        if (lastAgeMillis < -MAX_CLOCK_SKEW_MILLIS || lastAgeMillis >= request.getAgeMillis()) {
             return null;
         }
         context.count(Counter.PLACEMENT_REQUESTS_SUPERSEDED);
         return Failures.create(
                 FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS,
                 "the request was sent " + request.getAgeMillis() + " ms ago, and another placement command took effect "
-                        + lastAgeMillis + " ms ago");
+                        + Math.max(0, lastAgeMillis) + " ms ago");
     }
 
     /** Adds the time of a caller's command to its change. As a record, it travels with the customer. */
-    void recordCommand(Change.Builder change) {
+    void recordCommand(OwnedCustomer customer, Change.Builder change) {
         change.addMutations(StoredRecord.newBuilder()
                 .setKey(SystemKeys.LAST_PLACEMENT_COMMAND)
                 .setValue(ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES)
-                        .putLong(context.getWallMillis())
+                        .putLong(getQuorumWallMillis(customer))
                         .flip())));
+    }
+
+    /** Returns the local wall clock, or the median of the voters' clocks if that contradicts it. */
+    private long getQuorumWallMillis(OwnedCustomer customer) {
+        long localMillis = context.getWallMillis();
+        LongStream peerMillis = customer.getPartition().listOtherVoters(customer.getGroup()).stream()
+                .mapToLong(voter -> voter.peer().estimateWallMillis());
+        long[] readings = LongStream.concat(LongStream.of(localMillis), peerMillis)
+                .sorted()
+                .toArray();
+        long medianMillis = readings[readings.length / 2];
+        return Math.abs(medianMillis - localMillis) > MAX_CLOCK_SKEW_MILLIS ? medianMillis : localMillis;
     }
 }

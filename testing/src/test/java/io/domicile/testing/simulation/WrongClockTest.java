@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
@@ -61,6 +62,32 @@ class WrongClockTest {
                     .setStartMove(StartMove.getDefaultInstance())
                     .build();
             assertThat(script.call(US, erasure).getMove().getState()).isEqualTo(MoveState.MOVE_STATE_ERASING);
+        });
+    }
+
+    /** Region 0 has the wrong clock. It is the leader that records the re-home, or the one that gets the move. */
+    @ParameterizedTest
+    @CsvSource({"0,1,10000", "0,1,-10000", "1,0,10000", "1,0,-10000", "0,1,900"})
+    void delayedMoveDoesNotFollowLaterRehome(int firstHome, int secondHome, long stepMillis) {
+        FaultScript.run(script -> {
+            script.call(EU, script.createRehome(firstHome));
+            stepWallClocks(script, Scope.LEADER, stepMillis);
+            long sentMillis = script.getNowMillis();
+            script.getNode(EU, 2).holdDown(true);
+            script.runForMillis(1_500);
+            assertThat(script.call(EU, script.createRehome(secondHome)).hasPlacement())
+                    .isTrue();
+            Request.Builder move = script.customer
+                    .createRequest()
+                    .setStartMove(StartMove.newBuilder().setDestinationJurisdiction("us"));
+
+            Response response = script.call(
+                    EU, move.setAgeMillis(script.getNowMillis() - sentMillis).build());
+
+            assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS);
+            script.runForMillis(2_000);
+            assertThat(script.call(EU, move.setAgeMillis(500).build()).hasMove())
+                    .isTrue();
         });
     }
 
