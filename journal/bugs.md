@@ -157,3 +157,5 @@ Most were reported against `e201a4f`; the others are gaps in the first fixes. Th
 | With two full disks, writes hung, leaders resigned, and reads failed. | Followers refused admitted entries, and clients repeated the refusal. | Admitted entries commit in preallocated space, and the refusal ends the call. | `FullDiskTest` |
 | A node could not restart on a full volume, or could not vote afterwards. | The start wrote files, and its checkpoint copied more than the log had room for. | The files have fallbacks, and the checkpoint waits. | `FullDiskTest`, `TopologyHolderTest`, `NativeLibrariesTest` |
 | In another locale, a full disk stopped the node. | ENOSPC was recognized by its English message. | The C library supplies the message. | `FileDiskTest`, in the locale of the run |
+| With one node's wall clock wrong by 10 s, a move that had waited in a paused node took a customer abroad after a later pin. | Two leaders compared their own wall clocks. | A leader whose clock differs from both peers' by over 1 s uses the median. | `WrongClockTest` |
+| `region recover` said that all given erasures hold, although a node had found one undone in another restored jurisdiction. | The node only logged it. | The command lists those, and says to locate the others. | `RegionRecoveryTest` |
