@@ -150,9 +150,10 @@ Most were reported against `e201a4f`; the others are gaps in the first fixes. Th
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | Erasures were signed while the values were on the device. | After a failed sync the page cache showed zeros, and recovery skipped the overwrite. | Recovery and read-backs read the device (`device-errors.md`). | `SegmentStoreDeviceErrorTest`; planted bug `OVERWRITE_SKIPPED_FOR_CACHED_ZEROS` |
-| Other jurisdictions could not locate a customer who was damaged on every replica. | Every border message waited for intact records, decisions included. | Only chunks after the first wait. | `DamageRepairTest` |
+| Other jurisdictions could not locate a customer who was damaged on every replica. | Every border message waited for intact records, decisions included. | Queries, first chunks and aborts that clear the records no longer wait. | `DamageRepairTest` |
 | With one full disk and one node down, writes retried until their timeout. | An unreachable voter counted as having space. | They are refused at once. | `FullDiskTest` |
 | `local start` would time out with a full disk or an unrepairable customer (from the source). | It waited for problems that need an operator. | It reports them and returns. | `ShardReportsTest` |
+| One damaged disk left a customer damaged on every replica. | A lagging replica adopted a damaged peer's header while its own log had the last intact changes. | It keeps them and waits. **Open:** a merging replica does not apply its log, so the customer stays unavailable. | Simulator, record corruption: 1 of 9,000 seeds (7232) |
 | An unreadable sector in a log or manifest stopped the node at every start. | Every read error was fatal. | It is overwritten, and is damage if it may have held records. | `SegmentedLogTest` |
 | With two full disks, writes hung, leaders resigned, and reads failed. | Followers refused admitted entries, and clients repeated the refusal. | Admitted entries commit in preallocated space, and the refusal ends the call. | `FullDiskTest` |
 | A node could not restart on a full volume, or could not vote afterwards. | The start wrote files, and its checkpoint copied more than the log had room for. | The files have fallbacks, and the checkpoint waits. | `FullDiskTest`, `TopologyHolderTest`, `NativeLibrariesTest` |

@@ -108,7 +108,8 @@ final class Repair {
                 && customers.getHeader(digest).getSequence() < sequence;
         if (!blocksLog) {
             adoptions.remove(digest);
-        } else if (context.getNowMillis() < adoption.dueMillis()) {
+        } else if (context.getNowMillis() < adoption.dueMillis() || partition.hasUnappliedContents(digest)) {
+            // Those contents may be the last intact copy, and an adopted header would make this replica skip them.
             partition.requestCopy(digest, sequence);
         } else {
             adoptions.remove(digest);

@@ -1,6 +1,7 @@
 package io.domicile.core.move;
 
 import io.domicile.core.host.Network.BorderLane;
+import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.RoutedTask;
@@ -132,9 +133,17 @@ public final class BorderInbox {
             RecordFragments.joinRecords(message.getChunk(), key -> store.getRecord(Border.getDigest(message), key));
         }
 
-        /** Decisions and queries use only the header, and the first chunk of a stream replaces all records. */
+        /**
+         * Only a query or a change that clears the records may run. After any other change, the last intact replica
+         * could be too old to repair the others.
+         */
         @Override
         protected boolean needsIntactRecords(CustomerHeader header) {
+            if (message.hasDecision()) {
+                return message.getDecision().getDecision() != Decision.DECISION_ABORT
+                        || Customers.isResident(header)
+                        || header.getGeneration() > message.getAttempt();
+            }
             return message.getChunk().getIndex() > 0;
         }
 

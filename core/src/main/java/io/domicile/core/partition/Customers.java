@@ -175,12 +175,15 @@ public final class Customers {
 
     /** Advances to the header of a damaged peer. The records stay unless it erases them, but they no longer match it. */
     void adoptDamagedHeader(Digest digest, CustomerHeader header) {
-        boolean erases = header.getGeneration() > getHeader(digest).getGeneration();
+        CustomerHeader previous = getHeader(digest);
+        // Only a clearing change or one to damaged records may skip sequence numbers, and an unknown customer has no
+        // mark.
+        boolean clears = previous.getSequence() == 0 || header.getGeneration() > previous.getGeneration();
         store.markCustomerDamaged(digest);
         apply(
                 digest,
                 header,
-                Change.newBuilder().setHeader(header).setClear(erases).build());
+                Change.newBuilder().setHeader(header).setClear(clears).build());
         forgetRecords(digest);
         store.markCustomerDamaged(digest);
     }

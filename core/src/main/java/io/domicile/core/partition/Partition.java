@@ -5,6 +5,7 @@ import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.HolderSet;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.raft.RaftLog;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
@@ -155,6 +156,21 @@ public final class Partition {
                         : 0)
                 .min()
                 .orElseThrow();
+    }
+
+    /** Returns whether a log has an entry with records of the customer that is not applied yet. */
+    public boolean hasUnappliedContents(Digest digest) {
+        for (RaftGroup group : getGroups()) {
+            RaftLog log = group.getState().getLog();
+            for (long entryIndex = Math.max(getAppliedIndex(group), log.getBaseIndex()) + 1;
+                    entryIndex <= log.getLastIndex();
+                    entryIndex++) {
+                if (digest.equals(PartitionEntry.from(log.get(entryIndex)).getContentOwner())) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     public boolean isHeld(Digest digest) {

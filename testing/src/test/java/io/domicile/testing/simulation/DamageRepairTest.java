@@ -140,12 +140,16 @@ class DamageRepairTest {
         });
     }
 
-    @Test
-    void laggingReplicaAdoptsHeaderOfDamagedPeerUntilIntactPeerReturns() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laggingReplicaAdoptsDamagedHeaderOnlyWithoutUnappliedContents(boolean checkpointed) {
         FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
             SimulatedNode damaged = script.getNode(EU, 0);
             SimulatedNode intact = script.getNode(EU, 1);
             SimulatedNode lagging = script.getNode(EU, 2);
+            if (checkpointed) {
+                storeValue(script);
+            }
             lagging.holdDown(true);
             storeValue(script);
             storeValue(script);
@@ -158,11 +162,13 @@ class DamageRepairTest {
             lagging.release();
 
             script.runForMillis(10_000);
-            assertThat(script.getCounter(lagging, "damaged_headers_adopted")).isOne();
-            assertThat(script.listGroups(lagging)).allMatch(GroupStatus::getCaughtUp);
+            assertThat(script.getCounter(lagging, "damaged_headers_adopted")).isEqualTo(checkpointed ? 1 : 0);
+            assertThat(script.listGroups(lagging).stream().allMatch(GroupStatus::getCaughtUp))
+                    .isEqualTo(checkpointed);
             assertThat(script.call(EU, script.createGet("large")).hasFailure()).isTrue();
             intact.release();
-            script.waitUntil(() -> script.getCounter(lagging, "customers_repaired") == 1);
+            script.waitUntilSettled();
+            script.waitUntil(() -> script.getCounter(lagging, "customers_repaired") == (checkpointed ? 1 : 0));
             assertThat(readReplica(script, lagging, "large")).isEqualTo(VALUE);
         });
     }
