@@ -160,3 +160,4 @@ Most were reported against `e201a4f`; the others are gaps in the first fixes. Th
 | In another locale, a full disk stopped the node. | ENOSPC was recognized by its English message. | The C library supplies the message. | `FileDiskTest`, in the locale of the run |
 | With one node's wall clock wrong by 10 s, a move that had waited in a paused node took a customer abroad after a later pin. | Two leaders compared their own wall clocks. | A leader whose clock differs from both peers' by over 1 s uses the median. | `WrongClockTest` |
 | `region recover` said that all given erasures hold, although a node had found one undone in another restored jurisdiction. | The node only logged it. | The command lists those, and says to locate the others. | `RegionRecoveryTest` |
+| A customer whose creation a recovery had lost got its old versions, epochs and move ids again when it was created anew. | Only existing customers were raised to the floors, and the checker exempted this case. | A creation starts at the floors of the incarnation. | `RegionRecoveryTest`, simulator `RECOVERY` |

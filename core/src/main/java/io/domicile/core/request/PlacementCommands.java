@@ -1,6 +1,7 @@
 package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.move.Floors;
 import io.domicile.core.move.MoveDriver;
 import io.domicile.core.move.Moves;
 import io.domicile.core.partition.OwnedCustomer;
@@ -65,6 +66,9 @@ final class PlacementCommands {
                 .setResidence(Residence.RESIDENCE_RESIDENT)
                 .setHome(command.getHome())
                 .setEpoch(1);
+        // A recovery can have lost an earlier creation of this id, and with it the counters that it issued.
+        Floors.forIncarnation(context.getIncarnations().getCurrent())
+                .raiseCounters(change.getHeaderBuilder(), placement);
         change.getHeaderBuilder().setPlacement(placement);
         change.addMutations(StoredRecord.newBuilder()
                 .setKey(SystemKeys.CUSTOMER_ID)

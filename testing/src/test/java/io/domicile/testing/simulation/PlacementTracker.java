@@ -179,10 +179,6 @@ final class PlacementTracker {
         homes.forEach(home -> restoredHomeMask |= lossMask & TrackedMove.getJurisdictionMask(home));
         boolean isKnown = Arrays.stream(latestHeaders).anyMatch(Objects::nonNull);
         owner = homes.isEmpty() ? (isKnown ? TrackedMove.NOWHERE : customer.issuer()) : homes.getFirst();
-        if (!isKnown && (unrecoveredMask & TrackedMove.getJurisdictionMask(customer.issuer())) == 0) {
-            // A customer whose creation was lost is another customer when it is created again.
-            latestVersion = 0;
-        }
         if (unrecoveredMask != 0) {
             return;
         }

@@ -135,6 +135,20 @@ class RegionRecoveryTest {
     }
 
     @Test
+    void issuesNoVersionTwiceToCustomerWhoseCreationWasLost() {
+        FaultScript.runWithoutCustomer(script -> {
+            List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script);
+            script.call(EU, script.createCustomer(0));
+            long lostVersion = writeForVersion(script, EU);
+
+            script.recoverJurisdiction(EU, restoreSnapshots(script, snapshots, true));
+
+            assertThat(script.call(EU, script.createCustomer(0)).hasPlacement()).isTrue();
+            assertThat(writeForVersion(script, EU)).isGreaterThan(lostVersion);
+        });
+    }
+
+    @Test
     void repeatsErasureBeforeItServes() {
         FaultScript.run(script -> {
             Runnable endLoss = restoreSnapshots(script, takeSnapshots(script), true);
