@@ -5,6 +5,62 @@ extended the fault harness, and ran it. Another such model repeated the check af
 [bugs.md](bugs.md). Each run had an 8-core virtual machine with 32 GiB, except those of e181db5, which had 8 cores of a
 shared 32-core one.
 
+## The check after the edge-case fixes
+
+A third model, which wrote none of the code, checked `3a041ef` on 8 cores of a shared 32-core machine. It found three bugs
+and fixed them in `e2bf3ba`, `29909ab` and `688eb21`. Nobody else has reviewed those fixes. Each was behind a documented
+assumption or an exemption of a checker.
+
+### Reproductions on nine processes, at `3a041ef`
+
+| Case | Result |
+|---|---|
+| 16 and 3,000 random bytes in a footer of two nodes, while the third lacks writes | All 300 balances correct, without an operator. **No log line reports the damage.** |
+| The same with 12,000 bytes | Unavailable, as documented. After `region recover`, all 300 correct. |
+| `--bootstrap` on a replacement disk | A new disk id. An erasure waits for the old disk until it is retired. |
+| A start on the retired disk, also with `--restored` or `--bootstrap` | Exit code 1, with the reason on standard error |
+| An expired node certificate | The erasure waits and names it. After a valid one is installed, the receipt verifies. |
+| Ten edits of a move's JSON; the Java client's receipt | All ten refused; verified |
+| One clock 24 h 10 min behind; three clocks two days ahead (libfaketime) | No payment of 40 repeated in either. Later writes, a re-home, a move and an erasure succeed. |
+| A move in a paused node's socket, then a pin through a leader whose clock is wrong by 10 s | **The customer moved abroad**, with either sign. Refused at `b2de043`. |
+| `export`, `import`, `get`, `scan` and `txn` with the cluster's files but no `local.json` | Each stays in one jurisdiction. |
+| 200 connections that do not read a 4 MiB value, heap of 1 GiB | The node stays up. Slowest write through another node: 0.18 s. With 600 connections of three requests, writes on that port took up to 4 s. |
+| Two full ext4 volumes, and a restart on them | 919 of 919 writes refused within 0.26 s, and all reads served. Writes resume once there is space. |
+| `eu` to `br` to `us`, with two or three regions of `br` down | Located in 0.09 s. The last node of `br` gives a hint in 0.4 s. |
+| `audit` afterwards | No finding on nine nodes |
+
+### Fault harness, with `--customers 96`
+
+| Commit | Options | Result | Calls | Faults | Moves done; erasures | Longest write call |
+|---|---|---|---|---|---|---|
+| `e2bf3ba` | `--duration 300 --seed 411` | **Passed** | 272,023 | 89 | 1,739; 220 | 4.8 s |
+| `b2de043` | `--duration 120 --seed 412` | **Passed** | 172,000 | 44 | 1,117; 121 | 4.7 s |
+
+They check P1 to P5, the fencing of P6, and at-most-once, at under 1,500 calls/s. The cost of a takeover was not measured.
+
+### Changes to tests
+
+| Change | Verdict |
+|---|---|
+| 3402166, `ShardFuzzTest` | Stricter: 20,000 more inputs, half of them with incarnations. |
+| 3402166, `PlacementTracker` | Stricter: after a loss, only the jurisdictions of the customer's moves may hold contents, instead of all. That is still wider than P2, which the promises page now says. |
+| 3a041ef, `Disaster` waits for a durable join | As strict: an empty snapshot is a lost disk, and a recovery needs one disk with data. |
+| 3a041ef and ca5f025 exempt erasures after any two losses | **Wider than the documented limit.** The customer must now have been resident in the other restored jurisdiction. |
+| 3a041ef resets the version after a lost creation | **It hid a bug**: the runbook promises that no version is issued twice. The reset is removed. |
+| 92bb0be removes `ReportTest.skipsOnlyExemptRegions` | Stricter: `PassRulesTest` exempts a jurisdiction only while it lacks a quorum, and fails misses before, after and elsewhere. |
+
+With two disasters wherever allowed and every erasure given to the operator, 1 of 3,000 seeds failed at `b2de043`: seed 119,
+by the repeated version. Seeds 1 to 2,500 pass at `688eb21`.
+
+### Still preventable
+
+- With two restored jurisdictions, an erased customer can return in the earlier one although the operator gave its receipt
+  (4 of the 3,000 seeds). The command lists it only if the restored data shows an earlier move.
+- `server` formats a data directory on tmpfs without a warning.
+- A delayed placement command still depends on wall clocks if two are wrong, or one by less than 1 s. Recording the
+  monotonic time of each apply would need no wall clock, but would refuse valid commands after a restart. It was not built.
+- `status` says that a jurisdiction with two full disks serves and survives a region loss. Only its problems name the disks.
+
 ## The final check
 
 Commit `bfc5953`. **No run had a violation.** `bank` kept its latency limits at 4,000 operations/s, and not at 20,000.
