@@ -19,7 +19,7 @@ import io.domicile.server.net.MapGossip;
 import io.domicile.server.net.NodeTls;
 import io.domicile.server.net.RevocationFilter;
 import io.domicile.server.net.ShardConnections;
-import io.domicile.storage.DataDirectory;
+import io.domicile.storage.directory.DataDirectory;
 import io.domicile.transport.Acceptor;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;

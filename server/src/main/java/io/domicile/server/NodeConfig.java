@@ -2,7 +2,7 @@ package io.domicile.server;
 
 import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.StrictJson;
-import io.domicile.storage.DataDirectory;
+import io.domicile.storage.directory.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

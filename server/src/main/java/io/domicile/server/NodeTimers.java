@@ -6,7 +6,7 @@ import io.domicile.core.catalog.CatalogHost;
 import io.domicile.core.catalog.CatalogStore;
 import io.domicile.protocol.Clock;
 import io.domicile.server.metrics.NodeMetrics;
-import io.domicile.storage.DataDirectory;
+import io.domicile.storage.directory.DataDirectory;
 import java.io.File;
 import java.time.Instant;
 import java.util.concurrent.Executors;

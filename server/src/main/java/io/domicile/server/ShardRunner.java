@@ -20,7 +20,7 @@ import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.server.net.LinkContext;
 import io.domicile.server.net.ShardConnections;
 import io.domicile.server.net.ShardInput;
-import io.domicile.storage.DataDirectory;
+import io.domicile.storage.directory.DataDirectory;
 import io.domicile.transport.Connection;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;

@@ -1,8 +1,8 @@
 package io.domicile.server;
 
-import io.domicile.storage.DataDirectory;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
+import io.domicile.storage.directory.DataDirectory;
 import io.domicile.storage.disk.FileDisk;
 import io.domicile.storage.disk.WorkQueue;
 import io.domicile.storage.segment.SegmentStore;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.domicile.protocol.Topology;
 import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.StrictJson;
-import io.domicile.storage.DataDirectory;
+import io.domicile.storage.directory.DataDirectory;
 import io.domicile.storage.disk.SpaceErrors;
 import io.domicile.transport.TopologySource;
 import java.io.IOException;

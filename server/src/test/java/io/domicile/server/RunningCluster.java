@@ -8,7 +8,7 @@ import io.domicile.protocol.Json;
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig.AddressOverride;
 import io.domicile.server.json.StrictJson;
-import io.domicile.storage.DataDirectory;
+import io.domicile.storage.directory.DataDirectory;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;

@@ -1,4 +1,4 @@
-/** Owns the storage contracts of a shard and the data directory of a node. */
+/** Owns the storage contracts of a shard. */
 @NullMarked
 package io.domicile.storage;
 

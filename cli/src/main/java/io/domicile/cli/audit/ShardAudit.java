@@ -7,7 +7,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.LogRecord;
-import io.domicile.storage.ReadOnlyDataDirectory;
+import io.domicile.storage.directory.ReadOnlyDataDirectory;
 import io.domicile.storage.disk.FileDisk;
 import io.domicile.storage.segment.SegmentScanner;
 import io.domicile.storage.wal.LogScanner;

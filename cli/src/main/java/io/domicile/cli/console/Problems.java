@@ -3,7 +3,7 @@ package io.domicile.cli.console;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.server.json.ProblemJson;
-import io.domicile.storage.DataDirectoryException;
+import io.domicile.storage.directory.DataDirectoryException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;

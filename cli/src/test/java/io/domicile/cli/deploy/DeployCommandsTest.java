@@ -13,7 +13,7 @@ import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig;
 import io.domicile.server.pki.Credential;
 import io.domicile.server.pki.PemFiles;
-import io.domicile.storage.DataDirectory;
+import io.domicile.storage.directory.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

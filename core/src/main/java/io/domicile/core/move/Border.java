@@ -1,5 +1,6 @@
 package io.domicile.core.move;
 
+import io.domicile.core.customer.Moves;
 import io.domicile.core.host.Network.BorderLane;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;

@@ -1,5 +1,6 @@
 package io.domicile.core.move;
 
+import io.domicile.core.customer.Moves;
 import io.domicile.core.merge.Positions;
 import io.domicile.core.partition.Checkpointer;
 import io.domicile.core.partition.Customers;

@@ -1,7 +1,7 @@
 package io.domicile.core.move;
 
 import com.google.protobuf.ByteString;
-import io.domicile.core.request.SystemKeys;
+import io.domicile.core.customer.SystemKeys;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.MoveChunk;
 import io.domicile.protocol.wire.StoredRecord;

@@ -1,6 +1,7 @@
 package io.domicile.core.move;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.domicile.core.customer.Moves;
 import io.domicile.core.merge.Positions;
 import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.OwnedCustomer;

@@ -1,5 +1,6 @@
 package io.domicile.core.move;
 
+import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.Export;
 import io.domicile.core.partition.OwnedCustomer;

@@ -1,6 +1,6 @@
 package io.domicile.core.partition;
 
-import io.domicile.core.move.Moves;
+import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.HeldChanges.Held;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;

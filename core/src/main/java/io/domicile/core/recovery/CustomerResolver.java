@@ -1,7 +1,7 @@
 package io.domicile.core.recovery;
 
+import io.domicile.core.customer.Moves;
 import io.domicile.core.move.Floors;
-import io.domicile.core.move.Moves;
 import io.domicile.core.partition.Customers;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;

@@ -1,6 +1,6 @@
 package io.domicile.core.recovery;
 
-import io.domicile.core.move.Moves;
+import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.Customers;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Placement;

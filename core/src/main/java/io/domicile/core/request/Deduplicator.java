@@ -3,6 +3,7 @@ package io.domicile.core.request;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;

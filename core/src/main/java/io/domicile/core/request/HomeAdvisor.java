@@ -1,6 +1,6 @@
 package io.domicile.core.request;
 
-import io.domicile.core.move.Moves;
+import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.runtime.ShardContext;

@@ -1,9 +1,10 @@
 package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.Moves;
+import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.move.Floors;
 import io.domicile.core.move.MoveDriver;
-import io.domicile.core.move.Moves;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;

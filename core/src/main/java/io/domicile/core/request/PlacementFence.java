@@ -1,6 +1,7 @@
 package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.ShardContext;

@@ -1,6 +1,7 @@
 package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.SystemKeys;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.IdempotencyKeys;
 import io.domicile.protocol.Requests;

@@ -17,7 +17,7 @@ import io.domicile.client.Move;
 import io.domicile.client.RequestOptions;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
-import io.domicile.storage.DataDirectory;
+import io.domicile.storage.directory.DataDirectory;
 import io.domicile.testing.harness.Marker;
 import io.domicile.testing.harness.MarkerScanner;
 import java.io.IOException;

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Packages depend downward only. Maven already forbids cycles between modules. */
 class PackageRulesTest {
     @ParameterizedTest
-    @ValueSource(strings = {"protocol", "transport", "client", "server", "bench", "cli", "testing"})
+    @ValueSource(strings = {"protocol", "transport", "client", "storage", "core", "server", "bench", "cli", "testing"})
     void hasNoPackageCycle(String module) {
         JavaClasses classes = new ClassFileImporter()
                 .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)

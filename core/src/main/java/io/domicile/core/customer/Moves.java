@@ -1,4 +1,4 @@
-package io.domicile.core.move;
+package io.domicile.core.customer;
 
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.Change;
@@ -112,7 +112,7 @@ public final class Moves {
                         .setDecisionSequence(change.getHeader().getSequence()));
     }
 
-    static Change.Builder setFrozen(Change.Builder change, Placement placement, Move move, boolean frozen) {
+    public static Change.Builder setFrozen(Change.Builder change, Placement placement, Move move, boolean frozen) {
         return putMove(
                 change,
                 placement.toBuilder().setResidence(frozen ? Residence.RESIDENCE_FROZEN : Residence.RESIDENCE_RESIDENT),

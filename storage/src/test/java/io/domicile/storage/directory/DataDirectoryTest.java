@@ -1,9 +1,9 @@
-package io.domicile.storage;
+package io.domicile.storage.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.domicile.storage.DataDirectory.Stamp;
+import io.domicile.storage.directory.DataDirectory.Stamp;
 import io.domicile.storage.disk.ShardThread;
 import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SegmentedLog;

@@ -1,8 +1,8 @@
-package io.domicile.storage;
+package io.domicile.storage.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.domicile.storage.DataDirectory.Stamp;
+import io.domicile.storage.directory.DataDirectory.Stamp;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

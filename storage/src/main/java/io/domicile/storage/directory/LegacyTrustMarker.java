@@ -1,4 +1,4 @@
-package io.domicile.storage;
+package io.domicile.storage.directory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

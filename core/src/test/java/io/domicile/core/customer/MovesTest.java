@@ -1,4 +1,4 @@
-package io.domicile.core.move;
+package io.domicile.core.customer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.domicile.core.request;
+package io.domicile.core.customer;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -10,12 +10,12 @@ public final class SystemKeys {
     private static final byte PREFIX = (byte) 0xFF;
 
     /** The lowest system key. */
-    static final ByteString FIRST = ByteString.copyFrom(new byte[] {PREFIX});
+    public static final ByteString FIRST = ByteString.copyFrom(new byte[] {PREFIX});
 
-    static final ByteString CUSTOMER_ID = ByteString.copyFrom(new byte[] {PREFIX, 'c'});
+    public static final ByteString CUSTOMER_ID = ByteString.copyFrom(new byte[] {PREFIX, 'c'});
 
     /** The value is the wall time of the last re-home, move or abort that a caller asked for, as 8 bytes. */
-    static final ByteString LAST_PLACEMENT_COMMAND = ByteString.copyFrom(new byte[] {PREFIX, 'p'});
+    public static final ByteString LAST_PLACEMENT_COMMAND = ByteString.copyFrom(new byte[] {PREFIX, 'p'});
 
     private SystemKeys() {}
 
@@ -28,7 +28,7 @@ public final class SystemKeys {
                 .array());
     }
 
-    static ByteString forRequestId(RequestId id) {
+    public static ByteString forRequestId(RequestId id) {
         if (id.getSlot() != 0) {
             ByteBuffer key = ByteBuffer.allocate(2 + Long.BYTES + Integer.BYTES)
                     .put(PREFIX)
@@ -41,7 +41,7 @@ public final class SystemKeys {
         return UnsafeByteOperations.unsafeWrap(key.array());
     }
 
-    static ByteString forIdempotencyKey(ByteString idempotencyKey) {
+    public static ByteString forIdempotencyKey(ByteString idempotencyKey) {
         ByteBuffer key =
                 ByteBuffer.allocate(2 + idempotencyKey.size()).put(PREFIX).put((byte) 'i');
         idempotencyKey.copyTo(key);

@@ -1,8 +1,8 @@
-package io.domicile.storage;
+package io.domicile.storage.directory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.domicile.storage.DataDirectory.Stamp;
+import io.domicile.storage.directory.DataDirectory.Stamp;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;

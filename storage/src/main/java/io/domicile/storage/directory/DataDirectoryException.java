@@ -1,4 +1,4 @@
-package io.domicile.storage;
+package io.domicile.storage.directory;
 
 /** A data directory cannot be used. The message is meant for the operator. */
 public final class DataDirectoryException extends RuntimeException {
