@@ -25,6 +25,12 @@ To move payloads into an arena, replace `PartitionEntry` and its uses in `GroupS
 `RaftLog` would still hold one object per entry. Removing that changes its ring, `Leader.propose` and the loop in
 `Follower.receiveAppend`; elections, leases and replication read only terms and byte counts by index.
 
+## The rest of the core
+
+`ShardContext` became `LocalShard`, `LocalClock`, `Counters`, `ShardHealth` and `BackgroundSigner`, and each class takes
+those that it uses. That shows what the locator hid: `MoveDriver`, `RecoveryCoordinator` and `Reconciliation` have 13 to 15
+constructor parameters, the first two partly for the objects that they build. They are the next classes to split.
+
 ## Evidence
 
 The simulator hashes the time and bytes of every message. For seeds 1 to 600, that hash and all counters were equal before

@@ -1,14 +1,14 @@
 package io.domicile.core;
 
 import io.domicile.core.peer.Peer;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.wire.RejectionReason;
 
 /** Words a peer's rejection of this node's disk for the operator. */
 final class DiskRejections {
     private DiskRejections() {}
 
-    static String describeRejection(ShardContext context, Peer peer, RejectionReason reason) {
+    static String describeRejection(LocalShard localShard, Peer peer, RejectionReason reason) {
         String finding = switch (reason) {
             case REJECTION_REASON_RETIRED -> "was retired, so receipts count it as destroyed";
             case REJECTION_REASON_OLD_INCARNATION -> "is from before the last 'region recover'";
@@ -17,9 +17,9 @@ final class DiskRejections {
         return ("node %s reports that disk %016x of node %s %s; it may hold erased customers: destroy it or overwrite"
                         + " its data directory, and start the node with an empty one")
                 .formatted(
-                        context.getTopology().getNode(peer.getNodeId()).name(),
-                        context.getIdentity().diskId(),
-                        context.getNodeName(),
+                        localShard.getTopology().getNode(peer.getNodeId()).name(),
+                        localShard.getDiskId(),
+                        localShard.getNodeName(),
                         finding);
     }
 }

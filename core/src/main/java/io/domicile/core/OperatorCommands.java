@@ -9,7 +9,8 @@ import io.domicile.core.partition.Partitions;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.recovery.RecoveryCoordinator;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
@@ -21,13 +22,16 @@ import io.domicile.protocol.wire.ReplicaReport;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ShardStatus;
+import io.domicile.storage.RecordStore;
 import java.util.List;
 
 /** Answers the requests that address the shard instead of a customer. */
 final class OperatorCommands {
     private static final ObjectMapper MAPPER = Json.createMapper();
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final Counters counters;
+    private final RecordStore store;
     private final Partitions partitions;
     private final Customers customers;
     private final HolderRegistry holders;
@@ -35,13 +39,17 @@ final class OperatorCommands {
     private final MoveDriver driver;
 
     OperatorCommands(
-            ShardContext context,
+            LocalShard localShard,
+            Counters counters,
+            RecordStore store,
             Partitions partitions,
             Customers customers,
             HolderRegistry holders,
             RecoveryCoordinator recovery,
             MoveDriver driver) {
-        this.context = context;
+        this.localShard = localShard;
+        this.counters = counters;
+        this.store = store;
         this.partitions = partitions;
         this.customers = customers;
         this.holders = holders;
@@ -51,11 +59,13 @@ final class OperatorCommands {
 
     Response.Builder execute(Request request) {
         if (request.hasGetTopology()) {
-            if (context.getJurisdiction().version() < request.getGetTopology().getMinVersion()) {
+            if (localShard.getJurisdiction().version()
+                    < request.getGetTopology().getMinVersion()) {
                 return Response.newBuilder().setTopologyJson("");
             }
             return Response.newBuilder()
-                    .setTopologyJson(MAPPER.valueToTree(context.getTopology()).toString());
+                    .setTopologyJson(
+                            MAPPER.valueToTree(localShard.getTopology()).toString());
         }
         if (request.hasRetireDisk()) {
             Holder disk = request.getRetireDisk();
@@ -79,14 +89,14 @@ final class OperatorCommands {
 
     ShardStatus getStatus() {
         ShardStatus.Builder status = ShardStatus.newBuilder()
-                .setDiskId(context.getIdentity().diskId())
-                .setStoredBytes(context.getHost().store().getStoredBytes())
+                .setDiskId(localShard.getDiskId())
+                .setStoredBytes(store.getStoredBytes())
                 .setRecovery(recovery.getStatus())
                 .setDamagedCustomerCount(customers.countDamagedCustomers())
                 .setUnrepairableCustomerCount(customers.countUnrepairableCustomers())
                 .addAllHolders(holders.listHolders())
                 .addAllMoves(driver.listUnfinishedMoves())
-                .putAllCounters(context.getCounts());
+                .putAllCounters(counters.getCounts());
         for (Partition partition : partitions.getAll()) {
             partition.getGroups().forEach(group -> status.addGroups(describe(partition, group)));
             status.addReplicas(describeReplica(partition));
@@ -106,7 +116,7 @@ final class OperatorCommands {
         Leader leadership = group.getLeader();
         Topology.Replica leader = group.getRemoteLeader();
         if (leadership != null) {
-            status.setLeading(true).setLeaderRegion(context.getRegion()).setCaughtUp(leadership.isServing());
+            status.setLeading(true).setLeaderRegion(localShard.getRegion()).setCaughtUp(leadership.isServing());
         } else if (leader != null) {
             status.setLeaderRegion(leader.region()).setCaughtUp(group.isCaughtUpFollower());
         }
@@ -131,7 +141,7 @@ final class OperatorCommands {
             report.setVoting(!partition.isRecovering()
                     && memberships.stream()
                             .allMatch(membership ->
-                                    membership.getVoters(context.getRegion()).getReplicaId() == localId));
+                                    membership.getVoters(localShard.getRegion()).getReplicaId() == localId));
         }
         return report;
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.domicile.core.host.DiskListener;
 import io.domicile.core.host.Host;
+import io.domicile.core.host.Network;
 import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardIdentity;
 import io.domicile.core.host.ShardSettings;
@@ -33,10 +34,18 @@ import io.domicile.core.peer.Witnesses;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.recovery.RecoveryCoordinator;
+import io.domicile.core.request.CommandExecutor;
+import io.domicile.core.request.Relay;
 import io.domicile.core.request.RequestHandler;
+import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Durability;
+import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.scrub.Scrubber;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
@@ -48,7 +57,11 @@ import io.domicile.protocol.wire.RejectionReason;
 import io.domicile.protocol.wire.RelayedBorderMessage;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.ShardStatus;
+import io.domicile.protocol.wire.Volume;
+import io.domicile.storage.RecordStore;
+import io.domicile.storage.WriteAheadLog;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,7 +77,16 @@ public final class Shard {
     private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
     private static final int TICKS_PER_SWEEP = 5;
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final ShardSettings settings;
+    private final LocalClock clock;
+    private final Counters counters;
+    private final ShardHealth health;
+    private final WriteAheadLog log;
+    private final RecordStore store;
+    private final Durability durability;
+    private final Incarnations incarnations;
+    private final boolean startsUntrusted;
     private final Session session;
     private final WaitList waitList = new WaitList();
     private final Peers peers;
@@ -91,58 +113,131 @@ public final class Shard {
     /** Builds the shard and replays its write-ahead log. */
     public Shard(ShardIdentity identity, ShardSettings settings, Host host) {
         Wiring wiring = new Wiring();
-        context = new ShardContext(identity, settings, host);
-        session = new Session(context);
-        Customers customers = new Customers(context);
-        peers = new Peers(context, session);
-        partitions = new Partitions(context);
-        heartbeats = new Heartbeats(context, session, peers, partitions, wiring);
-        checkpointer = new Checkpointer(context, partitions, peers);
-        GroupFactory groupFactory = new GroupFactory(context, wiring);
+        this.settings = settings;
+        startsUntrusted = identity.untrusted();
+        log = host.log();
+        store = host.store();
+        Network network = host.network();
+        RandomGenerator random = host.random();
+        Volume volume = host.volume();
+        localShard = new LocalShard(identity);
+        clock = new LocalClock(host.clock(), random);
+        counters = new Counters();
+        durability = new Durability(log, () -> counters.count(Counter.LOG_SYNCS));
+        incarnations = new Incarnations(durability);
+        health = new ShardHealth(log, store, durability, settings.checkpointBytes());
+        BackgroundSigner signer = new BackgroundSigner(host.signer(), host.signingQueue());
+
+        session = new Session(settings, clock, random, log, durability);
+        Customers customers = new Customers(store);
+        peers = new Peers(localShard, settings, clock, counters, network, log, durability, incarnations, session);
+        partitions = new Partitions(localShard);
+        heartbeats = new Heartbeats(
+                localShard,
+                settings,
+                clock,
+                counters,
+                health,
+                network,
+                incarnations,
+                session,
+                peers,
+                partitions,
+                wiring);
+        checkpointer = new Checkpointer(settings, clock, counters, log, store, incarnations, partitions, peers);
+        GroupFactory groupFactory = new GroupFactory(localShard, settings, clock, counters, health, durability, wiring);
         lifecycle = new ReplicaLifecycle(
-                context,
+                localShard,
+                clock,
+                counters,
+                network,
+                signer,
+                volume,
                 partitions,
                 peers,
                 customers,
                 checkpointer,
                 wiring,
-                replicas -> new Partition(context, replicas, customers, waitList, groupFactory, wiring));
-        bootstrap = new Bootstrap(context, session, partitions);
-        holders = new HolderRegistry(context, partitions, peers, lifecycle);
+                replicas ->
+                        new Partition(clock, counters, health, replicas, customers, waitList, groupFactory, wiring));
+        bootstrap = new Bootstrap(localShard, session, partitions);
+        holders = new HolderRegistry(localShard, clock, counters, partitions, peers, lifecycle);
 
-        catchUp = new CatchUp(context, partitions, customers, checkpointer);
-        scrubber = new Scrubber(context, partitions, customers);
-        Router router = new Router(context, partitions, customers, waitList, heartbeats);
-        border = new Border(context);
-        witnesses = new Witnesses(context, session, peers, border::sendToNode, wiring::distrustDisk);
-        moveDriver = new MoveDriver(context, partitions, customers, router, border, peers, checkpointer);
-        locator = new Locator(context, border);
-        recovery = new RecoveryCoordinator(context, session, partitions, customers, catchUp, border);
-        borderInbox = new BorderInbox(context, router, border, moveDriver, locator, recovery::receiveBorderMessage);
-        operatorCommands = new OperatorCommands(context, partitions, customers, holders, recovery, moveDriver);
+        catchUp = new CatchUp(
+                localShard, settings, clock, random, counters, health, store, partitions, customers, checkpointer);
+        scrubber = new Scrubber(localShard, settings, clock, random, counters, store, partitions, customers);
+        Router router = new Router(settings, clock, counters, partitions, customers, waitList, heartbeats);
+        border = new Border(localShard, counters, network, incarnations);
+        witnesses = new Witnesses(
+                localShard, clock, log, incarnations, session, peers, border::sendToNode, wiring::distrustDisk);
+        moveDriver = new MoveDriver(
+                localShard,
+                settings,
+                clock,
+                counters,
+                network,
+                incarnations,
+                signer,
+                volume,
+                partitions,
+                customers,
+                router,
+                border,
+                peers,
+                checkpointer);
+        locator = new Locator(localShard, settings, clock, random, border);
+        recovery = new RecoveryCoordinator(
+                localShard,
+                settings,
+                clock,
+                random,
+                counters,
+                health,
+                durability,
+                incarnations,
+                session,
+                partitions,
+                customers,
+                catchUp,
+                border);
+        borderInbox = new BorderInbox(
+                counters, health, incarnations, router, border, moveDriver, locator, recovery::receiveBorderMessage);
+        operatorCommands =
+                new OperatorCommands(localShard, counters, store, partitions, customers, holders, recovery, moveDriver);
+        CommandExecutor executor = new CommandExecutor(
+                localShard, settings, clock, random, counters, health, store, incarnations, moveDriver, locator);
+        Relay relay = new Relay(settings, clock, counters);
         requests = new RequestHandler(
-                context, session, partitions, customers, router, moveDriver, locator, operatorCommands::execute);
+                localShard,
+                counters,
+                incarnations,
+                session,
+                partitions,
+                customers,
+                router,
+                executor,
+                relay,
+                operatorCommands::execute);
         decoder = new FrameDecoder(partitions, borderInbox);
-        host.log().replay(record -> LogReplay.replay(lifecycle, session, peers, context.getIncarnations(), record));
+        log.replay(record -> LogReplay.replay(lifecycle, session, peers, incarnations, record));
         lifecycle.finishReplay();
     }
 
     /** Starts the shard. It precedes every other event. */
     public void start(DiskListener listener) {
         diskListener = listener;
-        Host host = context.getHost();
-        boolean storeDamaged = host.store().isDamaged();
-        boolean damaged = storeDamaged || host.log().isDamaged();
-        boolean untrusted = damaged || context.getIdentity().untrusted();
+        boolean storeDamaged = store.isDamaged();
+        boolean damaged = storeDamaged || log.isDamaged();
+        boolean untrusted = damaged || startsUntrusted;
         if (untrusted) {
-            LOG.warn("{}: the disk is empty, copied or damaged, so the shard recovers before it votes", context);
+            LOG.warn("{}: the disk is empty, copied or damaged, so the shard recovers before it votes", localShard);
             peers.getAll().forEach(Peer::markDiskRecordOutdated);
         }
-        context.count(Counter.DAMAGED_DISKS, damaged ? 1 : 0);
+        counters.count(Counter.DAMAGED_DISKS, damaged ? 1 : 0);
         partitions.getGroups().forEach(group -> group.start(untrusted, storeDamaged));
         heartbeats.updateLinks();
         session.begin(untrusted, () -> {
-            host.store().clearDamage();
+            store.clearDamage();
             // A crash may have interrupted a purge.
             checkpointer.requestPurge();
             listener.handleDurableStart();
@@ -151,7 +246,7 @@ public final class Shard {
 
     /** Hints that requests for these customers follow. It has no visible effect. */
     public void prefetchCustomers(List<Digest> digests) {
-        context.getHost().store().prefetchCustomers(digests);
+        store.prefetchCustomers(digests);
     }
 
     /** Answers {@code request} exactly once, during this call or later. */
@@ -162,7 +257,7 @@ public final class Shard {
     public void receivePeerFrame(int fromNodeId, ByteString encoded) {
         Peer from = peers.get(fromNodeId);
         if (from.getRegion() < 0) {
-            throw new MalformedFrameException("node id " + fromNodeId + " is no peer of shard " + context);
+            throw new MalformedFrameException("node id " + fromNodeId + " is no peer of shard " + localShard);
         }
         FrameDecoder.Frame frame = decoder.decodePeerFrame(from, encoded);
         PeerFrame envelope = frame.envelope();
@@ -191,7 +286,7 @@ public final class Shard {
 
     /** Runs the timers. The host calls it every {@link #TICK_MILLIS}. */
     public void tick() {
-        context.getDurability().checkProgress(context.getNowMillis());
+        durability.checkProgress(clock.getNowMillis());
         if (session.isSettled()) {
             partitions.getGroups().forEach(RaftGroup::tick);
             catchUp.tick();
@@ -220,8 +315,8 @@ public final class Shard {
                     heartbeats.requestRound();
                 }
             }
-        } while (context.getDurability().runDueActions() || waitList.runReady());
-        context.getHost().log().flush();
+        } while (durability.runDueActions() || waitList.runReady());
+        log.flush();
         heartbeats.flush();
         peers.getAll().forEach(Peer::flush);
     }
@@ -230,7 +325,7 @@ public final class Shard {
      * Adopts the maps in {@code topology} that are newer than the known ones. The host has made the map of this jurisdiction durable, and passes at least that version at every later start.
      */
     public void updateTopology(Topology topology) {
-        context.mergeTopology(topology);
+        localShard.mergeTopology(topology);
         border.refresh();
         witnesses.updateWitnesses();
         lifecycle.reconcile();
@@ -241,7 +336,7 @@ public final class Shard {
         if (!session.isUntrusted()) {
             LOG.warn(
                     "{}: another node has seen a newer state of this disk, so the shard recovers before it votes",
-                    context);
+                    localShard);
             partitions.getGroups().forEach(RaftGroup::distrust);
             peers.getAll().forEach(Peer::markDiskRecordOutdated);
             session.begin(true, () -> {});
@@ -250,7 +345,7 @@ public final class Shard {
 
     /** Stops campaigning and hands every leadership over. */
     public void beginShutdown() {
-        context.beginShutdown();
+        health.beginShutdown();
     }
 
     public boolean isLeading() {
@@ -275,8 +370,8 @@ public final class Shard {
             if (leader != null) {
                 leader.reconfigure();
             }
-            group.compactLog(context.getSettings().retainedLogBytes()
-                    / partitions.getGroups().size());
+            group.compactLog(
+                    settings.retainedLogBytes() / partitions.getGroups().size());
         }
     }
 
@@ -348,10 +443,9 @@ public final class Shard {
 
         @Override
         public void observeIncarnations(Peer peer, PeerFrame reply) {
-            context.getIncarnations().raiseHighest(reply.getHeartbeatReply().getHighestIncarnation());
+            incarnations.raiseHighest(reply.getHeartbeatReply().getHighestIncarnation());
             reply.getHeartbeatReply().getForeignIncarnationsMap().forEach(moveDriver::observeIncarnation);
-            if (reply.getIncarnation() > context.getIncarnations().getCurrent()
-                    && !recovery.tryJoin(reply.getIncarnation())) {
+            if (reply.getIncarnation() > incarnations.getCurrent() && !recovery.tryJoin(reply.getIncarnation())) {
                 rejectDisk(peer, RejectionReason.REJECTION_REASON_OLD_INCARNATION);
             }
         }
@@ -401,7 +495,7 @@ public final class Shard {
 
         @Override
         public void rejectDisk(Peer peer, RejectionReason reason) {
-            requireNonNull(diskListener).handleRejectedDisk(DiskRejections.describeRejection(context, peer, reason));
+            requireNonNull(diskListener).handleRejectedDisk(DiskRejections.describeRejection(localShard, peer, reason));
         }
 
         @Override

@@ -9,6 +9,9 @@ import com.google.protobuf.ByteString;
  * reveals.
  */
 public interface Network {
+    /** A message reaches the network at the end of its batch, which is at most this much later. */
+    long MAX_BATCH_MILLIS = 700;
+
     /** A separate connection, so that one kind of traffic cannot delay another. */
     enum Lane {
         HEARTBEAT,
@@ -33,6 +36,12 @@ public interface Network {
 
     /** Returns the age of the oldest frame, to any node, that may still be delivered, or 0 if there is none. */
     long getPendingMillis();
+
+    /** Returns whether a slow link may still deliver a message that the shard sent {@code ageMillis} ago or earlier. */
+    default boolean hasPendingMessages(long ageMillis) {
+        long pendingMillis = getPendingMillis();
+        return pendingMillis > 0 && ageMillis < pendingMillis + MAX_BATCH_MILLIS;
+    }
 
     /**
      * Returns the age of the oldest undelivered frame to {@code nodeId} on a connection that is slow but makes progress.

@@ -2,7 +2,9 @@ package io.domicile.core.lease;
 
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
 import java.util.List;
 
 /**
@@ -21,20 +23,24 @@ final class FailbackRamp {
 
     private static final long NOT_STARTED = -1;
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final LocalClock clock;
+    private final Counters counters;
     private long startMillis = NOT_STARTED;
     private long sampleMillis;
     private long sampledWorkCount;
     private boolean loaded;
 
-    FailbackRamp(ShardContext context) {
-        this.context = context;
+    FailbackRamp(LocalShard localShard, LocalClock clock, Counters counters) {
+        this.localShard = localShard;
+        this.clock = clock;
+        this.counters = counters;
     }
 
     void sampleLoad() {
-        long elapsedMillis = context.getNowMillis() - sampleMillis;
+        long elapsedMillis = clock.getNowMillis() - sampleMillis;
         if (elapsedMillis >= SAMPLE_MILLIS) {
-            long workCount = context.getCount(Counter.REQUESTS) + context.getCount(Counter.ENTRIES_APPLIED);
+            long workCount = counters.getCount(Counter.REQUESTS) + counters.getCount(Counter.ENTRIES_APPLIED);
             loaded = (workCount - sampledWorkCount) * 1_000 >= MIN_WORK_RATE * elapsedMillis;
             sampleMillis += elapsedMillis;
             sampledWorkCount = workCount;
@@ -46,13 +52,13 @@ final class FailbackRamp {
      * asks only about groups that have caught up.
      */
     boolean isPostponed(RaftGroup group, List<RaftGroup> allGroups) {
-        startMillis = startMillis == NOT_STARTED ? context.getNowMillis() : startMillis;
-        long elapsedMillis = context.getNowMillis() - startMillis;
+        startMillis = startMillis == NOT_STARTED ? clock.getNowMillis() : startMillis;
+        long elapsedMillis = clock.getNowMillis() - startMillis;
         if (!loaded || elapsedMillis >= DURATION_MILLIS) {
             return false;
         }
         List<RaftGroup> homeGroups = allGroups.stream()
-                .filter(other -> other.getHome() == context.getRegion())
+                .filter(other -> other.getHome() == localShard.getRegion())
                 .toList();
         int index = homeGroups.indexOf(group);
         return index < 0 || elapsedMillis < DURATION_MILLIS * index / homeGroups.size();

@@ -1,13 +1,19 @@
 package io.domicile.core.lease;
 
+import io.domicile.core.host.Network;
 import io.domicile.core.host.Network.Lane;
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.Session;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.Claim;
 import io.domicile.protocol.wire.ClaimReply;
 import io.domicile.protocol.wire.DiskRejection;
@@ -79,7 +85,13 @@ public final class Heartbeats {
         long lastReceivedRound;
     }
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final ShardSettings settings;
+    private final LocalClock clock;
+    private final Counters counters;
+    private final ShardHealth health;
+    private final Network network;
+    private final Incarnations incarnations;
     private final Session session;
     private final Listener listener;
     private final Peers peers;
@@ -89,13 +101,30 @@ public final class Heartbeats {
     private long round;
     private long nextRoundMillis;
 
-    public Heartbeats(ShardContext context, Session session, Peers peers, Groups groups, Listener listener) {
+    public Heartbeats(
+            LocalShard localShard,
+            ShardSettings settings,
+            LocalClock clock,
+            Counters counters,
+            ShardHealth health,
+            Network network,
+            Incarnations incarnations,
+            Session session,
+            Peers peers,
+            Groups groups,
+            Listener listener) {
+        this.localShard = localShard;
+        this.settings = settings;
+        this.clock = clock;
+        this.counters = counters;
+        this.health = health;
+        this.network = network;
+        this.incarnations = incarnations;
         this.peers = peers;
         this.groups = groups;
-        this.context = context;
         this.session = session;
         this.listener = listener;
-        failbackRamp = new FailbackRamp(context);
+        failbackRamp = new FailbackRamp(localShard, clock, counters);
     }
 
     /** Finds the peers that share a partition with this shard. Only they, and those kept in contact, get heartbeats. */
@@ -116,9 +145,9 @@ public final class Heartbeats {
     }
 
     public void flush() {
-        long nowMillis = context.getNowMillis();
+        long nowMillis = clock.getNowMillis();
         if (session.isOpen() && nowMillis >= nextRoundMillis) {
-            nextRoundMillis = nowMillis + context.getSettings().supportMillis() / HEARTBEATS_PER_SUPPORT_TIME;
+            nextRoundMillis = nowMillis + settings.supportMillis() / HEARTBEATS_PER_SUPPORT_TIME;
             round++;
             failbackRamp.sampleLoad();
             links.forEach((peer, link) -> {
@@ -133,7 +162,7 @@ public final class Heartbeats {
         Heartbeat heartbeat = frame.getHeartbeat();
         Link link = getLink(from);
         if (heartbeat.getNeedsContact()) {
-            link.answerUntilMillis = context.getNowMillis() + Peer.CONTACT_MILLIS;
+            link.answerUntilMillis = clock.getNowMillis() + Peer.CONTACT_MILLIS;
         }
         // A sender with an established session runs neither on an old disk nor on a rejected one.
         if (heartbeat.getDiskRejection().getSession() == session.getId()
@@ -154,17 +183,17 @@ public final class Heartbeats {
                 .setRound(heartbeat.getRound())
                 .setSentAtMillis(heartbeat.getSentAtMillis())
                 .setSentAtWallMillis(heartbeat.getSentAtWallMillis())
-                .setDiskId(context.getIdentity().diskId())
+                .setDiskId(localShard.getDiskId())
                 .setLineage(session.getLineage())
-                .putAllForeignIncarnations(context.getIncarnations().getForeign())
-                .setHighestIncarnation(context.getIncarnations().getHighest())
+                .putAllForeignIncarnations(incarnations.getForeign())
+                .setHighestIncarnation(incarnations.getHighest())
                 .setStartPosition(session.getStartPosition())
                 .setUntrusted(session.isUntrusted())
-                .setHealthy(context.isHealthy())
-                .setHasCapacity(context.hasCapacity());
+                .setHealthy(health.isHealthy())
+                .setHasCapacity(health.hasCapacity());
         if (from.acceptFrame(frame)
                 && session.isSettled()
-                && heartbeat.getSupportMillis() == context.getSettings().supportMillis()
+                && heartbeat.getSupportMillis() == settings.supportMillis()
                 && heartbeat.getRound() > link.lastReceivedRound) {
             link.lastReceivedRound = heartbeat.getRound();
             for (Claim claim : heartbeat.getClaimsList()) {
@@ -191,7 +220,7 @@ public final class Heartbeats {
             return;
         }
         listener.observeIncarnations(from, frame);
-        if (frame.getIncarnation() != context.getIncarnations().getCurrent()) {
+        if (frame.getIncarnation() != incarnations.getCurrent()) {
             return;
         }
         if (frame.getSession() != from.getSession() && reply.getRound() > link.sessionRound) {
@@ -220,15 +249,15 @@ public final class Heartbeats {
         RejectionReason reason = listener.findRejectionReason(peer.getNodeId(), reply);
         if (reason != null) {
             if (link.rejection == null || link.rejection.getSession() != newSession) {
-                LOG.warn("{}: rejects the disk of node id {}: {}", context, peer.getNodeId(), reason);
+                LOG.warn("{}: rejects the disk of node id {}: {}", localShard, peer.getNodeId(), reason);
             }
             link.rejection = DiskRejection.newBuilder()
                     .setSession(newSession)
                     .setReason(reason)
                     .build();
         } else if (peer.isStale(newSession, reply) && !hasLaterDisk(peer, reply)) {
-            LOG.warn("{}: node id {} started from an old disk state and must recover", context, peer.getNodeId());
-            context.count(Counter.STALE_DISKS_DETECTED);
+            LOG.warn("{}: node id {} started from an old disk state and must recover", localShard, peer.getNodeId());
+            counters.count(Counter.STALE_DISKS_DETECTED);
             link.staleSession = newSession;
         } else {
             link.rejection = null;
@@ -246,15 +275,15 @@ public final class Heartbeats {
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setRound(round)
                 .setSentAtMillis(nowMillis)
-                .setSentAtWallMillis(context.getWallMillis())
-                .setSupportMillis(context.getSettings().supportMillis())
-                .setBacklogMillis(context.getHost().network().getBacklogMillis(peer.getNodeId()))
+                .setSentAtWallMillis(clock.getWallMillis())
+                .setSupportMillis(settings.supportMillis())
+                .setBacklogMillis(network.getBacklogMillis(peer.getNodeId()))
                 .setStaleSession(link.staleSession)
                 .setTrusted(link.sharesPartition
                         && session.isSettled()
                         && groups.getGroups().stream().noneMatch(RaftGroup::isRecovering))
                 .setNeedsContact(link.sharesPartition || peer.isInContact())
-                .addAllRetiredDiskIds(context.getIdentity().retiredDiskIds());
+                .addAllRetiredDiskIds(localShard.getRetiredDiskIds());
         if (link.rejection != null && session.isSettled()) {
             heartbeat.setDiskRejection(link.rejection);
         }
@@ -264,7 +293,7 @@ public final class Heartbeats {
                 leader.addClaim(peer.getNodeId(), heartbeat);
             }
         }
-        context.count(Counter.HEARTBEATS_SENT);
+        counters.count(Counter.HEARTBEATS_SENT);
         peer.sendFrame(Lane.HEARTBEAT, peer.createFrame().setHeartbeat(heartbeat));
     }
 

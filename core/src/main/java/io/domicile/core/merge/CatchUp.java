@@ -1,19 +1,25 @@
 package io.domicile.core.merge;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.Checkpointer;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.storage.RecordStore;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +35,13 @@ public final class CatchUp {
 
     private record MergeRequest(RemoteReplica peer, Runnable onMerged) {}
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final ShardSettings settings;
+    private final LocalClock clock;
+    private final RandomGenerator random;
+    private final Counters counters;
+    private final ShardHealth health;
+    private final RecordStore store;
     private final Customers customers;
     private final Checkpointer checkpointer;
     private final Repair repair;
@@ -40,11 +52,27 @@ public final class CatchUp {
     private @Nullable Merge merge;
     private Runnable onMerged = () -> {};
 
-    public CatchUp(ShardContext context, Partitions partitions, Customers customers, Checkpointer checkpointer) {
-        this.context = context;
+    public CatchUp(
+            LocalShard localShard,
+            ShardSettings settings,
+            LocalClock clock,
+            RandomGenerator random,
+            Counters counters,
+            ShardHealth health,
+            RecordStore store,
+            Partitions partitions,
+            Customers customers,
+            Checkpointer checkpointer) {
+        this.localShard = localShard;
+        this.settings = settings;
+        this.clock = clock;
+        this.random = random;
+        this.counters = counters;
+        this.health = health;
+        this.store = store;
         this.customers = customers;
         this.checkpointer = checkpointer;
-        repair = new Repair(context, partitions, customers, checkpointer);
+        repair = new Repair(localShard, clock, counters, partitions, customers, checkpointer);
     }
 
     /** Asks a random reachable peer, since either may be the one that has the customer. */
@@ -52,8 +80,8 @@ public final class CatchUp {
         List<RemoteReplica> peers = partition.getReplicas().getListedOthers().stream()
                 .filter(RemoteReplica::isReachable)
                 .toList();
-        if (!peers.isEmpty() && context.hasCapacity()) {
-            RemoteReplica peer = peers.get(context.getHost().random().nextInt(peers.size()));
+        if (!peers.isEmpty() && health.hasCapacity()) {
+            RemoteReplica peer = peers.get(random.nextInt(peers.size()));
             getWindow(partition).request(digest, minSequence, peer);
         }
     }
@@ -107,10 +135,13 @@ public final class CatchUp {
         repair.tick();
         if (merge == null && !queuedMerges.isEmpty()) {
             Map.Entry<Partition, MergeRequest> next = queuedMerges.pollFirstEntry();
-            LOG.info("{}: merges partition {}", context, next.getKey().getIndex());
-            context.count(Counter.MERGES_STARTED);
+            LOG.info("{}: merges partition {}", localShard, next.getKey().getIndex());
+            counters.count(Counter.MERGES_STARTED);
             merge = new Merge(
-                    context,
+                    localShard,
+                    clock,
+                    random,
+                    health,
                     next.getKey(),
                     customers,
                     getWindow(next.getKey()),
@@ -131,9 +162,9 @@ public final class CatchUp {
             checkpointer.requestCheckpoint(() -> {
                 LOG.info(
                         "{}: has merged partition {}",
-                        context,
+                        localShard,
                         current.getPartition().getIndex());
-                context.count(Counter.MERGES_FINISHED);
+                counters.count(Counter.MERGES_FINISHED);
                 if (awaitingCheckpoint.remove(current.getPartition())) {
                     current.raiseBases();
                     onFinished.run();
@@ -145,12 +176,13 @@ public final class CatchUp {
     }
 
     private CopyWindow getWindow(Partition partition) {
-        return windows.computeIfAbsent(partition, _ -> new CopyWindow(context, partition, customers, repair));
+        return windows.computeIfAbsent(
+                partition, _ -> new CopyWindow(settings, clock, counters, store, partition, customers, repair));
     }
 
     private CopySender getSender(Partition partition, RemoteReplica peer, int slot) {
         return senders.computeIfAbsent(
                 new SenderKey(peer, Math.floorMod(slot, CopyWindow.SLOT_COUNT)),
-                _ -> new CopySender(context, partition, customers, peer));
+                _ -> new CopySender(localShard, settings, clock, counters, partition, customers, peer));
     }
 }

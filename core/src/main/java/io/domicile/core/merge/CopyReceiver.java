@@ -5,7 +5,8 @@ import io.domicile.core.partition.Damage;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CopyReply;
@@ -36,7 +37,8 @@ final class CopyReceiver {
 
     private record Flight(RemoteReplica peer, long session, List<Digest> digests, CopyRequest request) {}
 
-    private final ShardContext context;
+    private final LocalClock clock;
+    private final Counters counters;
     private final Partition partition;
     private final Customers customers;
     private final Repair repair;
@@ -50,10 +52,12 @@ final class CopyReceiver {
     /** The customer that the last reply left incomplete. */
     private @Nullable Digest importing;
 
-    CopyReceiver(ShardContext context, Partition partition, Customers customers, Repair repair, int slot) {
+    CopyReceiver(
+            LocalClock clock, Counters counters, Partition partition, Customers customers, Repair repair, int slot) {
+        this.clock = clock;
+        this.counters = counters;
         this.repair = repair;
         this.slot = slot;
-        this.context = context;
         this.partition = partition;
         this.customers = customers;
     }
@@ -82,7 +86,7 @@ final class CopyReceiver {
             return;
         }
         flight = null;
-        context.count(Counter.COPY_BYTES_RECEIVED, reply.getSerializedSize());
+        counters.count(Counter.COPY_BYTES_RECEIVED, reply.getSerializedSize());
         for (int index = 0; index < reply.getChunksCount(); index++) {
             repair.recordAnswer(partition, from, answered.digests().get(index), reply.getChunks(index));
             receiveChunk(answered.digests().get(index), reply.getChunks(index));
@@ -93,7 +97,7 @@ final class CopyReceiver {
         if (flight == null) {
             return;
         }
-        long nowMillis = context.getNowMillis();
+        long nowMillis = clock.getNowMillis();
         long backlogMillis = flight.peer().peer().getBacklogMillis();
         if (flightTimer.isExpired(nowMillis, backlogMillis)
                 || flight.session() != flight.peer().getSession()) {
@@ -135,7 +139,7 @@ final class CopyReceiver {
         if (peer != null) {
             request.setRequestId(++requestId);
             flight = new Flight(peer, peer.getSession(), digests, request.build());
-            flightTimer.start(context.getNowMillis(), TIMEOUT_MILLIS);
+            flightTimer.start(clock.getNowMillis(), TIMEOUT_MILLIS);
             sendRequest(flight);
         }
     }
@@ -147,7 +151,7 @@ final class CopyReceiver {
     }
 
     private void sendRequest(Flight sent) {
-        resendTimer.start(context.getNowMillis(), RESEND_MILLIS);
+        resendTimer.start(clock.getNowMillis(), RESEND_MILLIS);
         sent.peer().sendBulk(PeerMessage.newBuilder().setCopyRequest(sent.request()));
     }
 

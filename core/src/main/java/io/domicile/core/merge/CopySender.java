@@ -1,6 +1,7 @@
 package io.domicile.core.merge;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Export;
 import io.domicile.core.partition.Partition;
@@ -8,7 +9,9 @@ import io.domicile.core.partition.RecordLoad;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CopyReply;
@@ -32,7 +35,10 @@ final class CopySender {
     /** Changed keys are sent in larger chunks than the scan, so that the copy overtakes a busy writer. */
     private static final int DELTA_CHUNKS = 8;
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final ShardSettings settings;
+    private final LocalClock clock;
+    private final Counters counters;
     private final Partition partition;
     private final Customers customers;
     private final RemoteReplica peer;
@@ -51,8 +57,18 @@ final class CopySender {
     /** The last reply, if it holds only a chunk of {@link #openExport}. It answers a repeated request. */
     private @Nullable CopyReply lastContinuation;
 
-    CopySender(ShardContext context, Partition partition, Customers customers, RemoteReplica peer) {
-        this.context = context;
+    CopySender(
+            LocalShard localShard,
+            ShardSettings settings,
+            LocalClock clock,
+            Counters counters,
+            Partition partition,
+            Customers customers,
+            RemoteReplica peer) {
+        this.localShard = localShard;
+        this.settings = settings;
+        this.clock = clock;
+        this.counters = counters;
         this.partition = partition;
         this.customers = customers;
         this.peer = peer;
@@ -67,12 +83,12 @@ final class CopySender {
             reply.addApplied(group.describeApplied());
             reply.addTerms(group.getState().getTerm());
         }
-        int limit = Math.max(2, context.getSettings().chunkBytes() / LISTED_CUSTOMER_BYTES);
+        int limit = Math.max(2, settings.chunkBytes() / LISTED_CUSTOMER_BYTES);
         List<RecordStore.IndexEntry> page = customers
                 .getStore()
                 .listCustomers(
                         new Digest(request.getFirstDigestHigh(), request.getFirstDigestLow()),
-                        context.getTopology().getLastDigest(partition.getIndex()),
+                        localShard.getTopology().getLastDigest(partition.getIndex()),
                         limit);
         page.forEach(entry -> reply.addCustomers(Positions.create(entry.digest(), entry.sequence())));
         peer.sendBulk(PeerMessage.newBuilder().setListReply(reply.setHasMore(page.size() == limit)));
@@ -94,7 +110,7 @@ final class CopySender {
             }
             return;
         }
-        if (!recordLoad.isReady(context, () -> tryReads(request), () -> {})) {
+        if (!recordLoad.isReady(customers.getStore(), clock, () -> tryReads(request), () -> {})) {
             deferredRequest = request;
             return;
         }
@@ -104,10 +120,10 @@ final class CopySender {
             closeExport();
         }
         lastRequestId = request.getRequestId();
-        exportTimer.start(context.getNowMillis(), EXPORT_TIMEOUT_MILLIS);
+        exportTimer.start(clock.getNowMillis(), EXPORT_TIMEOUT_MILLIS);
         CopyReply.Builder reply =
                 CopyReply.newBuilder().setRequestId(lastRequestId).setSlot(request.getSlot());
-        long remainingBytes = context.getSettings().chunkBytes();
+        long remainingBytes = settings.chunkBytes();
         for (CustomerPosition position : request.getCustomersList()) {
             CustomerChunk chunk = readChunkOrDamage(position, continues, remainingBytes);
             reply.addChunks(chunk);
@@ -126,14 +142,14 @@ final class CopySender {
             receiveCopyRequest(deferredRequest);
         }
         if (!isExportOpen()
-                || exportTimer.isExpired(context.getNowMillis(), peer.peer().getBacklogMillis())) {
+                || exportTimer.isExpired(clock.getNowMillis(), peer.peer().getBacklogMillis())) {
             closeExport();
         }
     }
 
     /** A customer that is not in memory counts as empty, so a trial also loads the customers of later requests. */
     private void tryReads(CopyRequest request) {
-        long remainingBytes = context.getSettings().chunkBytes();
+        long remainingBytes = settings.chunkBytes();
         if (openExport != null && request.getContinuedRequestId() != 0) {
             openExport.tryChunk(remainingBytes);
             return;
@@ -171,7 +187,7 @@ final class CopySender {
             closeExport();
             return CustomerChunk.newBuilder().setUnavailable(true).build();
         }
-        context.count(Counter.COPIES_CONTINUED, continues ? 1 : 0);
+        counters.count(Counter.COPIES_CONTINUED, continues ? 1 : 0);
         CustomerChunk.Builder chunk = CustomerChunk.newBuilder()
                 .setGeneration(header.getGeneration())
                 .addAllMutations(export.readChunk(remainingBytes * (export.isScanned() ? DELTA_CHUNKS : 1)));

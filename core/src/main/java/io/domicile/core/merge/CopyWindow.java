@@ -1,11 +1,14 @@
 package io.domicile.core.merge;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CopyReply;
+import io.domicile.storage.RecordStore;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -19,14 +22,23 @@ final class CopyWindow {
     /** Above this many checkpoints of unsaved changes, only one request is in flight, so that the disk sets the pace. */
     private static final int PACING_CHECKPOINTS = 2;
 
-    private final ShardContext context;
+    private final ShardSettings settings;
+    private final RecordStore store;
     private final List<CopyReceiver> receivers;
     private int firstSlot;
 
-    CopyWindow(ShardContext context, Partition partition, Customers customers, Repair repair) {
-        this.context = context;
+    CopyWindow(
+            ShardSettings settings,
+            LocalClock clock,
+            Counters counters,
+            RecordStore store,
+            Partition partition,
+            Customers customers,
+            Repair repair) {
+        this.settings = settings;
+        this.store = store;
         receivers = IntStream.range(0, SLOT_COUNT)
-                .mapToObj(slot -> new CopyReceiver(context, partition, customers, repair, slot))
+                .mapToObj(slot -> new CopyReceiver(clock, counters, partition, customers, repair, slot))
                 .toList();
     }
 
@@ -51,8 +63,7 @@ final class CopyWindow {
 
     /** Sends a request for each idle slot. The sender would drop a copy that paused, so a continuation is not paced. */
     void flush() {
-        boolean paced = context.getHost().store().getDirtyBytes()
-                > PACING_CHECKPOINTS * context.getSettings().checkpointBytes();
+        boolean paced = store.getDirtyBytes() > PACING_CHECKPOINTS * settings.checkpointBytes();
         for (int offset = 0; offset < SLOT_COUNT; offset++) {
             CopyReceiver receiver = receivers.get((firstSlot + offset) % SLOT_COUNT);
             if (!paced || receiver.isImporting() || receivers.stream().noneMatch(CopyReceiver::hasRequestInFlight)) {

@@ -5,7 +5,9 @@ import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.RaftGroup;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerPosition;
@@ -13,6 +15,7 @@ import io.domicile.protocol.wire.ListReply;
 import io.domicile.protocol.wire.ListRequest;
 import io.domicile.protocol.wire.PeerMessage;
 import java.util.ArrayDeque;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +28,9 @@ final class Merge {
     /** A peer that lost its disk while the merge was queued is reachable, but never answers. */
     private static final int MAX_UNANSWERED_LIST_REQUESTS = 6;
 
-    private final ShardContext context;
+    private final LocalClock clock;
+    private final RandomGenerator random;
+    private final ShardHealth health;
     private final Partition partition;
     private final Customers customers;
     private final CopyWindow window;
@@ -45,14 +50,24 @@ final class Merge {
     private long requestId;
     private int unansweredCount;
 
-    Merge(ShardContext context, Partition partition, Customers customers, CopyWindow window, RemoteReplica peer) {
-        this.context = context;
+    Merge(
+            LocalShard localShard,
+            LocalClock clock,
+            RandomGenerator random,
+            ShardHealth health,
+            Partition partition,
+            Customers customers,
+            CopyWindow window,
+            RemoteReplica peer) {
+        this.clock = clock;
+        this.random = random;
+        this.health = health;
         this.partition = partition;
         this.customers = customers;
         this.window = window;
         this.peer = peer;
         session = peer.getSession();
-        nextDigest = context.getTopology().getFirstDigest(partition.getIndex());
+        nextDigest = localShard.getTopology().getFirstDigest(partition.getIndex());
     }
 
     Partition getPartition() {
@@ -92,7 +107,7 @@ final class Merge {
         while (!missing.isEmpty() && !isMissing(missing.peek())) {
             missing.remove();
         }
-        if (context.isBacklogged() || !context.hasCapacity()) {
+        if (health.isBacklogged() || !health.hasCapacity()) {
             return;
         }
         if (!missing.isEmpty() && (hasNewPage || !window.isQueued(Positions.getDigest(missing.peek())))) {
@@ -103,9 +118,9 @@ final class Merge {
         }
         // The next page is listed while this one is copied, so that the window does not drain between them.
         if (nextDigest != null && missing.size() <= lastPageSize / 2 && isListDue()) {
-            listTimer.start(context.getNowMillis(), LIST_TIMEOUT_MILLIS);
+            listTimer.start(clock.getNowMillis(), LIST_TIMEOUT_MILLIS);
             unansweredCount++;
-            requestId = context.getHost().random().nextLong(1, Long.MAX_VALUE);
+            requestId = random.nextLong(1, Long.MAX_VALUE);
             ListRequest.Builder request = ListRequest.newBuilder()
                     .setRequestId(requestId)
                     .setFirstDigestHigh(nextDigest.high())
@@ -127,7 +142,7 @@ final class Merge {
 
     private boolean isListDue() {
         return requestId == 0
-                || listTimer.isExpired(context.getNowMillis(), peer.peer().getBacklogMillis());
+                || listTimer.isExpired(clock.getNowMillis(), peer.peer().getBacklogMillis());
     }
 
     private boolean isMissing(CustomerPosition position) {

@@ -7,7 +7,9 @@ import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerChunk;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -34,15 +36,25 @@ final class Repair {
 
     private record Adoption(Partition partition, CustomerHeader header, long dueMillis) {}
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final LocalClock clock;
+    private final Counters counters;
     private final Partitions partitions;
     private final Customers customers;
     private final Checkpointer checkpointer;
     private final Map<Digest, Adoption> adoptions = new LinkedHashMap<>();
     private Digest nextDigest = Digest.MIN;
 
-    Repair(ShardContext context, Partitions partitions, Customers customers, Checkpointer checkpointer) {
-        this.context = context;
+    Repair(
+            LocalShard localShard,
+            LocalClock clock,
+            Counters counters,
+            Partitions partitions,
+            Customers customers,
+            Checkpointer checkpointer) {
+        this.localShard = localShard;
+        this.clock = clock;
+        this.counters = counters;
         this.partitions = partitions;
         this.customers = customers;
         this.checkpointer = checkpointer;
@@ -62,14 +74,14 @@ final class Repair {
             if (damage.isUnrepairable() && !wasUnrepairable) {
                 LOG.error(
                         "{}: customer {} is damaged on every replica, and is unavailable until it is erased",
-                        context,
+                        localShard,
                         digest);
             }
         }
         if (chunk.hasDamagedHeader()) {
             adoptions.putIfAbsent(
                     digest,
-                    new Adoption(partition, chunk.getDamagedHeader(), context.getNowMillis() + ADOPTION_DELAY_MILLIS));
+                    new Adoption(partition, chunk.getDamagedHeader(), clock.getNowMillis() + ADOPTION_DELAY_MILLIS));
         }
     }
 
@@ -87,16 +99,16 @@ final class Repair {
     private void requestRepair(Digest digest) {
         Partition partition = partitions.find(digest);
         Damage damage = partition == null ? null : customers.findDamage(digest);
-        if (partition == null || damage == null || context.getNowMillis() < damage.getNextRequestMillis()) {
+        if (partition == null || damage == null || clock.getNowMillis() < damage.getNextRequestMillis()) {
             return;
         }
         if (damage.getNextRequestMillis() < 0) {
-            LOG.warn("{}: customer {} is damaged, and will be repaired from another replica", context, digest);
-            context.count(Counter.CUSTOMERS_DAMAGED);
+            LOG.warn("{}: customer {} is damaged, and will be repaired from another replica", localShard, digest);
+            counters.count(Counter.CUSTOMERS_DAMAGED);
             checkpointer.requestCheckpoint(() -> {});
         }
         damage.setNextRequestMillis(
-                context.getNowMillis() + (damage.isUnrepairable() ? UNREPAIRABLE_RETRY_MILLIS : RETRY_MILLIS));
+                clock.getNowMillis() + (damage.isUnrepairable() ? UNREPAIRABLE_RETRY_MILLIS : RETRY_MILLIS));
         partition.requestCopy(digest, damage.getBaseSequence());
     }
 
@@ -108,7 +120,7 @@ final class Repair {
                 && customers.getHeader(digest).getSequence() < sequence;
         if (!blocksLog) {
             adoptions.remove(digest);
-        } else if (context.getNowMillis() < adoption.dueMillis() || partition.hasUnappliedContents(digest)) {
+        } else if (clock.getNowMillis() < adoption.dueMillis() || partition.hasUnappliedContents(digest)) {
             // Those contents may be the last intact copy, and an adopted header would make this replica skip them.
             partition.requestCopy(digest, sequence);
         } else {

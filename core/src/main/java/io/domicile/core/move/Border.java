@@ -1,10 +1,13 @@
 package io.domicile.core.move;
 
 import io.domicile.core.customer.Moves;
+import io.domicile.core.host.Network;
 import io.domicile.core.host.Network.BorderLane;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BorderMessage;
@@ -22,23 +25,29 @@ public final class Border {
 
     private record Route(String jurisdiction, int partition) {}
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final Counters counters;
+    private final Network network;
+    private final Incarnations incarnations;
 
     private final Map<Integer, String> foreignJurisdictions = new HashMap<>();
 
     /** The node whose replica answered last. Any replica passes a message on to the leader. */
     private final Map<Route, Integer> preferredNodes = new HashMap<>();
 
-    public Border(ShardContext context) {
-        this.context = context;
+    public Border(LocalShard localShard, Counters counters, Network network, Incarnations incarnations) {
+        this.localShard = localShard;
+        this.counters = counters;
+        this.network = network;
+        this.incarnations = incarnations;
         refresh();
     }
 
     /** Reads the shard's current topology. */
     public void refresh() {
-        for (Topology.Location location : context.getTopology().listRegions()) {
+        for (Topology.Location location : localShard.getTopology().listRegions()) {
             String jurisdiction = location.jurisdiction().name();
-            if (!jurisdiction.equals(context.getJurisdiction().name())) {
+            if (!jurisdiction.equals(localShard.getJurisdiction().name())) {
                 location.getRegion().nodes().forEach(node -> foreignJurisdictions.put(node.id(), jurisdiction));
             }
         }
@@ -63,12 +72,12 @@ public final class Border {
 
     public String getJurisdiction(int nodeId) {
         return foreignJurisdictions.getOrDefault(
-                nodeId, context.getJurisdiction().name());
+                nodeId, localShard.getJurisdiction().name());
     }
 
     /** Returns the id of a node that replicates {@code digest} in the named jurisdiction. */
     public int findReplica(String jurisdiction, Digest digest, int retryCount) {
-        int partition = context.getTopology().getPartition(digest);
+        int partition = localShard.getTopology().getPartition(digest);
         List<Integer> nodeIds = listReplicaNodes(jurisdiction, partition);
         int preferredIndex = nodeIds.indexOf(preferredNodes.getOrDefault(new Route(jurisdiction, partition), -1));
         return nodeIds.get((Math.max(0, preferredIndex) + retryCount) % nodeIds.size());
@@ -76,8 +85,8 @@ public final class Border {
 
     /** Returns the age of the oldest frame that a slow link to a replica of {@code digest} has not delivered, or 0. */
     long getBacklogMillis(String jurisdiction, Digest digest) {
-        return listReplicaNodes(jurisdiction, context.getTopology().getPartition(digest)).stream()
-                .mapToLong(context.getHost().network()::getBacklogMillis)
+        return listReplicaNodes(jurisdiction, localShard.getTopology().getPartition(digest)).stream()
+                .mapToLong(network::getBacklogMillis)
                 .max()
                 .orElse(0);
     }
@@ -90,7 +99,7 @@ public final class Border {
     }
 
     void recordReply(BorderMessage reply) {
-        int partition = context.getTopology().getPartition(getDigest(reply));
+        int partition = localShard.getTopology().getPartition(getDigest(reply));
         preferredNodes.put(new Route(getJurisdiction(reply.getOriginNodeId()), partition), reply.getOriginNodeId());
     }
 
@@ -104,7 +113,8 @@ public final class Border {
     public void sendToReplicas(String jurisdiction, Digest digest, BorderMessage.Builder message) {
         for (int index = 0;
                 index
-                        < listReplicaNodes(jurisdiction, context.getTopology().getPartition(digest))
+                        < listReplicaNodes(
+                                        jurisdiction, localShard.getTopology().getPartition(digest))
                                 .size();
                 index++) {
             sendControl(jurisdiction, digest, message, index);
@@ -128,7 +138,7 @@ public final class Border {
         if (move == null) {
             throw new IllegalStateException("customer " + customer.getDigest() + " has no move that allows a chunk");
         }
-        context.count(Counter.MOVE_CHUNKS_SENT);
+        counters.count(Counter.MOVE_CHUNKS_SENT);
         send(
                 findReplica(move.getDestinationJurisdiction(), customer.getDigest(), retryCount),
                 customer.getDigest(),
@@ -136,7 +146,7 @@ public final class Border {
     }
 
     private List<Integer> listReplicaNodes(String jurisdiction, int partition) {
-        Topology topology = context.getTopology();
+        Topology topology = localShard.getTopology();
         return topology.listReplicas(topology.findJurisdiction(jurisdiction).orElseThrow(), partition).stream()
                 .map(Topology.Replica::nodeId)
                 .toList();
@@ -151,11 +161,9 @@ public final class Border {
     private void send(int nodeId, Digest digest, BorderMessage.Builder message) {
         message.setDigestHigh(digest.high())
                 .setDigestLow(digest.low())
-                .setOriginNodeId(context.getIdentity().nodeId())
-                .setSenderIncarnation(context.getIncarnations().getCurrent())
-                .setHighestIncarnation(context.getIncarnations().getHighest());
-        context.getHost()
-                .network()
-                .sendBorderFrame(nodeId, selectLane(message), message.build().toByteString());
+                .setOriginNodeId(localShard.getNodeId())
+                .setSenderIncarnation(incarnations.getCurrent())
+                .setHighestIncarnation(incarnations.getHighest());
+        network.sendBorderFrame(nodeId, selectLane(message), message.build().toByteString());
     }
 }

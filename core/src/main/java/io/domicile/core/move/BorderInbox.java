@@ -8,7 +8,9 @@ import io.domicile.core.partition.RoutedTask;
 import io.domicile.core.partition.Router;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.ShardHealth;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BorderMessage;
@@ -27,7 +29,8 @@ public final class BorderInbox {
 
     private static final int MAX_CHUNK_BYTES = 2 * Limits.MAX_TRANSACTION_BYTES;
 
-    private final ShardContext context;
+    private final Counters counters;
+    private final Incarnations incarnations;
     private final Consumer<BorderMessage> recovery;
     private final Router router;
     private final Border border;
@@ -36,19 +39,22 @@ public final class BorderInbox {
     private final Destination destination;
 
     public BorderInbox(
-            ShardContext context,
+            Counters counters,
+            ShardHealth health,
+            Incarnations incarnations,
             Router router,
             Border border,
             MoveDriver driver,
             Locator locator,
             Consumer<BorderMessage> recovery) {
-        this.context = context;
+        this.counters = counters;
+        this.incarnations = incarnations;
         this.recovery = recovery;
         this.router = router;
         this.border = border;
         this.driver = driver;
         this.locator = locator;
-        destination = new Destination(context, border);
+        destination = new Destination(counters, health, border);
     }
 
     /** Returns whether the message's fields are within their ranges. */
@@ -90,7 +96,7 @@ public final class BorderInbox {
     /** Notes the incarnations that every border message carries. */
     public void observeIncarnations(BorderMessage message) {
         if (hasValidIncarnations(message)) {
-            context.getIncarnations().raiseHighest(message.getHighestIncarnation());
+            incarnations.raiseHighest(message.getHighestIncarnation());
             driver.observeIncarnation(
                     border.getJurisdiction(message.getOriginNodeId()), message.getSenderIncarnation());
         }
@@ -98,9 +104,9 @@ public final class BorderInbox {
 
     /** Returns whether a recovery has replaced the history that sent {@code message}. */
     private boolean isObsolete(BorderMessage message) {
-        boolean isObsolete = context.getIncarnations()
-                .isObsolete(border.getJurisdiction(message.getOriginNodeId()), message.getSenderIncarnation());
-        context.count(Counter.OBSOLETE_MESSAGES, isObsolete ? 1 : 0);
+        boolean isObsolete = incarnations.isObsolete(
+                border.getJurisdiction(message.getOriginNodeId()), message.getSenderIncarnation());
+        counters.count(Counter.OBSOLETE_MESSAGES, isObsolete ? 1 : 0);
         return isObsolete;
     }
 

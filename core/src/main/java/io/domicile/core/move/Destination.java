@@ -5,7 +5,8 @@ import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.ShardHealth;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.ChunkReply;
@@ -25,11 +26,13 @@ import java.util.List;
  * has committed. Staged records have the attempt as their generation, so the header's generation fences late messages.
  */
 final class Destination {
-    private final ShardContext context;
+    private final Counters counters;
+    private final ShardHealth health;
     private final Border border;
 
-    Destination(ShardContext context, Border border) {
-        this.context = context;
+    Destination(Counters counters, ShardHealth health, Border border) {
+        this.counters = counters;
+        this.health = health;
         this.border = border;
     }
 
@@ -46,12 +49,12 @@ final class Destination {
                 || placement.getLost()
                 || chunk.getStream() < stagedStream
                 || chunk.getIndex() >= expectedIndex + ChunkWindow.MAX_CHUNK_COUNT) {
-            context.count(Counter.MOVE_CHUNKS_REFUSED);
+            counters.count(Counter.MOVE_CHUNKS_REFUSED);
         } else if (chunk.getIndex() > expectedIndex) {
             return false;
         } else if (chunk.getIndex() < expectedIndex) {
             acknowledgeChunk(message, expectedIndex);
-        } else if (customer.admitsContents() && !context.isBacklogged()) {
+        } else if (customer.admitsContents() && !health.isBacklogged()) {
             stage(customer, message);
         }
         return true;
@@ -69,7 +72,7 @@ final class Destination {
         MoveChunk chunk = message.getChunk();
         List<StoredRecord> mutations = RecordFragments.joinRecords(chunk, customer::getAppliedRecord);
         if (mutations == null) {
-            context.count(Counter.MOVE_CHUNKS_REFUSED);
+            counters.count(Counter.MOVE_CHUNKS_REFUSED);
             return;
         }
         Change.Builder change =

@@ -1,13 +1,17 @@
 package io.domicile.core.move;
 
+import io.domicile.core.host.Network;
 import io.domicile.core.merge.Positions;
 import io.domicile.core.partition.Checkpointer;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
@@ -16,6 +20,7 @@ import io.domicile.protocol.wire.ErasureReply;
 import io.domicile.protocol.wire.ErasureRequest;
 import io.domicile.protocol.wire.ErasureStatement;
 import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.protocol.wire.Volume;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -61,7 +66,12 @@ final class Eraser {
         }
     }
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final LocalClock clock;
+    private final Counters counters;
+    private final Network network;
+    private final BackgroundSigner signer;
+    private final Volume volume;
     private final Partitions partitions;
     private final Customers customers;
     private final Checkpointer checkpointer;
@@ -72,12 +82,22 @@ final class Eraser {
     private final ArrayDeque<Job> finished = new ArrayDeque<>();
 
     Eraser(
-            ShardContext context,
+            LocalShard localShard,
+            LocalClock clock,
+            Counters counters,
+            Network network,
+            BackgroundSigner signer,
+            Volume volume,
             Partitions partitions,
             Customers customers,
             Checkpointer checkpointer,
             Consumer<ErasureReply> localRequester) {
-        this.context = context;
+        this.localShard = localShard;
+        this.clock = clock;
+        this.counters = counters;
+        this.network = network;
+        this.signer = signer;
+        this.volume = volume;
         this.partitions = partitions;
         this.customers = customers;
         this.checkpointer = checkpointer;
@@ -91,7 +111,7 @@ final class Eraser {
             if (jobs.size() >= MAX_JOBS) {
                 return;
             }
-            job = new Job(request, context.getNowMillis() + APPLY_TIMEOUT_MILLIS);
+            job = new Job(request, clock.getNowMillis() + APPLY_TIMEOUT_MILLIS);
             jobs.put(request, job);
             awaitingDecision.add(job);
         }
@@ -100,10 +120,11 @@ final class Eraser {
     }
 
     void tick() {
-        long nowMillis = context.getNowMillis();
+        long nowMillis = clock.getNowMillis();
         awaitingDecision.removeIf(job -> tryStart(job, nowMillis));
         while (isDue(purging.peek(), nowMillis)
-                && !context.hasPendingMessages(purging.element().deadlineMillis - WAIT_MILLIS)) {
+                && !network.hasPendingMessages(
+                        clock.getNowMillis() - (purging.element().deadlineMillis - WAIT_MILLIS))) {
             signStatement(purging.remove());
         }
         while (isDue(finished.peek(), nowMillis)) {
@@ -138,18 +159,17 @@ final class Eraser {
     private void signStatement(Job job) {
         ErasureStatement statement = ErasureStatement.newBuilder()
                 .setFormatVersion(STATEMENT_FORMAT_VERSION)
-                .setClusterId(context.getTopology().clusterId())
-                .setNode(context.getNodeName())
-                .setDiskId(context.getIdentity().diskId())
+                .setClusterId(localShard.getTopology().clusterId())
+                .setNode(localShard.getNodeName())
+                .setDiskId(localShard.getDiskId())
                 .setMoveId(new MoveId(job.getDigest(), job.request.getAttempt()).toString())
-                .setErasedAtMillis(context.getWallMillis())
-                .setVolume(context.getHost().volume())
+                .setErasedAtMillis(clock.getWallMillis())
+                .setVolume(volume)
                 .build();
-        CertificateState state = context.getHost()
-                .signBody(statement.toByteString(), statement.getErasedAtMillis(), signature -> {
-                    context.count(Counter.STATEMENTS_SIGNED);
-                    finishJob(job, ErasureReply.newBuilder().setStatement(signature));
-                });
+        CertificateState state = signer.signBody(statement.toByteString(), statement.getErasedAtMillis(), signature -> {
+            counters.count(Counter.STATEMENTS_SIGNED);
+            finishJob(job, ErasureReply.newBuilder().setStatement(signature));
+        });
         if (state != CertificateState.CERTIFICATE_STATE_VALID) {
             finishJob(job, ErasureReply.newBuilder().setCertificateState(state));
         }
@@ -160,7 +180,7 @@ final class Eraser {
         job.reply = reply.setCustomer(job.request.getCustomer())
                 .setAttempt(job.request.getAttempt())
                 .build();
-        job.deadlineMillis = context.getNowMillis() + STATEMENT_RETENTION_MILLIS;
+        job.deadlineMillis = clock.getNowMillis() + STATEMENT_RETENTION_MILLIS;
         finished.add(job);
         sendReply(job);
     }

@@ -1,8 +1,10 @@
 package io.domicile.core.move;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.BorderMessage;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /**
  * Finds a customer who lives abroad, by digest. It asks all other jurisdictions at once, so it needs only the one where
@@ -54,19 +57,26 @@ public final class Locator {
         }
     }
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final ShardSettings settings;
+    private final LocalClock clock;
+    private final RandomGenerator random;
     private final Border border;
     private final Map<Long, Query> queries = new LinkedHashMap<>();
 
-    public Locator(ShardContext context, Border border) {
-        this.context = context;
+    public Locator(
+            LocalShard localShard, ShardSettings settings, LocalClock clock, RandomGenerator random, Border border) {
+        this.localShard = localShard;
+        this.settings = settings;
+        this.clock = clock;
+        this.random = random;
         this.border = border;
     }
 
     /** {@code localHint} is this jurisdiction's refusal. A failure carries it, or a newer hint. */
     public void locate(Digest digest, Failure localHint, Consumer<Response.Builder> responder) {
-        Query query = new Query(digest, localHint, context.getNowMillis() + TIMEOUT_MILLIS, responder);
-        if (queries.size() >= context.getSettings().maxPendingRequests()) {
+        Query query = new Query(digest, localHint, clock.getNowMillis() + TIMEOUT_MILLIS, responder);
+        if (queries.size() >= settings.maxPendingRequests()) {
             fail(query, FailureCode.FAILURE_CODE_OVERLOADED, "too many searches abroad are in progress");
         } else {
             startRound(query);
@@ -83,7 +93,7 @@ public final class Locator {
     }
 
     public void tick() {
-        long nowMillis = context.getNowMillis();
+        long nowMillis = clock.getNowMillis();
         for (Long queryId : queries.isEmpty() ? List.<Long>of() : List.copyOf(queries.keySet())) {
             Query query = queries.get(queryId);
             if (query != null && nowMillis >= query.deadlineMillis) {
@@ -170,11 +180,11 @@ public final class Locator {
 
     /** Each round has its own id, so that a repeated reply of an earlier round is ignored. */
     private void startRound(Query query) {
-        long queryId = context.getHost().random().nextLong();
+        long queryId = random.nextLong();
         queries.put(queryId, query);
         query.roundJurisdiction = query.hint.getHintJurisdiction();
-        context.getTopology().jurisdictions().forEach(each -> query.awaitedJurisdictions.add(each.name()));
-        query.awaitedJurisdictions.remove(context.getJurisdiction().name());
+        localShard.getTopology().jurisdictions().forEach(each -> query.awaitedJurisdictions.add(each.name()));
+        query.awaitedJurisdictions.remove(localShard.getJurisdiction().name());
         query.sendCount = 0;
         send(queryId, query);
     }
@@ -185,7 +195,7 @@ public final class Locator {
                     .setLocate(LocateQuery.newBuilder().setQueryId(queryId));
             border.sendControl(jurisdiction, query.digest, message, query.sendCount);
         }
-        query.resendMillis = context.getNowMillis() + Border.getRetryMillis(++query.sendCount);
+        query.resendMillis = clock.getNowMillis() + Border.getRetryMillis(++query.sendCount);
     }
 
     private static void failAsMoving(Query query) {

@@ -1,6 +1,8 @@
 package io.domicile.core.move;
 
 import io.domicile.core.customer.Moves;
+import io.domicile.core.host.Network;
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.merge.Positions;
 import io.domicile.core.partition.Checkpointer;
 import io.domicile.core.partition.Customers;
@@ -11,8 +13,12 @@ import io.domicile.core.partition.Router;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.Leader;
+import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
@@ -24,6 +30,7 @@ import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.MoveStatus;
 import io.domicile.protocol.wire.Residence;
+import io.domicile.protocol.wire.Volume;
 import io.domicile.storage.DamagedCustomerException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,6 +38,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,13 +66,17 @@ public final class MoveDriver {
         Transfer transfer;
     }
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final ShardSettings settings;
+    private final LocalClock clock;
+    private final Counters counters;
+    private final Incarnations incarnations;
     private final Partitions partitions;
     private final Customers customers;
     private final Router router;
     private final Border border;
     private final Eraser eraser;
-    private final Settlement.Services services;
+    private final Supplier<Settlement> settlementFactory;
     private final Map<Digest, Progress> progressByCustomer = new LinkedHashMap<>();
     private final LinkedHashSet<Digest> ready = new LinkedHashSet<>();
 
@@ -77,21 +89,42 @@ public final class MoveDriver {
     private int streamCount;
 
     public MoveDriver(
-            ShardContext context,
+            LocalShard localShard,
+            ShardSettings settings,
+            LocalClock clock,
+            Counters counters,
+            Network network,
+            Incarnations incarnations,
+            BackgroundSigner signer,
+            Volume volume,
             Partitions partitions,
             Customers customers,
             Router router,
             Border border,
             Peers peers,
             Checkpointer checkpointer) {
-        this.context = context;
+        this.localShard = localShard;
+        this.settings = settings;
+        this.clock = clock;
+        this.counters = counters;
+        this.incarnations = incarnations;
         this.partitions = partitions;
         this.customers = customers;
         this.router = router;
         this.border = border;
-        transferLimit = new TransferLimit(context.getSettings().maxTransfers());
-        eraser = new Eraser(context, partitions, customers, checkpointer, this::receiveOwnStatement);
-        services = new Settlement.Services(context, border, peers, eraser);
+        transferLimit = new TransferLimit(settings.maxTransfers());
+        eraser = new Eraser(
+                localShard,
+                clock,
+                counters,
+                network,
+                signer,
+                volume,
+                partitions,
+                customers,
+                checkpointer,
+                this::receiveOwnStatement);
+        settlementFactory = () -> new Settlement(localShard, clock, counters, signer, border, peers, eraser);
     }
 
     /** Schedules the customer's next step. */
@@ -102,9 +135,7 @@ public final class MoveDriver {
     /** Returns whether a new move to {@code destination} would find too many others waiting. */
     public boolean isQueueFull(String destination) {
         TransferSlots slots = slotsByDestination.get(destination);
-        return slots != null
-                && slots.getQueuedCount()
-                        >= QUEUE_FACTOR * context.getSettings().maxTransfers();
+        return slots != null && slots.getQueuedCount() >= QUEUE_FACTOR * settings.maxTransfers();
     }
 
     /** Looks for unfinished moves in a partition in which this shard has gained a leadership. */
@@ -114,14 +145,14 @@ public final class MoveDriver {
                 progressByCustomer.computeIfAbsent(digest, _ -> new Progress());
                 // A freeze by an earlier leader stalls writes until the first step.
                 (isFrozen(customers.getHeader(digest)) ? transferSteps : otherSteps)
-                        .scheduleStep(digest, context.getNowMillis());
+                        .scheduleStep(digest, clock.getNowMillis());
             }
         }
     }
 
     /** Notes the incarnation of another jurisdiction. A new one may have lost acknowledged chunks, so copies start again. */
     public void observeIncarnation(String destination, int incarnation) {
-        if (!context.getIncarnations().raiseForeign(destination, incarnation)) {
+        if (!incarnations.raiseForeign(destination, incarnation)) {
             return;
         }
         progressByCustomer.forEach((digest, progress) -> {
@@ -177,7 +208,7 @@ public final class MoveDriver {
         } else if (!Moves.isFinished(move)) {
             Settlement settlement = findSettlement(customer.getDigest(), move.getAttempt());
             status.addAllWaitingFor(
-                    (settlement != null ? settlement : new Settlement(services)).listObstacles(customer, move));
+                    (settlement != null ? settlement : settlementFactory.get()).listObstacles(customer, move));
         }
         return status.build();
     }
@@ -197,7 +228,7 @@ public final class MoveDriver {
 
     public void tick() {
         eraser.tick();
-        long nowMillis = context.getNowMillis();
+        long nowMillis = clock.getNowMillis();
         transferLimit.recordTick(nowMillis);
         slotsByDestination.values().forEach(slots -> slots.visitAdmissible(transferLimit.getLimit(), this::wake));
         transferSteps.drainDueSteps(nowMillis, MAX_STEPS_PER_TICK, this::wake);
@@ -244,7 +275,7 @@ public final class MoveDriver {
         OwnedCustomer customer = router.tryAcquire(digest);
         long delayMillis = customer == null ? POLL_MILLIS : advance(customer, progress);
         (progress.transfer != null || isFrozen(header) ? transferSteps : otherSteps)
-                .scheduleStep(digest, context.getNowMillis() + (delayMillis == PROPOSED ? POLL_MILLIS : delayMillis));
+                .scheduleStep(digest, clock.getNowMillis() + (delayMillis == PROPOSED ? POLL_MILLIS : delayMillis));
     }
 
     private static boolean isFrozen(CustomerHeader header) {
@@ -263,7 +294,7 @@ public final class MoveDriver {
                 progress.settlements.remove(move.getAttempt());
             } else {
                 Settlement settlement =
-                        progress.settlements.computeIfAbsent(move.getAttempt(), _ -> new Settlement(services));
+                        progress.settlements.computeIfAbsent(move.getAttempt(), _ -> settlementFactory.get());
                 delayMillis = Math.min(delayMillis, settlement.advance(customer, move));
             }
             if (delayMillis == PROPOSED) {
@@ -280,19 +311,19 @@ public final class MoveDriver {
             boolean wasQueued = slots.isQueued(customer.getDigest());
             // A freeze by an earlier leader stalls writes until its transfer starts.
             if (!slots.tryAdmit(customer.getDigest(), frozen ? Integer.MAX_VALUE : transferLimit.getLimit())) {
-                context.count(Counter.MOVES_QUEUED, wasQueued ? 0 : 1);
+                counters.count(Counter.MOVES_QUEUED, wasQueued ? 0 : 1);
                 return IDLE_MILLIS;
             }
-            context.count(Counter.MOVE_STREAMS_RESTARTED, frozen ? 1 : 0);
+            counters.count(Counter.MOVE_STREAMS_RESTARTED, frozen ? 1 : 0);
             // No release happens during a move, so one group's terms order all its streams.
             long stream = customer.getGroup().getState().getTerm() << 32 | Integer.toUnsignedLong(++streamCount);
-            progress.transfer = new Transfer(context, border, move, stream, customers.openExport(customer.getDigest()));
+            progress.transfer = new Transfer(
+                    settings, clock, counters, border, move, stream, customers.openExport(customer.getDigest()));
             slots.addTransfer(progress.transfer);
         }
         // The transfers to one destination share a link, so they also share the bytes of one full window.
         long otherBytes = slots.sumUnacknowledgedBytes() - progress.transfer.getUnacknowledgedBytes();
-        long maxWindowBytes =
-                (long) ChunkWindow.MAX_CHUNK_COUNT * context.getSettings().chunkBytes() - otherBytes;
+        long maxWindowBytes = (long) ChunkWindow.MAX_CHUNK_COUNT * settings.chunkBytes() - otherBytes;
         return progress.transfer.advance(customer, move, maxWindowBytes);
     }
 
@@ -311,8 +342,7 @@ public final class MoveDriver {
     private void receiveOwnStatement(ErasureReply reply) {
         Partition partition = partitions.find(Positions.getDigest(reply.getCustomer()));
         if (partition != null) {
-            receiveStatement(
-                    partition.getReplicas().getLocalId(), context.getIdentity().diskId(), reply);
+            receiveStatement(partition.getReplicas().getLocalId(), localShard.getDiskId(), reply);
         }
     }
 

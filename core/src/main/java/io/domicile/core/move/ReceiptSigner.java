@@ -2,7 +2,9 @@ package io.domicile.core.move;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.BackgroundSigner;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.CertificateState;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.Receipt;
@@ -13,15 +15,19 @@ import org.jspecify.annotations.Nullable;
 final class ReceiptSigner {
     private static final int RECEIPT_FORMAT_VERSION = 2;
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final LocalClock clock;
+    private final BackgroundSigner signer;
     private ByteString signedDraft = ByteString.EMPTY;
     private @Nullable Signed signedReceipt;
     private @Nullable CertificateState refusal;
     private boolean isSigning;
     private long finishedAtMillis;
 
-    ReceiptSigner(ShardContext context) {
-        this.context = context;
+    ReceiptSigner(LocalShard localShard, LocalClock clock, BackgroundSigner signer) {
+        this.localShard = localShard;
+        this.clock = clock;
+        this.signer = signer;
     }
 
     /**
@@ -39,8 +45,8 @@ final class ReceiptSigner {
         }
         signedReceipt = null;
         signedDraft = draft;
-        finishedAtMillis = context.getWallMillis();
-        CertificateState state = context.getHost().signBody(completeDraft(move, draft), finishedAtMillis, receipt -> {
+        finishedAtMillis = clock.getWallMillis();
+        CertificateState state = signer.signBody(completeDraft(move, draft), finishedAtMillis, receipt -> {
             isSigning = false;
             signedReceipt = receipt;
         });
@@ -61,7 +67,8 @@ final class ReceiptSigner {
     }
 
     private ByteString completeDraft(Move move, ByteString draft) {
-        String destinationHome = context.getTopology()
+        String destinationHome = localShard
+                .getTopology()
                 .findJurisdiction(move.getDestinationJurisdiction())
                 .map(map -> map.regions().get(move.getDestinationHome()).name())
                 .orElse("");

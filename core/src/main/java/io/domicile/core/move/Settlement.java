@@ -8,8 +8,11 @@ import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.HolderSet;
+import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.CertificateState;
@@ -40,13 +43,14 @@ final class Settlement {
     private static final long HOLDER_RETRY_MILLIS = 1_000;
     private static final long SIGNATURE_POLL_MILLIS = 10;
 
-    /** The collaborators that all settlements of a shard share. */
-    record Services(ShardContext context, Border border, Peers peers, Eraser eraser) {}
-
     private record Disk(int replicaId, long diskId) {}
 
-    private final Services services;
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final LocalClock clock;
+    private final Counters counters;
+    private final Border border;
+    private final Peers peers;
+    private final Eraser eraser;
     private final Map<Disk, Signed> statements = new HashMap<>();
     private final Map<Disk, CertificateState> refusals = new HashMap<>();
     private final ReceiptSigner receiptSigner;
@@ -56,10 +60,21 @@ final class Settlement {
     private long nextDecisionMillis;
     private long nextHolderRequestMillis;
 
-    Settlement(Services services) {
-        this.services = services;
-        context = services.context();
-        receiptSigner = new ReceiptSigner(context);
+    Settlement(
+            LocalShard localShard,
+            LocalClock clock,
+            Counters counters,
+            BackgroundSigner signer,
+            Border border,
+            Peers peers,
+            Eraser eraser) {
+        this.localShard = localShard;
+        this.clock = clock;
+        this.counters = counters;
+        this.border = border;
+        this.peers = peers;
+        this.eraser = eraser;
+        receiptSigner = new ReceiptSigner(localShard, clock, signer);
     }
 
     void receiveErasureReply(int replicaId, long diskId, ErasureReply reply) {
@@ -81,7 +96,7 @@ final class Settlement {
 
     /** Takes the next step. Returns the delay until the one after it, or {@link MoveDriver#PROPOSED}. */
     long advance(OwnedCustomer customer, Move move) {
-        long nowMillis = context.getNowMillis();
+        long nowMillis = clock.getNowMillis();
         boolean awaitsDestination = awaitsDestination(move);
         if (awaitsDestination && (getDecision(move) != sentDecision || nowMillis >= nextDecisionMillis)) {
             sendDecision(customer, move);
@@ -120,7 +135,7 @@ final class Settlement {
         }
         CertificateState ownRefusal = receiptSigner.getRefusal();
         if (ownRefusal != null) {
-            obstacles.add(describeRefusal(context.getNodeName(), ownRefusal));
+            obstacles.add(describeRefusal(localShard.getNodeName(), ownRefusal));
         }
         if (awaitsDestination(move)) {
             obstacles.add(move.getDestinationJurisdiction());
@@ -181,7 +196,7 @@ final class Settlement {
                         .setHome(move.getDestinationHome())
                         .setEpoch(move.getEpoch())
                         .setIncarnation(move.getIncarnation()));
-        services.border().sendControl(move.getDestinationJurisdiction(), customer.getDigest(), message, sendCount++);
+        border.sendControl(move.getDestinationJurisdiction(), customer.getDigest(), message, sendCount++);
     }
 
     private void requestStatement(OwnedCustomer customer, Move move, Holder holder) {
@@ -194,7 +209,7 @@ final class Settlement {
         }
         // A holder that has left the partition is not asked: it is released as a whole.
         if (holder.getReplicaId() == customer.getGroup().getReplicaId()) {
-            services.eraser().receiveRequest(null, request);
+            eraser.receiveRequest(null, request);
         }
         for (RemoteReplica replica : customer.getPartition().listRemoteReplicas(customer.getGroup())) {
             if (replica.id() == holder.getReplicaId() && replica.isReachable()) {
@@ -207,8 +222,8 @@ final class Settlement {
     private boolean tryFinish(OwnedCustomer customer, Move move) {
         Move.Builder next = move.toBuilder();
         if (move.getState() != MoveState.MOVE_STATE_ERASING) {
-            context.count(Counter.MOVES_ABORTED, move.getInbound() ? 0 : 1);
-            next.setState(MoveState.MOVE_STATE_ABORTED).setFinishedAtMillis(context.getWallMillis());
+            counters.count(Counter.MOVES_ABORTED, move.getInbound() ? 0 : 1);
+            next.setState(MoveState.MOVE_STATE_ABORTED).setFinishedAtMillis(clock.getWallMillis());
         } else if (hasDestination(move) && !move.hasReceipt()) {
             // A move is done only after the destination has recorded that every holder is accounted for.
             next.setReceipt(
@@ -222,7 +237,7 @@ final class Settlement {
             if (receipt == null) {
                 return false;
             }
-            context.count(Counter.MOVES_DONE);
+            counters.count(Counter.MOVES_DONE);
             next.setState(MoveState.MOVE_STATE_DONE)
                     .setReceipt(receipt)
                     .setFinishedAtMillis(receiptSigner.getFinishedAtMillis());
@@ -235,9 +250,9 @@ final class Settlement {
     /** Returns the receipt without the fields that {@link ReceiptSigner} adds. */
     private Receipt createReceipt(OwnedCustomer customer, Move move) {
         Receipt.Builder receipt = Receipt.newBuilder()
-                .setClusterId(context.getTopology().clusterId())
+                .setClusterId(localShard.getTopology().clusterId())
                 .setMoveId(new MoveId(customer.getDigest(), move.getAttempt()).toString())
-                .setSourceJurisdiction(context.getJurisdiction().name())
+                .setSourceJurisdiction(localShard.getJurisdiction().name())
                 .setDestinationJurisdiction(move.getDestinationJurisdiction());
         for (Holder holder : getHolders(customer)) {
             ReceiptHolder.Builder entry =
@@ -273,24 +288,27 @@ final class Settlement {
 
     /** Returns the disk on which the holder's node was last seen; the holder's own if it was never seen. */
     private long getCurrentDiskId(Holder holder) {
-        if (holder.getNodeId() == context.getIdentity().nodeId()) {
-            return context.getIdentity().diskId();
+        if (holder.getNodeId() == localShard.getNodeId()) {
+            return localShard.getDiskId();
         }
-        long diskId = services.peers().get(holder.getNodeId()).getDiskId();
+        long diskId = peers.get(holder.getNodeId()).getDiskId();
         return diskId != 0 ? diskId : holder.getDiskId();
     }
 
     /** A holder can be newer than this shard's topology, which has the names for the receipt. */
     private boolean knowsAllHolders(OwnedCustomer customer) {
         return getHolders(customer).stream()
-                .allMatch(holder ->
-                        context.getTopology().findLocation(holder.getNodeId()).isPresent());
+                .allMatch(holder -> localShard
+                        .getTopology()
+                        .findLocation(holder.getNodeId())
+                        .isPresent());
     }
 
     private String getNodeName(Holder holder) {
-        return context.getTopology()
+        return localShard
+                .getTopology()
                 .findLocation(holder.getNodeId())
-                .map(_ -> context.getTopology().getNode(holder.getNodeId()).name())
+                .map(_ -> localShard.getTopology().getNode(holder.getNodeId()).name())
                 .orElse("node id " + holder.getNodeId());
     }
 

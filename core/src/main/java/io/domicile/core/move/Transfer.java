@@ -1,11 +1,13 @@
 package io.domicile.core.move;
 
 import io.domicile.core.customer.Moves;
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.Export;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.ChunkReply;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.FinalState;
@@ -37,7 +39,9 @@ final class Transfer {
     /** A destination that was rebuilt from one survivor can lack acknowledged chunks, and then never answers the next. */
     private static final long STREAM_TIMEOUT_MILLIS = 60_000;
 
-    private final ShardContext context;
+    private final ShardSettings settings;
+    private final LocalClock clock;
+    private final Counters counters;
     private final Border border;
     private final Move begunMove;
     private final long stream;
@@ -61,8 +65,17 @@ final class Transfer {
 
     private boolean finalChunkSent;
 
-    Transfer(ShardContext context, Border border, Move move, long stream, Export export) {
-        this.context = context;
+    Transfer(
+            ShardSettings settings,
+            LocalClock clock,
+            Counters counters,
+            Border border,
+            Move move,
+            long stream,
+            Export export) {
+        this.settings = settings;
+        this.clock = clock;
+        this.counters = counters;
         this.border = border;
         this.begunMove = move;
         this.stream = stream;
@@ -89,7 +102,7 @@ final class Transfer {
         if (attempt == begunMove.getAttempt()
                 && reply.getStream() == stream
                 && reply.getNextIndex() <= nextIndex
-                && window.acknowledgeChunks(reply.getNextIndex(), context.getNowMillis())) {
+                && window.acknowledgeChunks(reply.getNextIndex(), clock.getNowMillis())) {
             recordProgress();
         }
     }
@@ -100,31 +113,27 @@ final class Transfer {
      * @param maxWindowBytes the unacknowledged bytes from which no chunk is added; one chunk is always allowed
      */
     long advance(OwnedCustomer customer, Move move, long maxWindowBytes) {
-        long nowMillis = context.getNowMillis();
+        long nowMillis = clock.getNowMillis();
         boolean frozen = move.getState() == MoveState.MOVE_STATE_CUTTING_OVER;
         long backlogMillis = window.isEmpty() ? 0 : border.getBacklogMillis(getDestination(), customer.getDigest());
         if (window.isInTransit(nowMillis, backlogMillis)) {
             recordProgress();
         }
         if (frozen && freezeTimer.isThawDue(nowMillis, progressMillis)) {
-            context.count(Counter.MOVES_THAWED);
+            counters.count(Counter.MOVES_THAWED);
             finalChunkSent = false;
-            freezeTimer.recordThaw(
-                    nowMillis,
-                    progressMillis,
-                    countRemainingBytes(),
-                    context.getSettings().chunkBytes());
+            freezeTimer.recordThaw(nowMillis, progressMillis, countRemainingBytes(), settings.chunkBytes());
             return proposeFrozen(customer, move, false);
         }
         if (!window.isEmpty() && !frozen && (isOutgrown(nowMillis) || hasTimedOut(nowMillis))) {
             // The driver starts a new stream, which depends on no earlier chunk and has no changed keys.
-            context.count(Counter.MOVE_STREAMS_RESTARTED);
+            counters.count(Counter.MOVE_STREAMS_RESTARTED);
             export.close();
             return POLL_MILLIS;
         }
         if (window.isEmpty()) {
             if (finalChunkSent) {
-                context.count(Counter.MOVES_COMMITTED);
+                counters.count(Counter.MOVES_COMMITTED);
                 customer.propose(
                         Moves.commit(customer.createChange(), customer.getPlacement(), move), Completion.IGNORE);
                 return MoveDriver.PROPOSED;
@@ -137,14 +146,13 @@ final class Transfer {
         }
         long delayMillis = POLL_MILLIS;
         while (hasNextChunk(frozen, nowMillis) && hasRoom(maxWindowBytes)) {
-            if (splitChunks.isEmpty()
-                    && !export.isChunkLoaded(context, context.getSettings().chunkBytes())) {
+            if (splitChunks.isEmpty() && !export.isChunkLoaded(clock, settings.chunkBytes())) {
                 delayMillis = LOAD_POLL_MILLIS;
                 break;
             }
             window.addChunk(readChunk(customer.getAppliedHeader(), frozen));
         }
-        context.count(
+        counters.count(
                 Counter.MOVE_CHUNKS_REPEATED,
                 window.sendDueChunks(
                         nowMillis,
@@ -163,25 +171,21 @@ final class Transfer {
     }
 
     private long countRemainingBytes() {
-        return export.getChangedBytes()
-                + window.getByteCount()
-                + (long) splitChunks.size() * context.getSettings().chunkBytes();
+        return export.getChangedBytes() + window.getByteCount() + (long) splitChunks.size() * settings.chunkBytes();
     }
 
     private boolean hasRoom(long maxWindowBytes) {
-        return window.isEmpty()
-                || (window.hasRoom(context.getSettings().chunkBytes()) && window.getByteCount() < maxWindowBytes);
+        return window.isEmpty() || (window.hasRoom(settings.chunkBytes()) && window.getByteCount() < maxWindowBytes);
     }
 
     private void recordProgress() {
-        progressMillis = context.getNowMillis();
+        progressMillis = clock.getNowMillis();
         progressChangedBytes = export.getChangedBytes();
     }
 
     private boolean isOutgrown(long nowMillis) {
         return nowMillis - progressMillis > SILENCE_TIMEOUT_MILLIS
-                && export.getChangedBytes() - progressChangedBytes
-                        > (long) DELTA_ROUND_CHUNKS * context.getSettings().chunkBytes();
+                && export.getChangedBytes() - progressChangedBytes > (long) DELTA_ROUND_CHUNKS * settings.chunkBytes();
     }
 
     private boolean hasTimedOut(long nowMillis) {
@@ -195,7 +199,7 @@ final class Transfer {
     private boolean isNearlyCopied() {
         return export.isScanned()
                 && splitChunks.isEmpty()
-                && (export.getChangedBytes() <= context.getSettings().chunkBytes() || throttlesWriter);
+                && (export.getChangedBytes() <= settings.chunkBytes() || throttlesWriter);
     }
 
     /** Each round that does not end in throttling shrinks the delta by a share of what it read, so the rounds end. */
@@ -215,12 +219,11 @@ final class Transfer {
     }
 
     private void readExport(long maxBytes) {
-        splitChunks.addAll(RecordFragments.splitRecords(
-                export.readChunk(maxBytes), context.getSettings().chunkBytes()));
+        splitChunks.addAll(RecordFragments.splitRecords(export.readChunk(maxBytes), settings.chunkBytes()));
     }
 
     private MoveChunk readChunk(CustomerHeader header, boolean frozen) {
-        int chunkBytes = context.getSettings().chunkBytes();
+        int chunkBytes = settings.chunkBytes();
         if (splitChunks.isEmpty() && export.isScanned()) {
             readDelta(chunkBytes);
         } else if (splitChunks.isEmpty()) {

@@ -3,7 +3,7 @@ package io.domicile.core.partition;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.Session;
 import io.domicile.core.raft.RaftGroup;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BootstrapQuery;
 import io.domicile.protocol.wire.BootstrapReply;
@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
  * as a first holder. Otherwise it recovers from them, and the lost disk stays in the holder set under its own id.
  */
 public final class Bootstrap {
-    private final ShardContext context;
+    private final LocalShard localShard;
     private final Session session;
     private final Partitions partitions;
 
@@ -37,8 +37,8 @@ public final class Bootstrap {
 
     private record EmptyReply(int replicaId, BootstrapReply body) {}
 
-    public Bootstrap(ShardContext context, Session session, Partitions partitions) {
-        this.context = context;
+    public Bootstrap(LocalShard localShard, Session session, Partitions partitions) {
+        this.localShard = localShard;
         this.session = session;
         this.partitions = partitions;
     }
@@ -113,8 +113,7 @@ public final class Bootstrap {
                     listFirstReplicas(partition).stream()
                             .map(replica -> Holder.newBuilder()
                                     .setNodeId(replica.nodeId())
-                                    .setDiskId(diskIds.getOrDefault(
-                                            replica.id(), context.getIdentity().diskId()))
+                                    .setDiskId(diskIds.getOrDefault(replica.id(), localShard.getDiskId()))
                                     .build())
                             .toList());
         }
@@ -128,8 +127,7 @@ public final class Bootstrap {
     /** A disk that is named as a first holder, and has never lost state, has never voted in a group that is empty. */
     private void adoptFirstHolders(Partition partition, List<Holder> firstHolders) {
         emptyReplies.remove(partition.getIndex());
-        if (firstHolders.get(partition.getReplicas().getLocalId() - 1).getDiskId()
-                != context.getIdentity().diskId()) {
+        if (firstHolders.get(partition.getReplicas().getLocalId() - 1).getDiskId() != localShard.getDiskId()) {
             replacedPartitions.set(partition.getIndex());
             return;
         }

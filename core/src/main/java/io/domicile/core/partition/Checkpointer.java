@@ -1,11 +1,14 @@
 package io.domicile.core.partition;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.raft.PersistentState;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.raft.RaftLog;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.LogBase;
 import io.domicile.storage.RecordStore;
@@ -32,11 +35,14 @@ public final class Checkpointer {
 
     private record NotedBase(PersistentState state, LogBase base) {}
 
-    private final ShardContext context;
-    private final Partitions partitions;
-    private final Peers peers;
+    private final ShardSettings settings;
+    private final LocalClock clock;
+    private final Counters counters;
     private final WriteAheadLog log;
     private final RecordStore store;
+    private final Incarnations incarnations;
+    private final Partitions partitions;
+    private final Peers peers;
     private final List<Runnable> checkpointWaiters = new ArrayList<>();
     private final List<Runnable> purgeWaiters = new ArrayList<>();
 
@@ -52,12 +58,23 @@ public final class Checkpointer {
     private long nextCheckpointMillis;
     private long nextPurgeMillis;
 
-    public Checkpointer(ShardContext context, Partitions partitions, Peers peers) {
+    public Checkpointer(
+            ShardSettings settings,
+            LocalClock clock,
+            Counters counters,
+            WriteAheadLog log,
+            RecordStore store,
+            Incarnations incarnations,
+            Partitions partitions,
+            Peers peers) {
+        this.settings = settings;
+        this.clock = clock;
+        this.counters = counters;
+        this.log = log;
+        this.store = store;
+        this.incarnations = incarnations;
         this.peers = peers;
-        this.context = context;
         this.partitions = partitions;
-        log = context.getHost().log();
-        store = context.getHost().store();
     }
 
     /** Runs {@code onDurable} once the store's present state is durable. */
@@ -88,7 +105,7 @@ public final class Checkpointer {
     }
 
     public void tick() {
-        if (purgeRequested && !purgeRunning && context.getNowMillis() >= nextPurgeMillis) {
+        if (purgeRequested && !purgeRunning && clock.getNowMillis() >= nextPurgeMillis) {
             startPurge();
         }
         // On a full disk, copies that do not fit would block the log, and so every vote and commit.
@@ -98,9 +115,9 @@ public final class Checkpointer {
     }
 
     private boolean isCheckpointDue() {
-        long threshold = context.getSettings().checkpointBytes();
+        long threshold = settings.checkpointBytes();
         boolean requested = !checkpointWaiters.isEmpty() || !log.hasCapacity() || log.getSizeBytes() >= threshold;
-        return store.getDirtyBytes() >= threshold || (requested && context.getNowMillis() >= nextCheckpointMillis);
+        return store.getDirtyBytes() >= threshold || (requested && clock.getNowMillis() >= nextCheckpointMillis);
     }
 
     /** After a restart this is the whole log, until a leader has confirmed its entries. */
@@ -118,8 +135,8 @@ public final class Checkpointer {
     private void startPurge() {
         purgeRunning = true;
         purgeRequested = false;
-        nextPurgeMillis = context.getNowMillis() + MIN_INTERVAL_MILLIS;
-        context.count(Counter.PURGES);
+        nextPurgeMillis = clock.getNowMillis() + MIN_INTERVAL_MILLIS;
+        counters.count(Counter.PURGES);
         List<Runnable> waiters = List.copyOf(purgeWaiters);
         purgeWaiters.clear();
         Map<Digest, Integer> generations = raisedGenerations;
@@ -138,8 +155,8 @@ public final class Checkpointer {
 
     private void startCheckpoint() {
         checkpointRunning = true;
-        nextCheckpointMillis = context.getNowMillis() + MIN_INTERVAL_MILLIS;
-        context.count(Counter.CHECKPOINTS);
+        nextCheckpointMillis = clock.getNowMillis() + MIN_INTERVAL_MILLIS;
+        counters.count(Counter.CHECKPOINTS);
         List<Runnable> waiters = List.copyOf(checkpointWaiters);
         checkpointWaiters.clear();
         long firstKeptPosition = log.roll();
@@ -152,7 +169,7 @@ public final class Checkpointer {
             }
         }
         peers.persistDisks();
-        context.getIncarnations().persist();
+        incarnations.persist();
         store.checkpoint(() -> {
             bases.forEach(noted -> noted.state().persistBase(noted.base()));
             log.truncate(firstKeptPosition, () -> {

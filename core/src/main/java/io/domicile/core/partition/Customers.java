@@ -1,7 +1,6 @@
 package io.domicile.core.partition;
 
 import com.google.protobuf.ByteString;
-import io.domicile.core.runtime.ShardContext;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -34,8 +33,8 @@ public final class Customers {
 
     private record OpenImport(int generation, RecordStore.Import records) {}
 
-    public Customers(ShardContext context) {
-        store = context.getHost().store();
+    public Customers(RecordStore store) {
+        this.store = store;
     }
 
     public static boolean isResident(CustomerHeader header) {

@@ -1,7 +1,7 @@
 package io.domicile.core.partition;
 
 import com.google.protobuf.ByteString;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -53,8 +53,8 @@ public final class Export implements ChangeObserver {
     }
 
     /** Returns whether the next chunk of the scan is in memory. If not, it starts to load it, and the caller polls. */
-    public boolean isChunkLoaded(ShardContext context, long chunkBytes) {
-        return scanned || recordLoad.isReady(context, () -> tryChunk(chunkBytes), () -> {});
+    public boolean isChunkLoaded(LocalClock clock, long chunkBytes) {
+        return scanned || recordLoad.isReady(customers.getStore(), clock, () -> tryChunk(chunkBytes), () -> {});
     }
 
     /** Reads the next chunk of the scan as a trial, without advancing. */

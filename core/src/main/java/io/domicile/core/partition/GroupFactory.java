@@ -1,41 +1,58 @@
 package io.domicile.core.partition;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.DiskCapacity;
 import io.domicile.core.raft.GroupIdentity;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.raft.RaftSettings;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Durability;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Topology.Replica;
 
 /** Builds Raft groups on a shard's clock, write-ahead log and peers. */
 public final class GroupFactory {
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final LocalClock clock;
+    private final Counters counters;
+    private final ShardHealth health;
+    private final Durability durability;
     private final PartitionListener listener;
     private final RaftSettings raftSettings;
 
-    public GroupFactory(ShardContext context, PartitionListener listener) {
-        this.context = context;
+    public GroupFactory(
+            LocalShard localShard,
+            ShardSettings settings,
+            LocalClock clock,
+            Counters counters,
+            ShardHealth health,
+            Durability durability,
+            PartitionListener listener) {
+        this.localShard = localShard;
+        this.clock = clock;
+        this.counters = counters;
+        this.health = health;
+        this.durability = durability;
         this.listener = listener;
-        raftSettings = new RaftSettings(
-                context.getSettings().supportMillis(),
-                context.getSettings().chunkBytes(),
-                context.getSettings().retainedLogBytes());
+        raftSettings = new RaftSettings(settings.supportMillis(), settings.chunkBytes(), settings.retainedLogBytes());
     }
 
     RaftGroup createGroup(Partition partition, int home, DiskCapacity capacity) {
         ReplicaSet replicas = partition.getReplicas();
-        Replica localReplica =
-                new Replica(replicas.getLocalId(), context.getIdentity().nodeId(), context.getRegion());
+        Replica localReplica = new Replica(replicas.getLocalId(), localShard.getNodeId(), localShard.getRegion());
         // The two other regions alternate between a shard's partitions, so that a takeover splits the load.
-        boolean ranksAscending = replicas.getPartition() / context.getTopology().shardCount() % 2 == 0;
+        boolean ranksAscending =
+                replicas.getPartition() / localShard.getTopology().shardCount() % 2 == 0;
         GroupIdentity groupIdentity = new GroupIdentity(replicas.getPartition(), home, localReplica, ranksAscending);
-        GroupHost groupHost = new GroupHost(context, partition, home, listener);
+        GroupHost groupHost = new GroupHost(localShard, counters, health, partition, home, listener);
         return new RaftGroup(
                 groupIdentity,
                 raftSettings,
-                context.getClock(),
-                new GroupStorage(groupIdentity, context.getDurability()),
+                clock,
+                new GroupStorage(groupIdentity, durability),
                 new GroupTransport(replicas, home),
                 replicas,
                 /* stateMachine= */ groupHost,

@@ -10,7 +10,9 @@ import io.domicile.core.raft.RaftListener;
 import io.domicile.core.raft.RaftLog;
 import io.domicile.core.raft.StateMachine;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.ShardHealth;
 import io.domicile.protocol.Topology.Replica;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,13 +21,23 @@ import org.slf4j.LoggerFactory;
 final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftListener {
     private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final Counters counters;
+    private final ShardHealth health;
     private final Partition partition;
     private final int home;
     private final PartitionListener listener;
 
-    GroupHost(ShardContext context, Partition partition, int home, PartitionListener listener) {
-        this.context = context;
+    GroupHost(
+            LocalShard localShard,
+            Counters counters,
+            ShardHealth health,
+            Partition partition,
+            int home,
+            PartitionListener listener) {
+        this.localShard = localShard;
+        this.counters = counters;
+        this.health = health;
         this.partition = partition;
         this.home = home;
         this.listener = listener;
@@ -71,12 +83,12 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
 
     @Override
     public boolean isHealthy() {
-        return context.isHealthy();
+        return health.isHealthy();
     }
 
     @Override
     public boolean isShuttingDown() {
-        return context.isShuttingDown();
+        return health.isShuttingDown();
     }
 
     @Override
@@ -94,12 +106,7 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     public boolean isLocalHolder() {
         RaftGroup group = getGroup();
         return partition.hasReceivedEntries()
-                || group.getState()
-                                .getHolders()
-                                .find(
-                                        group.getReplicaId(),
-                                        context.getIdentity().diskId())
-                        != null;
+                || group.getState().getHolders().find(group.getReplicaId(), localShard.getDiskId()) != null;
     }
 
     @Override
@@ -110,7 +117,7 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
 
     @Override
     public void notifyElection() {
-        LOG.info("{}: leads group {} in term {}", context, getGroup(), getTerm());
+        LOG.info("{}: leads group {} in term {}", localShard, getGroup(), getTerm());
     }
 
     @Override
@@ -120,13 +127,13 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
 
     @Override
     public void notifyStepDown() {
-        LOG.info("{}: stops leading group {} in term {}", context, getGroup(), getTerm());
+        LOG.info("{}: stops leading group {} in term {}", localShard, getGroup(), getTerm());
         partition.notifyStepDown(getGroup());
     }
 
     @Override
     public void countEvent(RaftEvent event) {
-        context.count(
+        counters.count(
                 switch (event) {
                     case LOG_CONFLICT -> Counter.LOG_CONFLICTS;
                     case VOTE_MESSAGE_SENT -> Counter.VOTE_MESSAGES_SENT;

@@ -8,7 +8,9 @@ import io.domicile.core.raft.HolderSet;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.PeerMessage;
@@ -37,28 +39,38 @@ public final class HolderRegistry {
         }
     }
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final LocalClock clock;
+    private final Counters counters;
     private final Partitions partitions;
     private final Peers peers;
     private final ReplicaLifecycle lifecycle;
     private final Map<Disk, Long> attestationDeadlines = new HashMap<>();
     private long nextReleaseRequestMillis;
 
-    public HolderRegistry(ShardContext context, Partitions partitions, Peers peers, ReplicaLifecycle lifecycle) {
+    public HolderRegistry(
+            LocalShard localShard,
+            LocalClock clock,
+            Counters counters,
+            Partitions partitions,
+            Peers peers,
+            ReplicaLifecycle lifecycle) {
+        this.localShard = localShard;
+        this.clock = clock;
+        this.counters = counters;
         this.lifecycle = lifecycle;
-        this.context = context;
         this.partitions = partitions;
         this.peers = peers;
     }
 
     public void attestRetirement(int nodeId, long diskId) {
-        attestationDeadlines.put(new Disk(nodeId, diskId), context.getNowMillis() + ATTESTATION_MILLIS);
+        attestationDeadlines.put(new Disk(nodeId, diskId), clock.getNowMillis() + ATTESTATION_MILLIS);
     }
 
     /** Returns whether this shard or a reachable peer runs on the disk. */
     public boolean isInUse(int nodeId, long diskId) {
-        if (nodeId == context.getIdentity().nodeId()) {
-            return diskId == context.getIdentity().diskId();
+        if (nodeId == localShard.getNodeId()) {
+            return diskId == localShard.getDiskId();
         }
         return peers.getAll().stream()
                 .anyMatch(peer -> peer.getNodeId() == nodeId && peer.getDiskId() == diskId && peer.isReachable());
@@ -107,7 +119,7 @@ public final class HolderRegistry {
             Holder holder = group.getState().getHolders().find(replicaId, diskId);
             Leader leader = findIdleLeader(group);
             if (leader != null && holder != null && HolderSet.isLive(holder)) {
-                context.count(Counter.HOLDERS_RELEASED);
+                counters.count(Counter.HOLDERS_RELEASED);
                 leader.proposeHolders(
                         List.of(holder.toBuilder().setRelease(statement).build()));
             }
@@ -115,11 +127,9 @@ public final class HolderRegistry {
     }
 
     public void tick() {
-        long nowMillis = context.getNowMillis();
+        long nowMillis = clock.getNowMillis();
         attestationDeadlines.values().removeIf(deadlineMillis -> deadlineMillis < nowMillis);
-        context.getIdentity()
-                .retiredDiskIds()
-                .forEach(id -> attestRetirement(context.getIdentity().nodeId(), id));
+        localShard.getRetiredDiskIds().forEach(id -> attestRetirement(localShard.getNodeId(), id));
         for (Peer peer : peers.getAll()) {
             if (peer.getSession() != 0 && isRetiredAnywhere(peer.getNodeId(), peer.getDiskId())) {
                 peer.closeSession();
@@ -156,7 +166,7 @@ public final class HolderRegistry {
             if (!replaced
                     && replica.isReachable()
                     && holders.find(replica.id(), replica.peer().getDiskId()) == null) {
-                context.count(Counter.HOLDERS_ADDED);
+                counters.count(Counter.HOLDERS_ADDED);
                 changes.add(Holder.newBuilder()
                         .setReplicaId(replica.id())
                         .setNodeId(replica.peer().getNodeId())
@@ -166,7 +176,7 @@ public final class HolderRegistry {
         }
         for (Holder holder : holders.getHolders()) {
             if (HolderSet.isLive(holder) && attestationDeadlines.containsKey(new Disk(holder))) {
-                context.count(Counter.HOLDERS_RETIRED);
+                counters.count(Counter.HOLDERS_RETIRED);
                 changes.add(holder.toBuilder().setRetired(true).build());
             }
         }
@@ -185,17 +195,13 @@ public final class HolderRegistry {
     }
 
     private void requestRelease(Partition partition, Holder holder) {
-        if (holder.getNodeId() == context.getIdentity().nodeId()) {
+        if (holder.getNodeId() == localShard.getNodeId()) {
             // The partition has returned to this node as a new replica.
             lifecycle.release(
                     partition.getIndex(),
                     holder.getReplicaId(),
                     holder.getNodeId(),
-                    statement -> receiveRelease(
-                            partition,
-                            holder.getReplicaId(),
-                            context.getIdentity().diskId(),
-                            statement));
+                    statement -> receiveRelease(partition, holder.getReplicaId(), localShard.getDiskId(), statement));
             return;
         }
         Peer peer = peers.get(holder.getNodeId());

@@ -7,7 +7,9 @@ import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.raft.RaftLog;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Change;
@@ -30,7 +32,8 @@ public final class Partition {
 
     private static final int PREFETCH_COUNT = 16;
 
-    private final ShardContext context;
+    private final LocalClock clock;
+    private final Counters counters;
     private final int index;
     private final ReplicaSet replicas;
     private final Customers customers;
@@ -54,19 +57,22 @@ public final class Partition {
     private long prefetchSink;
 
     public Partition(
-            ShardContext context,
+            LocalClock clock,
+            Counters counters,
+            ShardHealth health,
             ReplicaSet replicas,
             Customers customers,
             WaitList waitList,
             GroupFactory groupFactory,
             PartitionListener listener) {
-        this.context = context;
+        this.clock = clock;
+        this.counters = counters;
         this.replicas = replicas;
         index = replicas.getPartition();
         this.customers = customers;
         this.waitList = waitList;
         this.listener = listener;
-        freeSpace = new FreeSpace(context.getHealth(), replicas);
+        freeSpace = new FreeSpace(health, replicas);
         for (int home = 0; home < Topology.REGION_COUNT; home++) {
             groups.add(groupFactory.createGroup(this, home, freeSpace));
             proposals.add(new Proposals());
@@ -185,14 +191,14 @@ public final class Partition {
     public void installImport(Digest digest, CustomerHeader header) {
         CustomerHeader previous = customers.getHeader(digest);
         if (header.getSequence() > previous.getSequence()) {
-            context.count(Counter.CUSTOMERS_REPAIRED, customers.isDamaged(digest) ? 1 : 0);
+            counters.count(Counter.CUSTOMERS_REPAIRED, customers.isDamaged(digest) ? 1 : 0);
             customers.installImport(digest, header);
-            context.count(Counter.CUSTOMERS_COPIED);
+            counters.count(Counter.CUSTOMERS_COPIED);
             handlePlacementChange(digest, previous, header);
             applyHeld(digest);
         } else if (customers.tryInstallRepair(digest, header)) {
-            context.count(Counter.CUSTOMERS_REPAIRED);
-            context.count(Counter.REPAIRS_ROLLED_FORWARD, header.getSequence() < previous.getSequence() ? 1 : 0);
+            counters.count(Counter.CUSTOMERS_REPAIRED);
+            counters.count(Counter.REPAIRS_ROLLED_FORWARD, header.getSequence() < previous.getSequence() ? 1 : 0);
             handlePlacementChange(digest, previous, previous);
             waitList.wake(digest);
         } else {
@@ -203,7 +209,7 @@ public final class Partition {
     /** Advances the customer to {@code header}, which is newer and which only damaged replicas have, as damaged. */
     public void adoptDamagedHeader(Digest digest, CustomerHeader header) {
         CustomerHeader previous = customers.getHeader(digest);
-        context.count(Counter.DAMAGED_HEADERS_ADOPTED);
+        counters.count(Counter.DAMAGED_HEADERS_ADOPTED);
         customers.adoptDamagedHeader(digest, header);
         handlePlacementChange(digest, previous, header);
         applyHeld(digest);
@@ -211,7 +217,7 @@ public final class Partition {
 
     /** Asks for copies of the customers whose gaps have stayed open. */
     public void fillGaps() {
-        heldChanges.forEachGap(context.getNowMillis() - COPY_DELAY_MILLIS, this::requestCopy);
+        heldChanges.forEachGap(clock.getNowMillis() - COPY_DELAY_MILLIS, this::requestCopy);
     }
 
     void applyCommitted(RaftGroup group) {
@@ -312,7 +318,7 @@ public final class Partition {
         if (entry.getGeneration() >= generation || !digest.equals(entry.getContentOwner())) {
             return entry;
         }
-        context.count(Counter.ENTRIES_SCRUBBED);
+        counters.count(Counter.ENTRIES_SCRUBBED);
         return entry.scrub();
     }
 
@@ -340,8 +346,8 @@ public final class Partition {
         if (tryApply(digest, change)) {
             applyHeld(digest);
         } else {
-            context.count(Counter.ENTRIES_HELD);
-            heldChanges.add(digest, change, group.getHome(), entryIndex, context.getNowMillis());
+            counters.count(Counter.ENTRIES_HELD);
+            heldChanges.add(digest, change, group.getHome(), entryIndex, clock.getNowMillis());
         }
         Leader leader = group.getLeader();
         if (leader != null && change.getHeader().hasPlacement()) {
@@ -366,13 +372,13 @@ public final class Partition {
         CustomerHeader previous = customers.getHeader(digest);
         CustomerHeader header = change.getHeader();
         if (header.getSequence() <= previous.getSequence()) {
-            context.count(Counter.ENTRIES_SKIPPED);
+            counters.count(Counter.ENTRIES_SKIPPED);
             return true;
         }
         if (change.getScrubbed() || (followsGap(change, previous) && !change.getClear())) {
             return false;
         }
-        context.count(Counter.ENTRIES_APPLIED);
+        counters.count(Counter.ENTRIES_APPLIED);
         countWork();
         if (header.hasPlacement()) {
             customers.apply(digest, header, change);

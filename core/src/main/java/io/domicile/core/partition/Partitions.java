@@ -2,7 +2,7 @@ package io.domicile.core.partition;
 
 import io.domicile.core.lease.Heartbeats;
 import io.domicile.core.raft.RaftGroup;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
 import java.util.ArrayList;
@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicas that one shard hosts at present. */
 public final class Partitions implements Heartbeats.Groups {
-    private final ShardContext context;
+    private final LocalShard localShard;
     private final @Nullable Partition[] partitionsByIndex;
     private final List<Partition> partitions = new ArrayList<>();
     private final List<RaftGroup> groups = new ArrayList<>();
 
-    public Partitions(ShardContext context) {
-        this.context = context;
-        partitionsByIndex = new Partition[context.getTopology().getCatalogPartition() + 1];
+    public Partitions(LocalShard localShard) {
+        this.localShard = localShard;
+        partitionsByIndex = new Partition[localShard.getTopology().getCatalogPartition() + 1];
     }
 
     public List<Partition> getAll() {
@@ -42,12 +42,11 @@ public final class Partitions implements Heartbeats.Groups {
     public boolean belongsToShard(int index) {
         return index >= 0
                 && index < partitionsByIndex.length
-                && context.getTopology().getShard(index)
-                        == context.getIdentity().shardIndex();
+                && localShard.getTopology().getShard(index) == localShard.getShardIndex();
     }
 
     public boolean belongsToShard(Digest digest) {
-        return belongsToShard(context.getTopology().getPartition(digest));
+        return belongsToShard(localShard.getTopology().getPartition(digest));
     }
 
     public @Nullable Partition find(int index) {
@@ -55,7 +54,7 @@ public final class Partitions implements Heartbeats.Groups {
     }
 
     public @Nullable Partition find(Digest digest) {
-        return find(context.getTopology().getPartition(digest));
+        return find(localShard.getTopology().getPartition(digest));
     }
 
     void add(Partition partition) {

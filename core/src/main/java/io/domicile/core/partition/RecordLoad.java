@@ -1,6 +1,6 @@
 package io.domicile.core.partition;
 
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.time.LocalClock;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.RecordStore.LoadStatus;
 
@@ -25,26 +25,26 @@ public final class RecordLoad {
      *
      * @param reads see {@link RecordStore#loadRecords}
      */
-    public boolean isReady(ShardContext context, Runnable reads, Runnable onLoaded) {
+    public boolean isReady(RecordStore store, LocalClock clock, Runnable reads, Runnable onLoaded) {
         if (loading) {
             return false;
         }
-        LoadStatus status = isExhausted(context)
+        LoadStatus status = isExhausted(clock)
                 ? LoadStatus.READY
-                : context.getHost().store().loadRecords(reads, () -> {
+                : store.loadRecords(reads, () -> {
                     loading = false;
                     onLoaded.run();
                 });
         loading = status == LoadStatus.LOADING;
         if (loading && roundCount == 0) {
-            startMillis = context.getNowMillis();
+            startMillis = clock.getNowMillis();
         }
         roundCount = status == LoadStatus.READY ? 0 : roundCount + (loading ? 1 : 0);
         return status == LoadStatus.READY;
     }
 
-    private boolean isExhausted(ShardContext context) {
+    private boolean isExhausted(LocalClock clock) {
         return roundCount == MAX_ROUND_COUNT
-                || (roundCount >= MIN_ROUND_COUNT && context.getNowMillis() - startMillis >= MAX_WAIT_MILLIS);
+                || (roundCount >= MIN_ROUND_COUNT && clock.getNowMillis() - startMillis >= MAX_WAIT_MILLIS);
     }
 }

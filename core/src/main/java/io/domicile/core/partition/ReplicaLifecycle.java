@@ -1,14 +1,19 @@
 package io.domicile.core.partition;
 
+import io.domicile.core.host.Network;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ReleaseStatement;
 import io.domicile.protocol.wire.Signed;
+import io.domicile.protocol.wire.Volume;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,7 +34,12 @@ public final class ReplicaLifecycle {
 
     private record Release(int partition, int replicaId, int requesterNodeId) {}
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final LocalClock clock;
+    private final Counters counters;
+    private final Network network;
+    private final BackgroundSigner signer;
+    private final Volume volume;
     private final Partitions partitions;
     private final Peers peers;
     private final Customers customers;
@@ -41,14 +51,24 @@ public final class ReplicaLifecycle {
     private long lastRemovalMillis = Integer.MIN_VALUE;
 
     public ReplicaLifecycle(
-            ShardContext context,
+            LocalShard localShard,
+            LocalClock clock,
+            Counters counters,
+            Network network,
+            BackgroundSigner signer,
+            Volume volume,
             Partitions partitions,
             Peers peers,
             Customers customers,
             Checkpointer checkpointer,
             PartitionListener listener,
             Function<ReplicaSet, Partition> partitionFactory) {
-        this.context = context;
+        this.localShard = localShard;
+        this.clock = clock;
+        this.counters = counters;
+        this.network = network;
+        this.signer = signer;
+        this.volume = volume;
         this.partitions = partitions;
         this.peers = peers;
         this.customers = customers;
@@ -100,9 +120,9 @@ public final class ReplicaLifecycle {
                 }
             } else if (ReplicaSet.hasLeft(
                     listReplicas(index), partition.getReplicas().getLocalId())) {
-                LOG.info("{}: erases partition {}, which has left this node", context, index);
-                context.count(Counter.REPLICAS_DROPPED);
-                lastRemovalMillis = context.getNowMillis();
+                LOG.info("{}: erases partition {}, which has left this node", localShard, index);
+                counters.count(Counter.REPLICAS_DROPPED);
+                lastRemovalMillis = clock.getNowMillis();
                 partitions.remove(partition);
                 partition.getGroups().forEach(RaftGroup::stepDown);
                 listener.notifyRemoval(partition);
@@ -117,7 +137,7 @@ public final class ReplicaLifecycle {
     public void release(int index, int replicaId, int requesterNodeId, Consumer<Signed> onReleased) {
         Release release = new Release(index, replicaId, requesterNodeId);
         if (!ReplicaSet.hasLeft(listReplicas(index), release.replicaId())
-                || context.hasPendingMessages(lastRemovalMillis)
+                || network.hasPendingMessages(clock.getNowMillis() - lastRemovalMillis)
                 || !pendingReleases.add(release)) {
             return;
         }
@@ -128,21 +148,21 @@ public final class ReplicaLifecycle {
             pendingReleases.remove(release);
             ReleaseStatement statement = ReleaseStatement.newBuilder()
                     .setFormatVersion(RELEASE_FORMAT_VERSION)
-                    .setClusterId(context.getTopology().clusterId())
-                    .setNode(context.getNodeName())
-                    .setDiskId(context.getIdentity().diskId())
+                    .setClusterId(localShard.getTopology().clusterId())
+                    .setNode(localShard.getNodeName())
+                    .setDiskId(localShard.getDiskId())
                     .setPartition(index)
                     .setReplicaId(release.replicaId())
-                    .setErasedAtMillis(context.getWallMillis())
-                    .setVolume(context.getHost().volume())
+                    .setErasedAtMillis(clock.getWallMillis())
+                    .setVolume(volume)
                     .build();
             // Without a valid certificate there is no reply, and the requester asks again.
-            context.getHost().signBody(statement.toByteString(), statement.getErasedAtMillis(), onReleased);
+            signer.signBody(statement.toByteString(), statement.getErasedAtMillis(), onReleased);
         });
     }
 
     private Partition open(int index, int replicaId) {
-        Partition partition = partitionFactory.apply(new ReplicaSet(context, peers, index, replicaId));
+        Partition partition = partitionFactory.apply(new ReplicaSet(localShard, peers, index, replicaId));
         partitions.add(partition);
         return partition;
     }
@@ -157,38 +177,38 @@ public final class ReplicaLifecycle {
             erasingPartitions.remove(index);
             Topology.Replica assigned = findAssigned(index);
             if (assigned != null) {
-                LOG.info("{}: starts to build a replica of partition {}", context, index);
-                context.count(Counter.REPLICAS_CREATED);
+                LOG.info("{}: starts to build a replica of partition {}", localShard, index);
+                counters.count(Counter.REPLICAS_CREATED);
                 open(index, assigned.id()).getGroups().forEach(group -> group.start(true, true));
             }
         });
     }
 
     private void removeData(int index) {
-        Topology topology = context.getTopology();
+        Topology topology = localShard.getTopology();
         customers.removeRange(topology.getFirstDigest(index), topology.getLastDigest(index));
     }
 
     private boolean hasData(int index) {
-        Digest first = context.getTopology().getFirstDigest(index);
-        Digest last = context.getTopology().getLastDigest(index);
+        Digest first = localShard.getTopology().getFirstDigest(index);
+        Digest last = localShard.getTopology().getLastDigest(index);
         return !customers.getStore().listCustomers(first, last, 1).isEmpty();
     }
 
     private List<Integer> listShardPartitions() {
-        return IntStream.rangeClosed(0, context.getTopology().getCatalogPartition())
+        return IntStream.rangeClosed(0, localShard.getTopology().getCatalogPartition())
                 .filter(partitions::belongsToShard)
                 .boxed()
                 .toList();
     }
 
     private List<Topology.Replica> listReplicas(int index) {
-        return context.getTopology().listReplicas(context.getJurisdiction(), index);
+        return localShard.getTopology().listReplicas(localShard.getJurisdiction(), index);
     }
 
     private Topology.@Nullable Replica findAssigned(int index) {
         return listReplicas(index).stream()
-                .filter(replica -> replica.nodeId() == context.getIdentity().nodeId())
+                .filter(replica -> replica.nodeId() == localShard.getNodeId())
                 .findFirst()
                 .orElse(null);
     }

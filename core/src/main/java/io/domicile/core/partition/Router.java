@@ -1,11 +1,13 @@
 package io.domicile.core.partition;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.lease.Heartbeats;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -18,19 +20,25 @@ public final class Router {
     /** A task waits this long into an election. After that, another replica probably knows more. */
     private static final long ELECTION_WAIT_MILLIS = 300;
 
-    private final ShardContext context;
+    private final ShardSettings settings;
+    private final LocalClock clock;
+    private final Counters counters;
     private final Partitions partitions;
     private final Customers customers;
     private final WaitList waitList;
     private final Heartbeats heartbeats;
 
     public Router(
-            ShardContext context,
+            ShardSettings settings,
+            LocalClock clock,
+            Counters counters,
             Partitions partitions,
             Customers customers,
             WaitList waitList,
             Heartbeats heartbeats) {
-        this.context = context;
+        this.settings = settings;
+        this.clock = clock;
+        this.counters = counters;
         this.partitions = partitions;
         this.customers = customers;
         this.waitList = waitList;
@@ -107,7 +115,7 @@ public final class Router {
 
     private boolean isLoaded(RoutedTask task) {
         RecordStore store = customers.getStore();
-        return task.recordLoad.isReady(context, () -> task.tryReads(store), () -> waitList.wake(task));
+        return task.recordLoad.isReady(store, clock, () -> task.tryReads(store), () -> waitList.wake(task));
     }
 
     private static boolean isBlocked(Partition partition, RaftGroup group, Digest digest) {
@@ -121,7 +129,7 @@ public final class Router {
             return true;
         }
         if (!leader.equals(task.awaitedLeader)) {
-            context.count(Counter.QUORUM_WAITS);
+            counters.count(Counter.QUORUM_WAITS);
             task.awaitedLeader = leader;
             task.awaitedRound = heartbeats.requestRound();
         }
@@ -130,10 +138,10 @@ public final class Router {
 
     private void defer(RoutedTask task, Object key, CustomerHeader header) {
         if (task.waitingSinceMillis < 0) {
-            task.waitingSinceMillis = context.getNowMillis();
+            task.waitingSinceMillis = clock.getNowMillis();
         }
-        if (waitList.getSize() >= context.getSettings().maxPendingRequests()) {
-            context.count(Counter.REQUESTS_SHED);
+        if (waitList.getSize() >= settings.maxPendingRequests()) {
+            counters.count(Counter.REQUESTS_SHED);
             task.refuse(header, true);
         } else {
             waitList.add(key, () -> resume(task));
@@ -142,7 +150,7 @@ public final class Router {
 
     private void resume(RoutedTask task) {
         if (getWaitedMillis(task) >= Limits.MAX_SERVER_WAIT_MILLIS) {
-            context.count(Counter.REQUESTS_EXPIRED);
+            counters.count(Counter.REQUESTS_EXPIRED);
             CustomerHeader header = customers.getHeader(task.digest);
             if (customers.isDamaged(task.digest)) {
                 task.refuseDamaged(header, false);
@@ -155,6 +163,6 @@ public final class Router {
     }
 
     private long getWaitedMillis(RoutedTask task) {
-        return task.waitingSinceMillis < 0 ? 0 : context.getNowMillis() - task.waitingSinceMillis;
+        return task.waitingSinceMillis < 0 ? 0 : clock.getNowMillis() - task.waitingSinceMillis;
     }
 }

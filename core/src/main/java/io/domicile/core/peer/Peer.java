@@ -1,8 +1,14 @@
 package io.domicile.core.peer;
 
+import io.domicile.core.host.Network;
 import io.domicile.core.host.Network.Lane;
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Durability;
+import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Heartbeat;
 import io.domicile.protocol.wire.HeartbeatReply;
@@ -11,6 +17,7 @@ import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.PeerDisk;
 import io.domicile.protocol.wire.PeerFrame;
 import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.storage.WriteAheadLog;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,7 +29,14 @@ public final class Peer {
 
     private static final int FRAME_BYTES = 1 << 20;
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final ShardSettings settings;
+    private final LocalClock clock;
+    private final Counters counters;
+    private final Network network;
+    private final WriteAheadLog log;
+    private final Durability durability;
+    private final Incarnations incarnations;
     private final Session localSession;
     private final int nodeId;
 
@@ -50,8 +64,25 @@ public final class Peer {
     private boolean healthy;
     private boolean hasCapacity;
 
-    public Peer(ShardContext context, Session localSession, int nodeId) {
-        this.context = context;
+    public Peer(
+            LocalShard localShard,
+            ShardSettings settings,
+            LocalClock clock,
+            Counters counters,
+            Network network,
+            WriteAheadLog log,
+            Durability durability,
+            Incarnations incarnations,
+            Session localSession,
+            int nodeId) {
+        this.localShard = localShard;
+        this.settings = settings;
+        this.clock = clock;
+        this.counters = counters;
+        this.network = network;
+        this.log = log;
+        this.durability = durability;
+        this.incarnations = incarnations;
         this.localSession = localSession;
         this.nodeId = nodeId;
     }
@@ -62,12 +93,13 @@ public final class Peer {
 
     /** Returns the index of the peer's region, or -1 if the topology does not place it in this jurisdiction. */
     public int getRegion() {
-        if (region < 0 && nodeId != context.getIdentity().nodeId()) {
-            region = context.getTopology()
+        if (region < 0 && nodeId != localShard.getNodeId()) {
+            region = localShard
+                    .getTopology()
                     .findLocation(nodeId)
                     .filter(location -> location.jurisdiction()
                             .name()
-                            .equals(context.getJurisdiction().name()))
+                            .equals(localShard.getJurisdiction().name()))
                     .map(Topology.Location::regionIndex)
                     .orElse(-1);
         }
@@ -81,11 +113,11 @@ public final class Peer {
 
     /** Keeps heartbeats going to a peer for a while, although it may share no partition with this shard. */
     public void keepInContact() {
-        contactUntilMillis = context.getNowMillis() + CONTACT_MILLIS;
+        contactUntilMillis = clock.getNowMillis() + CONTACT_MILLIS;
     }
 
     public boolean isInContact() {
-        return context.getNowMillis() < contactUntilMillis;
+        return clock.getNowMillis() < contactUntilMillis;
     }
 
     public long getSession() {
@@ -98,12 +130,12 @@ public final class Peer {
 
     /** Returns the time since the peer last answered a heartbeat, or since this shard started. */
     public long getSilenceMillis() {
-        return context.getNowMillis() - lastReplyMillis;
+        return clock.getNowMillis() - lastReplyMillis;
     }
 
     /** Returns whether messages have recently passed in both directions. */
     public boolean isReachable() {
-        return session != 0 && getSilenceMillis() <= context.getSettings().supportMillis();
+        return session != 0 && getSilenceMillis() <= settings.supportMillis();
     }
 
     public boolean isHealthy() {
@@ -176,25 +208,23 @@ public final class Peer {
     /** Extrapolates the peer's wall clock from its last heartbeat. Without one, returns the local wall clock. */
     public long estimateWallMillis() {
         return heartbeatWallMillis == 0
-                ? context.getWallMillis()
-                : heartbeatWallMillis + context.getNowMillis() - heartbeatArrivalMillis;
+                ? clock.getWallMillis()
+                : heartbeatWallMillis + clock.getNowMillis() - heartbeatArrivalMillis;
     }
 
     public void recordHeartbeat(Heartbeat heartbeat) {
         heartbeatWallMillis = heartbeat.getSentAtWallMillis();
-        heartbeatArrivalMillis = context.getNowMillis();
+        heartbeatArrivalMillis = clock.getNowMillis();
         inboundBacklogMillis = heartbeat.getBacklogMillis();
     }
 
     /** Returns the age of the oldest frame, to or from this peer, that a slow link has not delivered yet, or 0. */
     public long getBacklogMillis() {
-        return isReachable()
-                ? Math.max(inboundBacklogMillis, context.getHost().network().getBacklogMillis(nodeId))
-                : 0;
+        return isReachable() ? Math.max(inboundBacklogMillis, network.getBacklogMillis(nodeId)) : 0;
     }
 
     public void recordReply(HeartbeatReply reply) {
-        lastReplyMillis = context.getNowMillis();
+        lastReplyMillis = clock.getNowMillis();
         healthy = reply.getHealthy();
         hasCapacity = reply.getHasCapacity();
     }
@@ -204,7 +234,7 @@ public final class Peer {
         if (session == 0
                 || frame.getSession() != session
                 || frame.getPeerSession() != localSession.getId()
-                || frame.getIncarnation() != context.getIncarnations().getCurrent()) {
+                || frame.getIncarnation() != incarnations.getCurrent()) {
             return false;
         }
         durablePosition = Math.max(durablePosition, frame.getDurablePosition());
@@ -219,7 +249,7 @@ public final class Peer {
                 .setLineage(lineage)
                 .setOutdated(isDiskRecordOutdated)
                 .setDurablePosition(durablePosition);
-        context.getDurability().append(LogRecord.newBuilder().setPeerDisk(disk).build());
+        durability.append(LogRecord.newBuilder().setPeerDisk(disk).build());
     }
 
     public void restoreDisk(PeerDisk disk) {
@@ -246,7 +276,7 @@ public final class Peer {
     public void sendWhenDurable(PeerMessage.Builder message) {
         long expectedSession = session;
         long expectedLocalSession = localSession.getId();
-        context.getDurability().runWhenDurable(() -> {
+        durability.runWhenDurable(() -> {
             if (session == expectedSession && localSession.getId() == expectedLocalSession) {
                 send(message);
             }
@@ -257,13 +287,13 @@ public final class Peer {
         return PeerFrame.newBuilder()
                 .setSession(localSession.getId())
                 .setPeerSession(session)
-                .setIncarnation(context.getIncarnations().getCurrent())
-                .setDurablePosition(context.getHost().log().getDurablePosition());
+                .setIncarnation(incarnations.getCurrent())
+                .setDurablePosition(log.getDurablePosition());
     }
 
     public void sendFrame(Lane lane, PeerFrame.Builder frame) {
-        context.count(Counter.PEER_FRAMES_SENT);
-        context.getHost().network().sendPeerFrame(nodeId, lane, frame.build().toByteString());
+        counters.count(Counter.PEER_FRAMES_SENT);
+        network.sendPeerFrame(nodeId, lane, frame.build().toByteString());
     }
 
     public void flush() {
@@ -282,7 +312,7 @@ public final class Peer {
             } while (index < messages.size() && byteCount + messages.get(index).getSerializedSize() <= FRAME_BYTES);
             sendFrame(lane, frame);
         }
-        context.count(Counter.PEER_MESSAGES_SENT, messages.size());
+        counters.count(Counter.PEER_MESSAGES_SENT, messages.size());
         messages.clear();
     }
 }

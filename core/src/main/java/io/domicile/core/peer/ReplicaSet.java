@@ -1,21 +1,21 @@
 package io.domicile.core.peer;
 
 import io.domicile.core.raft.ReplicaDirectory;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.Topology;
 import java.util.List;
 
 /** The replicas of one partition according to this shard's topology, which may lag behind the groups' memberships. */
 public final class ReplicaSet implements ReplicaDirectory {
-    private final ShardContext context;
+    private final LocalShard localShard;
     private final Peers peers;
     private final int partition;
     private final int localId;
     private List<Topology.Replica> listed = List.of();
     private List<RemoteReplica> listedOthers = List.of();
 
-    public ReplicaSet(ShardContext context, Peers peers, int partition, int localId) {
-        this.context = context;
+    public ReplicaSet(LocalShard localShard, Peers peers, int partition, int localId) {
+        this.localShard = localShard;
         this.peers = peers;
         this.partition = partition;
         this.localId = localId;
@@ -42,7 +42,7 @@ public final class ReplicaSet implements ReplicaDirectory {
 
     @Override
     public String getRegionName(int region) {
-        return context.getJurisdiction().regions().get(region).name();
+        return localShard.getJurisdiction().regions().get(region).name();
     }
 
     public List<RemoteReplica> getListedOthers() {
@@ -66,9 +66,9 @@ public final class ReplicaSet implements ReplicaDirectory {
 
     /** Reads the shard's current topology. */
     public void refresh() {
-        listed = context.getTopology().listReplicas(context.getJurisdiction(), partition);
+        listed = localShard.getTopology().listReplicas(localShard.getJurisdiction(), partition);
         listedOthers = listed.stream()
-                .filter(replica -> replica.nodeId() != context.getIdentity().nodeId())
+                .filter(replica -> replica.nodeId() != localShard.getNodeId())
                 .map(replica -> resolve(replica.id(), peers.get(replica.nodeId()), replica.region()))
                 .toList();
     }

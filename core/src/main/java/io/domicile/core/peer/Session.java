@@ -1,8 +1,12 @@
 package io.domicile.core.peer;
 
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.host.ShardSettings;
+import io.domicile.core.runtime.Durability;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.Lineage;
 import io.domicile.protocol.wire.LogRecord;
+import io.domicile.storage.WriteAheadLog;
+import java.util.random.RandomGenerator;
 
 /**
  * One period in which this shard forgets nothing that it told a peer. Peers drop the messages of other sessions, so an
@@ -12,7 +16,11 @@ public final class Session {
     /** How long a start waits for witnesses, so that no jurisdiction depends on another. */
     private static final long WITNESS_TIMEOUT_MILLIS = 2_500;
 
-    private final ShardContext context;
+    private final ShardSettings settings;
+    private final LocalClock clock;
+    private final RandomGenerator random;
+    private final WriteAheadLog log;
+    private final Durability durability;
     private Lineage lineage = Lineage.getDefaultInstance();
     private long id;
     private long startPosition;
@@ -21,13 +29,22 @@ public final class Session {
     private boolean confirmed;
     private boolean open;
 
-    public Session(ShardContext context) {
-        this.context = context;
+    public Session(
+            ShardSettings settings,
+            LocalClock clock,
+            RandomGenerator random,
+            WriteAheadLog log,
+            Durability durability) {
+        this.settings = settings;
+        this.clock = clock;
+        this.random = random;
+        this.log = log;
+        this.durability = durability;
     }
 
     /** Starts a session that stays silent until the state that it starts from is durable. */
     public void begin(boolean diskUntrusted, Runnable onOpen) {
-        long newId = context.getHost().random().nextLong(1, Long.MAX_VALUE);
+        long newId = random.nextLong(1, Long.MAX_VALUE);
         id = newId;
         untrusted = diskUntrusted;
         // A rollback cannot make an untrusted disk less trustworthy.
@@ -40,12 +57,12 @@ public final class Session {
                     .build();
             persistLineage();
         }
-        startPosition = context.getHost().log().getDurablePosition();
+        startPosition = log.getDurablePosition();
         open = false;
-        context.getDurability().runWhenDurable(() -> {
+        durability.runWhenDurable(() -> {
             if (id == newId) {
                 open = true;
-                startMillis = context.getNowMillis();
+                startMillis = clock.getNowMillis();
             }
             onOpen.run();
         });
@@ -64,8 +81,7 @@ public final class Session {
     }
 
     void persistLineage() {
-        context.getDurability()
-                .append(LogRecord.newBuilder().setLineage(lineage).build());
+        durability.append(LogRecord.newBuilder().setLineage(lineage).build());
     }
 
     public long getStartPosition() {
@@ -90,9 +106,7 @@ public final class Session {
      * and every reachable peer and witness has had time to report an old disk.
      */
     public boolean isSettled() {
-        long ageMillis = context.getNowMillis() - startMillis;
-        return open
-                && ageMillis >= context.getSettings().supportMillis()
-                && (confirmed || ageMillis >= WITNESS_TIMEOUT_MILLIS);
+        long ageMillis = clock.getNowMillis() - startMillis;
+        return open && ageMillis >= settings.supportMillis() && (confirmed || ageMillis >= WITNESS_TIMEOUT_MILLIS);
     }
 }

@@ -1,7 +1,8 @@
 package io.domicile.core.peer;
 
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Durability;
 import io.domicile.protocol.wire.DiskReport;
 import io.domicile.protocol.wire.DiskReportReply;
 import io.domicile.protocol.wire.LogRecord;
@@ -30,12 +31,14 @@ public final class WitnessedDisks {
         }
     }
 
-    private final ShardContext context;
+    private final Counters counters;
+    private final Durability durability;
     private final Map<Integer, SequencedMap<Key, WitnessedDisk>> disksByNodeId = new LinkedHashMap<>();
     private final Map<Key, WitnessedDisk> unsavedDisks = new LinkedHashMap<>();
 
-    WitnessedDisks(ShardContext context) {
-        this.context = context;
+    WitnessedDisks(Counters counters, Durability durability) {
+        this.counters = counters;
+        this.durability = durability;
     }
 
     /** Returns the verdict on {@code report}, and remembers its position unless it is stale. */
@@ -54,7 +57,7 @@ public final class WitnessedDisks {
         if (known != null
                 && known.getSession() != report.getSession()
                 && report.getStartPosition() < known.getDurablePosition()) {
-            context.count(Counter.STALE_DISKS_DETECTED);
+            counters.count(Counter.STALE_DISKS_DETECTED);
             return reply.setStale(true);
         }
         if (report.hasParentLineageId()) {
@@ -102,7 +105,6 @@ public final class WitnessedDisks {
     }
 
     private void persistDisk(WitnessedDisk disk) {
-        context.getDurability()
-                .append(LogRecord.newBuilder().setWitnessedDisk(disk).build());
+        durability.append(LogRecord.newBuilder().setWitnessedDisk(disk).build());
     }
 }

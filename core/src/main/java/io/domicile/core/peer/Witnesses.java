@@ -1,7 +1,8 @@
 package io.domicile.core.peer;
 
 import io.domicile.core.runtime.Incarnations;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.DiskReport;
 import io.domicile.protocol.wire.DiskReportReply;
@@ -20,12 +21,14 @@ public final class Witnesses {
     private static final long REPORT_INTERVAL_MILLIS = 500;
     private static final long NO_ANSWER = -1;
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final LocalClock clock;
+    private final WriteAheadLog log;
+    private final Incarnations incarnations;
     private final Session session;
     private final WitnessedDisks witnessedDisks;
     private final BiConsumer<Integer, BorderMessage.Builder> sender;
     private final Runnable onOldDisk;
-    private final WriteAheadLog log;
 
     /** By the node id of each of this shard's witnesses, the highest position of this session that it has answered. */
     private final Map<Integer, Long> answeredPositions = new LinkedHashMap<>();
@@ -46,17 +49,22 @@ public final class Witnesses {
      * @param onOldDisk a witness has seen a later state of this disk than the one that the session started from
      */
     public Witnesses(
-            ShardContext context,
+            LocalShard localShard,
+            LocalClock clock,
+            WriteAheadLog log,
+            Incarnations incarnations,
             Session session,
             Peers peers,
             BiConsumer<Integer, BorderMessage.Builder> sender,
             Runnable onOldDisk) {
-        this.context = context;
+        this.localShard = localShard;
+        this.clock = clock;
+        this.log = log;
+        this.incarnations = incarnations;
         this.session = session;
         this.sender = sender;
         this.onOldDisk = onOldDisk;
         witnessedDisks = peers.getWitnessedDisks();
-        log = context.getHost().log();
         updateWitnesses();
     }
 
@@ -66,8 +74,7 @@ public final class Witnesses {
 
     /** Follows a change of the topology. */
     public void updateWitnesses() {
-        List<Integer> nodeIds = WitnessSelection.selectWitnesses(
-                context.getTopology(), context.getIdentity().nodeId());
+        List<Integer> nodeIds = WitnessSelection.selectWitnesses(localShard.getTopology(), localShard.getNodeId());
         answeredPositions.keySet().retainAll(nodeIds);
         nodeIds.forEach(nodeId -> answeredPositions.putIfAbsent(nodeId, NO_ANSWER));
     }
@@ -82,16 +89,15 @@ public final class Witnesses {
         if (!answeredPositions.containsValue(NO_ANSWER)) {
             session.confirmDisk();
         }
-        if (context.getNowMillis() >= nextRoundMillis) {
+        if (clock.getNowMillis() >= nextRoundMillis) {
             nextRoundMillis =
-                    context.getNowMillis() + (session.isSettled() ? REPORT_INTERVAL_MILLIS : START_RETRY_MILLIS);
+                    clock.getNowMillis() + (session.isSettled() ? REPORT_INTERVAL_MILLIS : START_RETRY_MILLIS);
             runRound();
         }
     }
 
     /** Handles a report or a reply from a node of {@code jurisdiction}. */
     public void receiveMessage(BorderMessage message, String jurisdiction) {
-        Incarnations incarnations = context.getIncarnations();
         int nodeId = message.getOriginNodeId();
         if (message.hasDiskReport()) {
             DiskReportReply.Builder reply = witnessedDisks
@@ -132,7 +138,7 @@ public final class Witnesses {
     private DiskReport.Builder createReport() {
         DiskReport.Builder report = DiskReport.newBuilder()
                 .setSession(session.getId())
-                .setDiskId(context.getIdentity().diskId())
+                .setDiskId(localShard.getDiskId())
                 .setLineageId(session.getLineage().getId())
                 .setStartPosition(session.getStartPosition())
                 .setDurablePosition(log.getDurablePosition());

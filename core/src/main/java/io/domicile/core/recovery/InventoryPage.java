@@ -1,7 +1,8 @@
 package io.domicile.core.recovery;
 
 import io.domicile.core.move.Border;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BorderMessage;
@@ -15,12 +16,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 
 /** Collects, from the three leaders of a partition in every other jurisdiction, the customers of one digest range. */
 final class InventoryPage {
     private static final long RESEND_MILLIS = 500;
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final LocalClock clock;
     private final Border border;
     private final Digest first;
     private final long queryId;
@@ -32,12 +35,14 @@ final class InventoryPage {
     private Digest last;
     private long resendMillis;
 
-    InventoryPage(ShardContext context, Border border, Digest first, Digest last) {
-        this.context = context;
+    InventoryPage(
+            LocalShard localShard, LocalClock clock, RandomGenerator random, Border border, Digest first, Digest last) {
+        this.localShard = localShard;
+        this.clock = clock;
         this.border = border;
         this.first = first;
         this.last = last;
-        queryId = context.getHost().random().nextLong();
+        queryId = random.nextLong();
         if (!first.isCatalog()) {
             border.listForeignJurisdictions().forEach(name -> answeredHomes.put(name, new BitSet()));
         }
@@ -66,10 +71,10 @@ final class InventoryPage {
 
     /** Asks a replica in each region, since each answers only for the groups that it leads. */
     void sendDueQueries() {
-        if (context.getNowMillis() < resendMillis) {
+        if (clock.getNowMillis() < resendMillis) {
             return;
         }
-        resendMillis = context.getNowMillis() + RESEND_MILLIS;
+        resendMillis = clock.getNowMillis() + RESEND_MILLIS;
         for (String jurisdiction : answeredHomes.keySet()) {
             border.sendToReplicas(
                     jurisdiction,
@@ -108,7 +113,8 @@ final class InventoryPage {
     /** A reply can name a node of a third jurisdiction that is newer than this shard's map of it. */
     private boolean isResolvable(InventoryReply reply) {
         return reply.getCustomersList().stream()
-                .allMatch(summary -> context.getTopology()
+                .allMatch(summary -> localShard
+                        .getTopology()
                         .findLocation(summary.getLocationNodeId())
                         .isPresent());
     }

@@ -1,12 +1,14 @@
 package io.domicile.core.recovery;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.move.Border;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -44,7 +46,9 @@ final class InventoryResponder {
             long index,
             long deadlineMillis) {}
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final ShardSettings settings;
+    private final LocalClock clock;
     private final Partitions partitions;
     private final Customers customers;
     private final Border border;
@@ -53,12 +57,16 @@ final class InventoryResponder {
 
     /** {@code hasAllCustomers} is false for a group that is itself recovering, until its leader has merged its peers. */
     InventoryResponder(
-            ShardContext context,
+            LocalShard localShard,
+            ShardSettings settings,
+            LocalClock clock,
             Partitions partitions,
             Customers customers,
             Border border,
             Predicate<RaftGroup> hasAllCustomers) {
-        this.context = context;
+        this.localShard = localShard;
+        this.settings = settings;
+        this.clock = clock;
         this.partitions = partitions;
         this.customers = customers;
         this.border = border;
@@ -66,8 +74,8 @@ final class InventoryResponder {
     }
 
     /** Returns how many customers one step of a reconciliation covers at most. */
-    static int getPageSize(ShardContext context) {
-        return Math.max(2, context.getSettings().chunkBytes() / CHUNK_BYTES_PER_LISTED_CUSTOMER);
+    static int getPageSize(ShardSettings settings) {
+        return Math.max(2, settings.chunkBytes() / CHUNK_BYTES_PER_LISTED_CUSTOMER);
     }
 
     void receiveQuery(BorderMessage message) {
@@ -77,7 +85,7 @@ final class InventoryResponder {
             if (partition != null && leader != null && queries.size() < MAX_PENDING_QUERIES) {
                 long lastIndex = group.getState().getLog().getLastIndex();
                 queries.add(new PendingQuery(
-                        message, partition, group, leader, lastIndex, context.getNowMillis() + QUERY_TIMEOUT_MILLIS));
+                        message, partition, group, leader, lastIndex, clock.getNowMillis() + QUERY_TIMEOUT_MILLIS));
             }
         }
     }
@@ -87,7 +95,7 @@ final class InventoryResponder {
         PendingQuery query = queries.poll();
         if (query == null
                 || !query.leader().equals(query.group().getLeader())
-                || context.getNowMillis() > query.deadlineMillis()) {
+                || clock.getNowMillis() > query.deadlineMillis()) {
             return;
         }
         if (query.leader().hasLease()
@@ -104,15 +112,15 @@ final class InventoryResponder {
         InventoryReply.Builder reply = InventoryReply.newBuilder()
                 .setQueryId(query.message().getInventoryQuery().getQueryId())
                 .setHome(query.group().getHome());
-        Digest last = context.getTopology().getLastDigest(query.partition().getIndex());
+        Digest last = localShard.getTopology().getLastDigest(query.partition().getIndex());
         List<RecordStore.IndexEntry> page =
-                customers.getStore().listCustomers(Border.getDigest(query.message()), last, getPageSize(context));
-        last = page.size() == getPageSize(context) ? page.getLast().digest() : last;
-        long remainingBytes = context.getSettings().chunkBytes() / CHUNKS_PER_REPLY_DIVISOR;
+                customers.getStore().listCustomers(Border.getDigest(query.message()), last, getPageSize(settings));
+        last = page.size() == getPageSize(settings) ? page.getLast().digest() : last;
+        long remainingBytes = settings.chunkBytes() / CHUNKS_PER_REPLY_DIVISOR;
         for (RecordStore.IndexEntry entry : page) {
             CustomerHeader header = customers.getHeader(entry.digest());
             Location location =
-                    Location.deduce(header, context.getJurisdiction().name());
+                    Location.deduce(header, localShard.getJurisdiction().name());
             if (location != null && hasCrossedBorder(header)) {
                 CustomerSummary summary = summarize(entry.digest(), header, location, requester)
                         .setReconciling(query.partition().isReconciling())

@@ -1,5 +1,6 @@
 package io.domicile.core.recovery;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.merge.CatchUp;
 import io.domicile.core.move.Border;
 import io.domicile.core.partition.Customers;
@@ -9,7 +10,11 @@ import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.Change;
@@ -24,6 +29,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,19 +46,25 @@ import org.slf4j.LoggerFactory;
  * </ol>
  */
 final class Reconciliation {
-    /** The collaborators that all reconciliations of a shard share. */
-    record Services(
-            ShardContext context,
-            Customers customers,
-            CatchUp catchUp,
-            Border border,
-            Consumer<String> lossListener,
-            Consumer<Digest> unrepeatedErasureListener) {}
+    /** Starts the reconciliation of one leadership. */
+    interface ReconciliationFactory {
+        Reconciliation createReconciliation(Partition partition, RaftGroup group, Leader leader);
+    }
 
     private static final Logger LOG = LoggerFactory.getLogger(Reconciliation.class);
 
-    private final Services services;
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final ShardSettings settings;
+    private final LocalClock clock;
+    private final RandomGenerator random;
+    private final Counters counters;
+    private final ShardHealth health;
+    private final Incarnations incarnations;
+    private final Customers customers;
+    private final CatchUp catchUp;
+    private final Border border;
+    private final Consumer<String> lossListener;
+    private final Consumer<Digest> unrepeatedErasureListener;
     private final Partition partition;
     private final RaftGroup group;
     private final Leader leader;
@@ -72,13 +84,38 @@ final class Reconciliation {
 
     private Set<MoveId> earlierUnclaimedArrivals = Set.of();
 
-    Reconciliation(Services services, Partition partition, RaftGroup group, Leader leader) {
-        this.services = services;
+    Reconciliation(
+            LocalShard localShard,
+            ShardSettings settings,
+            LocalClock clock,
+            RandomGenerator random,
+            Counters counters,
+            ShardHealth health,
+            Incarnations incarnations,
+            Customers customers,
+            CatchUp catchUp,
+            Border border,
+            Consumer<String> lossListener,
+            Consumer<Digest> unrepeatedErasureListener,
+            Partition partition,
+            RaftGroup group,
+            Leader leader) {
+        this.localShard = localShard;
+        this.settings = settings;
+        this.clock = clock;
+        this.random = random;
+        this.counters = counters;
+        this.health = health;
+        this.incarnations = incarnations;
+        this.customers = customers;
+        this.catchUp = catchUp;
+        this.border = border;
+        this.lossListener = lossListener;
+        this.unrepeatedErasureListener = unrepeatedErasureListener;
         this.partition = partition;
         this.group = group;
         this.leader = leader;
-        context = services.context();
-        cursor = context.getTopology().getFirstDigest(partition.getIndex());
+        cursor = localShard.getTopology().getFirstDigest(partition.getIndex());
     }
 
     /** Returns whether the replica holds every state of a customer that has survived in this jurisdiction. */
@@ -106,7 +143,7 @@ final class Reconciliation {
             collectCustomers();
         } else if (cursor == null) {
             finish();
-        } else if (erasedDigests != null && context.hasCapacity() && !context.isBacklogged()) {
+        } else if (erasedDigests != null && health.hasCapacity() && !health.isBacklogged()) {
             advancePage(cursor, erasedDigests);
         }
     }
@@ -118,13 +155,13 @@ final class Reconciliation {
         for (RemoteReplica voter : partition.listOtherVoters(group)) {
             if (!mergedVoters.contains(voter)) {
                 if (voter.isReachable()) {
-                    services.catchUp().requestMerge(partition, voter, () -> mergedVoters.add(voter));
+                    catchUp.requestMerge(partition, voter, () -> mergedVoters.add(voter));
                 }
                 return;
             }
         }
         partition.listGapRepairs(group).forEach(repair -> {
-            context.count(Counter.GAPS_REPAIRED);
+            counters.count(Counter.GAPS_REPAIRED);
             proposeChange(repair);
         });
         // A repair in another group's log can release a customer to this group.
@@ -133,7 +170,7 @@ final class Reconciliation {
 
     private void advancePage(Digest first, NavigableSet<Digest> erasedDigests) {
         // A recovery abroad can revoke what that jurisdiction has answered, on the strength of this one's old state.
-        if (page == null || !pageIncarnations.equals(context.getIncarnations().getForeign())) {
+        if (page == null || !pageIncarnations.equals(incarnations.getForeign())) {
             page = startPage(first);
         }
         page.sendDueQueries();
@@ -155,20 +192,22 @@ final class Reconciliation {
         for (Digest digest : digests.headSet(complete.getLast(), true)) {
             reconcileCustomer(digest, complete.getRecords(digest), erasedDigests.contains(digest));
         }
-        boolean isLast = complete.getLast().equals(context.getTopology().getLastDigest(partition.getIndex()));
+        boolean isLast = complete.getLast().equals(localShard.getTopology().getLastDigest(partition.getIndex()));
         cursor = isLast ? null : complete.getLast().getSuccessor();
     }
 
     private InventoryPage startPage(Digest first) {
-        int pageSize = InventoryResponder.getPageSize(context);
-        Digest last = context.getTopology().getLastDigest(partition.getIndex());
-        List<RecordStore.IndexEntry> listed = services.customers().getStore().listCustomers(first, last, pageSize);
-        pageIncarnations = Map.copyOf(context.getIncarnations().getForeign());
+        int pageSize = InventoryResponder.getPageSize(settings);
+        Digest last = localShard.getTopology().getLastDigest(partition.getIndex());
+        List<RecordStore.IndexEntry> listed = customers.getStore().listCustomers(first, last, pageSize);
+        pageIncarnations = Map.copyOf(incarnations.getForeign());
         listedSequences.clear();
         listed.forEach(entry -> listedSequences.put(entry.digest(), entry.sequence()));
         return new InventoryPage(
-                context,
-                services.border(),
+                localShard,
+                clock,
+                random,
+                border,
                 first,
                 listed.size() == pageSize ? listed.getLast().digest() : last);
     }
@@ -184,7 +223,7 @@ final class Reconciliation {
     }
 
     private void reconcileCustomer(Digest digest, List<ForeignRecord> records, boolean wasErased) {
-        CustomerHeader header = services.customers().getHeader(digest);
+        CustomerHeader header = customers.getHeader(digest);
         Change.Builder change = Change.newBuilder()
                 .setDigestHigh(digest.high())
                 .setDigestLow(digest.low())
@@ -200,17 +239,17 @@ final class Reconciliation {
         }
         change.getHeaderBuilder().setSequence(header.getSequence() + 1);
         CustomerResolver resolver = new CustomerResolver(
-                context.getJurisdiction().name(),
+                localShard.getJurisdiction().name(),
                 header,
                 records,
-                context.getIncarnations().getCurrent(),
-                context.getWallMillis(),
+                incarnations.getCurrent(),
+                clock.getWallMillis(),
                 change);
         CustomerResolver.Outcome outcome = resolver.resolve(wasErased);
         String hint = change.getHeader().getPlacement().getHintJurisdiction();
         if (wasErased && !hint.isEmpty()) {
-            LOG.warn("{}: erased customer {} is in the restored data of {}; erase it again", context, digest, hint);
-            services.unrepeatedErasureListener().accept(digest);
+            LOG.warn("{}: erased customer {} is in the restored data of {}; erase it again", localShard, digest, hint);
+            unrepeatedErasureListener.accept(digest);
         }
         if (header.getSequence() > 0 || resolver.needsHeader()) {
             proposeChange(change.build());
@@ -224,12 +263,12 @@ final class Reconciliation {
 
     private void reportOutcome(Digest digest, CustomerHeader header, CustomerResolver.Outcome outcome) {
         switch (outcome) {
-            case DEPARTED -> context.count(Counter.DEPARTURES_RECONCILED);
-            case ARRIVED -> context.count(Counter.ARRIVALS_RECONCILED);
-            case ERASED -> context.count(Counter.ERASURES_REPEATED);
+            case DEPARTED -> counters.count(Counter.DEPARTURES_RECONCILED);
+            case ARRIVED -> counters.count(Counter.ARRIVALS_RECONCILED);
+            case ERASED -> counters.count(Counter.ERASURES_REPEATED);
             case LOST -> {
                 int attempt = header.getPlacement().getArrivalAttempt();
-                services.lossListener().accept((attempt == 0 ? digest : new MoveId(digest, attempt)).toString());
+                lossListener.accept((attempt == 0 ? digest : new MoveId(digest, attempt)).toString());
             }
             case UNCHANGED -> {}
         }
@@ -243,7 +282,7 @@ final class Reconciliation {
                                 .find(voter.id(), voter.peer().getDiskId())
                         != null);
         if (knowsHolders) {
-            context.count(Counter.GROUPS_RECONCILED);
+            counters.count(Counter.GROUPS_RECONCILED);
             leader.finishReconciliation();
         }
     }

@@ -1,5 +1,6 @@
 package io.domicile.core.recovery;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.merge.CatchUp;
 import io.domicile.core.move.Border;
 import io.domicile.core.partition.Customers;
@@ -9,8 +10,12 @@ import io.domicile.core.peer.Session;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Durability;
 import io.domicile.core.runtime.Incarnations;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.BorderMessage;
@@ -23,6 +28,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +37,8 @@ import org.slf4j.LoggerFactory;
 public final class RecoveryCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryCoordinator.class);
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final Counters counters;
     private final Incarnations incarnations;
     private final Session session;
     private final Partitions partitions;
@@ -39,7 +46,7 @@ public final class RecoveryCoordinator {
     private final Border border;
     private final SurvivorRebuild survivorRebuild;
     private final InventoryResponder responder;
-    private final Reconciliation.Services services;
+    private final Reconciliation.ReconciliationFactory reconciliationFactory;
     private final Map<Leader, Reconciliation> reconciliations = new LinkedHashMap<>();
     private final Set<String> lostCustomers = new LinkedHashSet<>();
     private final Set<String> unrepeatedErasures = new LinkedHashSet<>();
@@ -51,22 +58,45 @@ public final class RecoveryCoordinator {
     private @Nullable NavigableSet<Digest> erasedDigests;
 
     public RecoveryCoordinator(
-            ShardContext context,
+            LocalShard localShard,
+            ShardSettings settings,
+            LocalClock clock,
+            RandomGenerator random,
+            Counters counters,
+            ShardHealth health,
+            Durability durability,
+            Incarnations incarnations,
             Session session,
             Partitions partitions,
             Customers customers,
             CatchUp catchUp,
             Border border) {
-        this.context = context;
+        this.localShard = localShard;
+        this.counters = counters;
+        this.incarnations = incarnations;
         this.session = session;
         this.partitions = partitions;
         this.customers = customers;
         this.border = border;
-        incarnations = context.getIncarnations();
-        survivorRebuild = new SurvivorRebuild(context);
-        responder = new InventoryResponder(context, partitions, customers, border, this::hasAllCustomers);
-        services = new Reconciliation.Services(
-                context, customers, catchUp, border, this::reportLoss, this::reportUnrepeatedErasure);
+        survivorRebuild = new SurvivorRebuild(localShard, counters, durability);
+        responder = new InventoryResponder(
+                localShard, settings, clock, partitions, customers, border, this::hasAllCustomers);
+        reconciliationFactory = (partition, group, leader) -> new Reconciliation(
+                localShard,
+                settings,
+                clock,
+                random,
+                counters,
+                health,
+                incarnations,
+                customers,
+                catchUp,
+                border,
+                this::reportLoss,
+                this::reportUnrepeatedErasure,
+                partition,
+                group,
+                leader);
     }
 
     /** Returns whether an operator has accepted the loss of whatever this disk has forgotten. */
@@ -99,7 +129,7 @@ public final class RecoveryCoordinator {
         if (incarnations.getLastOrdered() != incarnation && hasData()) {
             return false;
         }
-        LOG.warn("{}: joins incarnation {} of its jurisdiction", context, incarnation);
+        LOG.warn("{}: joins incarnation {} of its jurisdiction", localShard, incarnation);
         incarnations.start(incarnation);
         erasedDigests = null;
         lostCustomers.clear();
@@ -140,7 +170,8 @@ public final class RecoveryCoordinator {
                     leaders.add(leader);
 
                     reconciliations
-                            .computeIfAbsent(leader, _ -> new Reconciliation(services, partition, group, leader))
+                            .computeIfAbsent(
+                                    leader, _ -> reconciliationFactory.createReconciliation(partition, group, leader))
                             .advance(erasedDigests);
                 }
             }
@@ -170,8 +201,7 @@ public final class RecoveryCoordinator {
     }
 
     private void surveyJurisdictions() {
-        Digest digest =
-                context.getTopology().getFirstDigest(context.getIdentity().shardIndex());
+        Digest digest = localShard.getTopology().getFirstDigest(localShard.getShardIndex());
         for (String jurisdiction : border.listForeignJurisdictions()) {
             border.sendToReplicas(
                     jurisdiction,
@@ -211,8 +241,8 @@ public final class RecoveryCoordinator {
     }
 
     private void reportLoss(String customer) {
-        context.count(Counter.CUSTOMERS_LOST);
-        LOG.warn("{}: the records of customer {} are lost; it can only be erased", context, customer);
+        counters.count(Counter.CUSTOMERS_LOST);
+        LOG.warn("{}: the records of customer {} are lost; it can only be erased", localShard, customer);
         if (lostCustomers.size() < Limits.MAX_LISTED_MOVES) {
             lostCustomers.add(customer);
         }

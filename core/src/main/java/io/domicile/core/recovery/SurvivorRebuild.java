@@ -5,7 +5,9 @@ import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Durability;
+import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.wire.Holder;
 import java.util.List;
 import org.slf4j.Logger;
@@ -22,10 +24,14 @@ import org.slf4j.LoggerFactory;
 final class SurvivorRebuild {
     private static final Logger LOG = LoggerFactory.getLogger(SurvivorRebuild.class);
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final Counters counters;
+    private final Durability durability;
 
-    SurvivorRebuild(ShardContext context) {
-        this.context = context;
+    SurvivorRebuild(LocalShard localShard, Counters counters, Durability durability) {
+        this.localShard = localShard;
+        this.counters = counters;
+        this.durability = durability;
     }
 
     void tryAdmitDisks(Partition partition) {
@@ -43,7 +49,7 @@ final class SurvivorRebuild {
         if (leaders.size() < partition.getGroups().size()
                 || targets.stream()
                                 .map(RemoteReplica::region)
-                                .filter(region -> region != context.getRegion())
+                                .filter(region -> region != localShard.getRegion())
                                 .distinct()
                                 .count()
                         < 2
@@ -59,17 +65,17 @@ final class SurvivorRebuild {
                 .toList();
         leaders.forEach(leader -> leader.proposeHolders(holders));
         targets.forEach(this::confirmWhenDurable);
-        context.count(Counter.REBUILDS_FORCED);
+        counters.count(Counter.REBUILDS_FORCED);
         LOG.warn(
                 "{}: rebuilds partition {} from this replica alone, on an operator's order; changes that it lacks are lost",
-                context,
+                localShard,
                 partition.getIndex());
     }
 
     /** A new session can have another disk, which the entries do not name. */
     private void confirmWhenDurable(RemoteReplica target) {
         long session = target.getSession();
-        context.getDurability().runWhenDurable(() -> {
+        durability.runWhenDurable(() -> {
             if (target.getSession() == session) {
                 target.peer().confirmHolder(target);
             }

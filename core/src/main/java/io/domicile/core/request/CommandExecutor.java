@@ -1,12 +1,17 @@
 package io.domicile.core.request;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.move.Locator;
 import io.domicile.core.move.MoveDriver;
 import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -14,30 +19,50 @@ import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
+import io.domicile.storage.RecordStore;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a request at the customer's accepting home. A read sees applied state. A write is evaluated against applied plus
  * pending state, so writes to one record pipeline, and is answered once everything that it saw or wrote is committed.
  */
-final class CommandExecutor {
+public final class CommandExecutor {
     private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final ShardSettings settings;
+    private final Counters counters;
+    private final ShardHealth health;
+    private final RecordStore store;
     private final Locator locator;
-    private final SteadyClock clock;
+    private final SteadyClock steadyClock;
     private final Deduplicator deduplicator;
     private final PlacementCommands placements;
     private final HomeAdvisor homeAdvisor;
 
-    CommandExecutor(ShardContext context, MoveDriver driver, Locator locator) {
-        this.context = context;
+    public CommandExecutor(
+            LocalShard localShard,
+            ShardSettings settings,
+            LocalClock clock,
+            RandomGenerator random,
+            Counters counters,
+            ShardHealth health,
+            RecordStore store,
+            Incarnations incarnations,
+            MoveDriver driver,
+            Locator locator) {
+        this.localShard = localShard;
+        this.settings = settings;
+        this.counters = counters;
+        this.health = health;
+        this.store = store;
         this.locator = locator;
-        clock = new SteadyClock(context);
-        deduplicator = new Deduplicator(context, clock);
-        homeAdvisor = new HomeAdvisor(context);
-        placements = new PlacementCommands(context, driver);
+        steadyClock = new SteadyClock(clock, random);
+        deduplicator = new Deduplicator(settings, clock, counters, steadyClock);
+        homeAdvisor = new HomeAdvisor(localShard, settings, clock);
+        placements = new PlacementCommands(localShard, clock, counters, incarnations, driver);
     }
 
     Response.Builder confirmResidence(CustomerHeader header) {
@@ -93,7 +118,7 @@ final class CommandExecutor {
             response = Failures.describeAbsence(
                     customer.getAppliedHeader(),
                     request.getIssuer(),
-                    context.getJurisdiction().name());
+                    localShard.getJurisdiction().name());
         }
         if (request.hasLocate() && response.getFailure().getCode() == FailureCode.FAILURE_CODE_WRONG_JURISDICTION) {
             locator.locate(customer.getDigest(), response.getFailure(), responder);
@@ -109,9 +134,7 @@ final class CommandExecutor {
                                 customer::getAppliedRecord,
                                 customer.getAppliedHeader().getVersion())
                         .evaluate(request.getTransaction());
-            case SCAN ->
-                Response.newBuilder()
-                        .setScan(ScanPage.read(context.getHost().store(), customer.getDigest(), request.getScan()));
+            case SCAN -> Response.newBuilder().setScan(ScanPage.read(store, customer.getDigest(), request.getScan()));
             default -> placements.describe(customer.getPlacement());
         };
     }
@@ -119,11 +142,11 @@ final class CommandExecutor {
     private void write(OwnedCustomer customer, Request request, Consumer<Response.Builder> responder) {
         Response.Builder refusal = checkAdmission(customer, request);
         if (refusal != null) {
-            context.count(Counter.REQUESTS_SHED);
+            counters.count(Counter.REQUESTS_SHED);
             responder.accept(refusal);
             return;
         }
-        long clockReading = clock.getReading();
+        long clockReading = steadyClock.getReading();
         Response.Builder response = null;
         refusal = placements.checkAdmission(customer, request);
         if (refusal == null) {
@@ -141,11 +164,11 @@ final class CommandExecutor {
         }
         boolean mismatch = response.getFailure().getCode() == FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH;
         if (response.hasFailure() && evaluated && Deduplicator.isStoredUnderKey(request, response)) {
-            context.count(Counter.FAILED_CONDITIONS_STORED);
+            counters.count(Counter.FAILED_CONDITIONS_STORED);
             response.getFailureBuilder().setFenced(true);
         } else if (response.hasFailure() && request.getAfterUnknownOutcome() && (evaluated || mismatch)) {
             // An earlier attempt may still arrive. Recording the failure makes it definite.
-            context.count(Counter.FAILURES_FENCED);
+            counters.count(Counter.FAILURES_FENCED);
             response.getFailureBuilder().setFenced(true);
         } else if (response.hasFailure() || !evaluated) {
             Response.Builder answer =
@@ -184,9 +207,9 @@ final class CommandExecutor {
             refusal.getFailureBuilder().setOutOfSpace(customer.isSpaceExhausted());
             return markResidence(refusal, customer.getAppliedHeader());
         }
-        if (customer.countGroupProposals() >= context.getSettings().maxPendingRequests()
+        if (customer.countGroupProposals() >= settings.maxPendingRequests()
                 || customer.getLeader().getUncommittedBytes() >= MAX_UNCOMMITTED_BYTES
-                || context.isBacklogged()) {
+                || health.isBacklogged()) {
             return Failures.create(FailureCode.FAILURE_CODE_OVERLOADED, "too many writes are in progress");
         }
         return null;
@@ -205,7 +228,7 @@ final class CommandExecutor {
                 || !homeAdvisor.observeRequest(customer, request.getClientRegion())) {
             return false;
         }
-        context.count(Counter.HOMES_FOLLOWED);
+        counters.count(Counter.HOMES_FOLLOWED);
         Change.Builder change = customer.createChange();
         placements.release(
                 customer, request.getClientRegion(), customer.getPlacement().getPinned(), change);

@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.IdempotencyKeys;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.Change;
@@ -34,13 +36,17 @@ import org.jspecify.annotations.Nullable;
 final class Deduplicator {
     private static final int FINGERPRINT_BYTES = 16;
 
-    private final ShardContext context;
-    private final SteadyClock clock;
+    private final ShardSettings settings;
+    private final LocalClock clock;
+    private final Counters counters;
+    private final SteadyClock steadyClock;
     private final MessageDigest sha256;
 
-    Deduplicator(ShardContext context, SteadyClock clock) {
-        this.context = context;
+    Deduplicator(ShardSettings settings, LocalClock clock, Counters counters, SteadyClock steadyClock) {
+        this.settings = settings;
         this.clock = clock;
+        this.counters = counters;
+        this.steadyClock = steadyClock;
         try {
             sha256 = MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
@@ -58,7 +64,7 @@ final class Deduplicator {
                 : null;
         if (result != null && id.getSlot() != 0 && id.getCounter() != result.getCounter()) {
             if (Long.compareUnsigned(id.getCounter(), result.getCounter()) < 0) {
-                context.count(Counter.REQUEST_IDS_SUPERSEDED);
+                counters.count(Counter.REQUEST_IDS_SUPERSEDED);
                 return Failures.createInvalid("a later request has used the slot of this request id");
             }
             result = null;
@@ -87,13 +93,12 @@ final class Deduplicator {
      */
     Response.@Nullable Builder checkDelay(OwnedCustomer customer, Request request, long clockReading) {
         long createdAtMillis = request.getRequestId().getCreatedAtMillis();
-        if (clock.isRecent(request.getClockReading(), clockReading)
+        if (steadyClock.isRecent(request.getClockReading(), clockReading)
                 || (createdAtMillis > customer.getLatestHeader().getLatestRequestMillis()
-                        && Math.abs(context.getWallMillis() - createdAtMillis)
-                                <= SteadyClock.MAX_ATTEMPT_DELAY_MILLIS)) {
+                        && Math.abs(clock.getWallMillis() - createdAtMillis) <= SteadyClock.MAX_ATTEMPT_DELAY_MILLIS)) {
             return null;
         }
-        context.count(Counter.REQUEST_IDS_EXPIRED);
+        counters.count(Counter.REQUEST_IDS_EXPIRED);
         Response.Builder refusal = Failures.createUnavailable(
                 "the attempt may have been delayed for more than " + SteadyClock.MAX_ATTEMPT_DELAY_MILLIS + " ms");
         refusal.getFailureBuilder().setNeedsClockReading(true);
@@ -114,7 +119,7 @@ final class Deduplicator {
         StoredRecord.Builder record = StoredRecord.newBuilder();
         long retentionMillis = Limits.REQUEST_ID_RETENTION_MILLIS;
         if (isStoredUnderKey(request, response)) {
-            retentionMillis = Math.max(retentionMillis, context.getSettings().idempotencyRetentionMillis());
+            retentionMillis = Math.max(retentionMillis, settings.idempotencyRetentionMillis());
             // The watermark follows a monotonic clock, which may be up to 10% fast.
             retentionMillis += retentionMillis / 10;
             result.setFingerprint(computeFingerprint(request));
@@ -135,7 +140,7 @@ final class Deduplicator {
             record.setKey(SystemKeys.forRequestId(id));
         }
         if (!change.getClear()) {
-            long elapsedMillis = clock.measureElapsedMillis(header.getClockReading(), clockReading);
+            long elapsedMillis = steadyClock.measureElapsedMillis(header.getClockReading(), clockReading);
             header.setWatermarkMillis(header.getWatermarkMillis() + elapsedMillis)
                     .setClockReading(clockReading);
             change.addMutations(record.setValue(result.build().toByteString())
@@ -169,7 +174,7 @@ final class Deduplicator {
                         FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH,
                         "the idempotency key was already used with a different request");
             }
-            context.count(Counter.RESULTS_REPLAYED);
+            counters.count(Counter.RESULTS_REPLAYED);
             return Response.newBuilder().mergeFrom(result.getResponse());
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("a stored result does not decode", e);

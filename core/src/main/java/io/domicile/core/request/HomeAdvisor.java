@@ -1,9 +1,11 @@
 package io.domicile.core.request;
 
 import io.domicile.core.customer.Moves;
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.raft.Leader;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.Placement;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 
@@ -29,13 +31,17 @@ final class HomeAdvisor {
         }
     }
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final ShardSettings settings;
+    private final LocalClock clock;
 
     /** By the low half of the digest, so that a lookup reads one array. A collision can only misplace a home. */
     private final Long2ObjectLinkedOpenHashMap<Streak> streaks = new Long2ObjectLinkedOpenHashMap<>();
 
-    HomeAdvisor(ShardContext context) {
-        this.context = context;
+    HomeAdvisor(LocalShard localShard, ShardSettings settings, LocalClock clock) {
+        this.localShard = localShard;
+        this.settings = settings;
+        this.clock = clock;
     }
 
     /** Counts a request, and returns whether the home should now move to {@code clientRegion}. */
@@ -43,16 +49,16 @@ final class HomeAdvisor {
         Placement placement = customer.getPlacement();
         Streak streak = streaks.remove(customer.getDigest().low());
         if (clientRegion == placement.getHome()
-                || context.getRegion() != placement.getHome()
+                || localShard.getRegion() != placement.getHome()
                 || placement.getPinned()) {
             return false;
         }
-        long nowMillis = context.getNowMillis();
+        long nowMillis = clock.getNowMillis();
         if (streak == null || streak.region != clientRegion || !streak.leader.equals(customer.getLeader())) {
             streak = new Streak(customer.getLeader(), clientRegion, nowMillis);
         }
         if (++streak.requestCount >= MIN_REQUESTS
-                && nowMillis - streak.startMillis >= context.getSettings().homeFollowMillis()
+                && nowMillis - streak.startMillis >= settings.homeFollowMillis()
                 && Moves.findUndecided(placement) == null) {
             return true;
         }

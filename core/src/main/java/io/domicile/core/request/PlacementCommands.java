@@ -7,7 +7,10 @@ import io.domicile.core.move.Floors;
 import io.domicile.core.move.MoveDriver;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CreateCustomer;
@@ -26,20 +29,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Evaluates the commands that create a customer or change its placement. Each edits {@code change} only on success. */
 final class PlacementCommands {
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final LocalClock clock;
+    private final Counters counters;
+    private final Incarnations incarnations;
     private final MoveDriver driver;
     private final PlacementFence fence;
 
-    PlacementCommands(ShardContext context, MoveDriver driver) {
-        this.context = context;
+    PlacementCommands(
+            LocalShard localShard, LocalClock clock, Counters counters, Incarnations incarnations, MoveDriver driver) {
+        this.localShard = localShard;
+        this.clock = clock;
+        this.counters = counters;
+        this.incarnations = incarnations;
         this.driver = driver;
-        fence = new PlacementFence(context);
+        fence = new PlacementFence(clock, counters);
     }
 
     Response.Builder describe(PlacementOrBuilder placement) {
         return Response.newBuilder()
                 .setPlacement(PlacementResult.newBuilder()
-                        .setJurisdiction(context.getJurisdiction().name())
+                        .setJurisdiction(localShard.getJurisdiction().name())
                         .setHome(placement.getHome())
                         .setEpoch(placement.getEpoch())
                         .setPinned(placement.getPinned()));
@@ -52,7 +62,7 @@ final class PlacementCommands {
         }
         String destination = request.getStartMove().getDestinationJurisdiction();
         if (driver.isQueueFull(destination) && Moves.findUndecided(customer.getPlacement()) == null) {
-            context.count(Counter.MOVES_SHED);
+            counters.count(Counter.MOVES_SHED);
             return Failures.create(
                     FailureCode.FAILURE_CODE_OVERLOADED, "too many moves to " + destination + " are waiting");
         }
@@ -68,8 +78,7 @@ final class PlacementCommands {
                 .setHome(command.getHome())
                 .setEpoch(1);
         // A recovery can have lost an earlier creation of this id, and with it the counters that it issued.
-        Floors.forIncarnation(context.getIncarnations().getCurrent())
-                .raiseCounters(change.getHeaderBuilder(), placement);
+        Floors.forIncarnation(incarnations.getCurrent()).raiseCounters(change.getHeaderBuilder(), placement);
         change.getHeaderBuilder().setPlacement(placement);
         change.addMutations(StoredRecord.newBuilder()
                 .setKey(SystemKeys.CUSTOMER_ID)
@@ -105,7 +114,7 @@ final class PlacementCommands {
     /** Starts the next epoch, in which the group of {@code home} owns the customer. No record is copied. */
     void release(OwnedCustomer customer, int home, boolean pinned, Change.Builder change) {
         Placement placement = customer.getPlacement();
-        context.count(Counter.REHOMES, home == placement.getHome() ? 0 : 1);
+        counters.count(Counter.REHOMES, home == placement.getHome() ? 0 : 1);
         change.getHeaderBuilder()
                 .setPlacement(
                         placement.toBuilder().setHome(home).setPinned(pinned).setEpoch(placement.getEpoch() + 1));
@@ -114,11 +123,11 @@ final class PlacementCommands {
     Response.Builder startMove(OwnedCustomer customer, Request request, Change.Builder change) {
         StartMove command = request.getStartMove();
         String destination = command.getDestinationJurisdiction();
-        if (destination.equals(context.getJurisdiction().name())) {
+        if (destination.equals(localShard.getJurisdiction().name())) {
             return Failures.createInvalid("the customer already resides in " + destination + "; use rehome");
         }
         if (!destination.isEmpty()
-                && context.getTopology().findJurisdiction(destination).isEmpty()) {
+                && localShard.getTopology().findJurisdiction(destination).isEmpty()) {
             return Failures.createInvalid("the destination jurisdiction does not exist");
         }
         Placement placement = customer.getPlacement();
@@ -142,7 +151,7 @@ final class PlacementCommands {
         if (refusal != null) {
             return refusal;
         }
-        context.count(Counter.MOVES_STARTED);
+        counters.count(Counter.MOVES_STARTED);
         Move.Builder move = Move.newBuilder()
                 .setAttempt(placement.getAttempt() + 1)
                 .setDestinationJurisdiction(destination)
@@ -150,7 +159,7 @@ final class PlacementCommands {
                 .setArrivalAttempt(
                         Moves.getArrivalAttempt(customer.getAppliedHeader().getGeneration(), placement))
                 .setEpoch(placement.getEpoch())
-                .setStartedAtMillis(context.getWallMillis());
+                .setStartedAtMillis(clock.getWallMillis());
         if (destination.isEmpty()) {
             Moves.commit(change, placement, move.build());
         } else {
@@ -183,7 +192,7 @@ final class PlacementCommands {
                 ? Failures.create(
                         FailureCode.FAILURE_CODE_RECORD_NOT_FOUND,
                         "no move with this id started in "
-                                + context.getJurisdiction().name())
+                                + localShard.getJurisdiction().name())
                 : describeMove(customer, move);
     }
 

@@ -4,7 +4,8 @@ import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Placement;
@@ -27,10 +28,12 @@ final class PlacementFence {
     /** A clock within this difference of a peer's counts as correct. It exceeds the delay of heartbeats to a leader. */
     private static final long MAX_CLOCK_SKEW_MILLIS = 1_000;
 
-    private final ShardContext context;
+    private final LocalClock clock;
+    private final Counters counters;
 
-    PlacementFence(ShardContext context) {
-        this.context = context;
+    PlacementFence(LocalClock clock, Counters counters) {
+        this.clock = clock;
+        this.counters = counters;
     }
 
     /**
@@ -44,7 +47,7 @@ final class PlacementFence {
         if (expectedVersion == version) {
             return null;
         }
-        context.count(Counter.PLACEMENT_REQUESTS_SUPERSEDED, expectedVersion == 0 ? 0 : 1);
+        counters.count(Counter.PLACEMENT_REQUESTS_SUPERSEDED, expectedVersion == 0 ? 0 : 1);
         Response.Builder refusal = Failures.create(
                 FailureCode.FAILURE_CODE_MOVING, "the request does not name the customer's current placement version");
         refusal.getFailureBuilder().setPlacementVersion(version);
@@ -65,7 +68,7 @@ final class PlacementFence {
         if (lastAgeMillis < -MAX_CLOCK_SKEW_MILLIS || lastAgeMillis >= request.getAgeMillis()) {
             return null;
         }
-        context.count(Counter.PLACEMENT_REQUESTS_SUPERSEDED);
+        counters.count(Counter.PLACEMENT_REQUESTS_SUPERSEDED);
         return Failures.create(
                 FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS,
                 "the request was sent " + request.getAgeMillis() + " ms ago, and another placement command took effect "
@@ -83,7 +86,7 @@ final class PlacementFence {
 
     /** Returns the local wall clock, or the median of the voters' clocks if that contradicts it. */
     private long getQuorumWallMillis(OwnedCustomer customer) {
-        long localMillis = context.getWallMillis();
+        long localMillis = clock.getWallMillis();
         LongStream peerMillis = customer.getPartition().listOtherVoters(customer.getGroup()).stream()
                 .mapToLong(voter -> voter.peer().estimateWallMillis());
         long[] readings = LongStream.concat(LongStream.of(localMillis), peerMillis)

@@ -1,9 +1,11 @@
 package io.domicile.core.request;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.PeerMessage;
@@ -16,30 +18,34 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Carries requests to a leader that the client cannot reach itself, inside the jurisdiction and for one hop. */
-final class Relay {
+public final class Relay {
     private static final long TIMEOUT_MILLIS = 1_500;
 
     private record Call(RemoteReplica leader, ReplyTimer timer, Consumer<Response.Builder> responder) {}
 
     private record LastCall(long session, long callId) {}
 
-    private final ShardContext context;
+    private final ShardSettings settings;
+    private final LocalClock clock;
+    private final Counters counters;
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private final Map<Peer, LastCall> lastReceivedCalls = new HashMap<>();
     private long lastCallId;
 
-    Relay(ShardContext context) {
-        this.context = context;
+    public Relay(ShardSettings settings, LocalClock clock, Counters counters) {
+        this.settings = settings;
+        this.clock = clock;
+        this.counters = counters;
     }
 
     boolean isFull() {
-        return calls.size() >= context.getSettings().maxPendingRequests();
+        return calls.size() >= settings.maxPendingRequests();
     }
 
     void send(RemoteReplica leader, Request request, boolean admin, Consumer<Response.Builder> responder) {
-        context.count(Counter.REQUESTS_RELAYED);
+        counters.count(Counter.REQUESTS_RELAYED);
         ReplyTimer timer = new ReplyTimer();
-        timer.start(context.getNowMillis(), TIMEOUT_MILLIS);
+        timer.start(clock.getNowMillis(), TIMEOUT_MILLIS);
         calls.put(++lastCallId, new Call(leader, timer, responder));
         RelayedRequest.Builder relayed = RelayedRequest.newBuilder()
                 .setRequest(request.toBuilder().setCallId(lastCallId).setRelay(false))
@@ -68,7 +74,7 @@ final class Relay {
         calls.values().removeIf(call -> {
             boolean lost = call.timer()
                             .isExpired(
-                                    context.getNowMillis(), call.leader().peer().getBacklogMillis())
+                                    clock.getNowMillis(), call.leader().peer().getBacklogMillis())
                     || !call.leader().isReachable();
             if (lost) {
                 call.responder()

@@ -1,8 +1,6 @@
 package io.domicile.core.request;
 
 import io.domicile.core.host.Responder;
-import io.domicile.core.move.Locator;
-import io.domicile.core.move.MoveDriver;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.partition.Partition;
@@ -12,7 +10,9 @@ import io.domicile.core.partition.Router;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.Session;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Permission;
 import io.domicile.protocol.Requests;
@@ -43,7 +43,9 @@ public final class RequestHandler {
     /** The year 3000. It keeps expiry times far from overflow. */
     private static final long MAX_REQUEST_TIME_MILLIS = 32_503_680_000_000L;
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final Counters counters;
+    private final Incarnations incarnations;
     private final Session session;
     private final Partitions partitions;
     private final Customers customers;
@@ -54,27 +56,31 @@ public final class RequestHandler {
     private final Set<String> jurisdictionNames = new HashSet<>();
 
     public RequestHandler(
-            ShardContext context,
+            LocalShard localShard,
+            Counters counters,
+            Incarnations incarnations,
             Session session,
             Partitions partitions,
             Customers customers,
             Router router,
-            MoveDriver driver,
-            Locator locator,
+            CommandExecutor executor,
+            Relay relay,
             Function<Request, Response.Builder> operatorCommands) {
-        this.context = context;
+        this.localShard = localShard;
+        this.counters = counters;
+        this.incarnations = incarnations;
         this.session = session;
         this.partitions = partitions;
         this.customers = customers;
         this.router = router;
         this.operatorCommands = operatorCommands;
-        executor = new CommandExecutor(context, driver, locator);
-        relay = new Relay(context);
-        context.getTopology().jurisdictions().forEach(jurisdiction -> jurisdictionNames.add(jurisdiction.name()));
+        this.executor = executor;
+        this.relay = relay;
+        localShard.getTopology().jurisdictions().forEach(jurisdiction -> jurisdictionNames.add(jurisdiction.name()));
     }
 
     public void receive(Request request, Role role, Responder responder) {
-        context.count(Counter.REQUESTS);
+        counters.count(Counter.REQUESTS);
         Digest digest = Requests.getDigest(request);
         ClientTask task = new ClientTask(digest, request, role, responder);
         Permission permission = Requests.getRequiredPermission(request);
@@ -126,7 +132,7 @@ public final class RequestHandler {
             return Response.newBuilder().setFailure(failure);
         }
         if (!partitions.belongsToShard(digest)) {
-            return Failures.createInvalid("the customer's partition does not belong to shard " + context);
+            return Failures.createInvalid("the customer's partition does not belong to shard " + localShard);
         }
         if (digest.isCatalog() && !request.hasTransaction() && !request.hasScan() && !request.hasProbe()) {
             return Failures.createInvalid("the catalog cannot be created, moved or erased");
@@ -139,7 +145,7 @@ public final class RequestHandler {
         if (Requests.isWrite(request) && (createdAtMillis <= 0 || createdAtMillis > MAX_REQUEST_TIME_MILLIS)) {
             return Failures.createInvalid("a write needs a request id with its creation time");
         }
-        String jurisdiction = context.getJurisdiction().name();
+        String jurisdiction = localShard.getJurisdiction().name();
         if (request.hasCreateCustomer()
                 && !request.getCreateCustomer().getCustomerId().startsWith(jurisdiction + ":")) {
             return Failures.createInvalid("jurisdiction " + jurisdiction + " creates only the ids that it issues");
@@ -178,7 +184,7 @@ public final class RequestHandler {
         @Override
         public void accept(Response.Builder response) {
             responder.respond(response.setCallId(request.getCallId())
-                    .setIncarnation(context.getIncarnations().getCurrent())
+                    .setIncarnation(incarnations.getCurrent())
                     .build());
         }
 
@@ -204,13 +210,13 @@ public final class RequestHandler {
                 relay.send(leader, relayed, role.hasPermission(Permission.OPERATE), this);
                 return true;
             }
-            context.count(Counter.REDIRECTS);
+            counters.count(Counter.REDIRECTS);
             Redirect.Builder redirect = Redirect.newBuilder()
                     .setHome(header.getPlacement().getHome())
                     .setSequence(header.getSequence())
-                    .setTopologyVersion(context.getJurisdiction().version())
+                    .setTopologyVersion(localShard.getJurisdiction().version())
                     .setIsolated(partition.getReplicas().getListedOthers().stream()
-                            .allMatch(replica -> replica.region() == context.getRegion()
+                            .allMatch(replica -> replica.region() == localShard.getRegion()
                                     || replica.peer().getSilenceMillis() > ISOLATION_MILLIS));
             if (leader != null) {
                 redirect.setLeaderRegion(leader.region())
@@ -222,7 +228,7 @@ public final class RequestHandler {
                 Failure absence = Failures.describeAbsence(
                                 header,
                                 request.getIssuer(),
-                                context.getJurisdiction().name())
+                                localShard.getJurisdiction().name())
                         .getFailure();
                 redirect.setHintJurisdiction(absence.getHintJurisdiction()).setHintEpoch(absence.getHintEpoch());
             }
@@ -235,7 +241,7 @@ public final class RequestHandler {
             accept(Response.newBuilder()
                     .setRedirect(Redirect.newBuilder()
                             .setNotHosted(true)
-                            .setTopologyVersion(context.getJurisdiction().version())));
+                            .setTopologyVersion(localShard.getJurisdiction().version())));
         }
 
         @Override

@@ -1,7 +1,8 @@
 package io.domicile.core.request;
 
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Limits;
+import java.util.random.RandomGenerator;
 
 /**
  * Measures the time since one of its own readings, whatever the wall clock does. A reading is the monotonic clock plus a
@@ -14,22 +15,22 @@ final class SteadyClock {
     /** A wall clock that gains this much on the monotonic clock may indicate a suspension of the machine. */
     private static final long MAX_WALL_GAIN_MILLIS = 1_000;
 
-    private final ShardContext context;
+    private final LocalClock clock;
     private final long origin;
     private long minWallOffsetMillis = Long.MAX_VALUE;
 
     /** The monotonic clock may have stood still since any lower reading. */
     private long firstContinuousReading;
 
-    SteadyClock(ShardContext context) {
-        this.context = context;
-        origin = context.getHost().random().nextLong(1, Long.MAX_VALUE / 2);
+    SteadyClock(LocalClock clock, RandomGenerator random) {
+        this.clock = clock;
+        origin = random.nextLong(1, Long.MAX_VALUE / 2);
         firstContinuousReading = origin;
     }
 
     long getReading() {
-        long nowMillis = context.getNowMillis();
-        long wallOffsetMillis = context.getWallMillis() - nowMillis;
+        long nowMillis = clock.getNowMillis();
+        long wallOffsetMillis = clock.getWallMillis() - nowMillis;
         minWallOffsetMillis = Math.min(minWallOffsetMillis, wallOffsetMillis);
         if (wallOffsetMillis - minWallOffsetMillis > MAX_WALL_GAIN_MILLIS) {
             minWallOffsetMillis = wallOffsetMillis;

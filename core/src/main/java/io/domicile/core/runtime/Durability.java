@@ -18,7 +18,7 @@ public final class Durability {
     private long lastProgressMillis;
     private boolean stalled;
 
-    Durability(WriteAheadLog log, Runnable onSync) {
+    public Durability(WriteAheadLog log, Runnable onSync) {
         this.onSync = onSync;
         countedPosition = log.getDurablePosition();
         this.log = log;

@@ -17,7 +17,7 @@ public final class Incarnations {
     private IncarnationState state = IncarnationState.getDefaultInstance();
     private int undurableOrderCount;
 
-    Incarnations(Durability durability) {
+    public Incarnations(Durability durability) {
         this.durability = durability;
     }
 

@@ -1,16 +1,20 @@
 package io.domicile.core.scrub;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.merge.Positions;
 import io.domicile.core.partition.ContentHash;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHash;
 import io.domicile.protocol.wire.HashReply;
 import io.domicile.protocol.wire.HashRequest;
 import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.storage.RecordStore;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +64,9 @@ final class Comparison {
         }
     }
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final LocalClock clock;
+    private final Counters counters;
     private final Customers customers;
     private final List<RemoteReplica> peers;
     private final HashBatch batch;
@@ -68,13 +74,23 @@ final class Comparison {
     private long nextPollMillis;
     private long deadlineMillis;
 
-    Comparison(ShardContext context, Customers customers, List<RemoteReplica> peers, HashRequest request) {
-        this.context = context;
+    Comparison(
+            LocalShard localShard,
+            ShardSettings settings,
+            LocalClock clock,
+            Counters counters,
+            RecordStore store,
+            Customers customers,
+            List<RemoteReplica> peers,
+            HashRequest request) {
+        this.localShard = localShard;
+        this.clock = clock;
+        this.counters = counters;
         this.customers = customers;
         this.peers = peers;
-        batch = new HashBatch(context, customers, request);
+        batch = new HashBatch(settings, clock, store, customers, request);
         subjects = batch.getHashes().stream().map(Subject::new).toList();
-        deadlineMillis = context.getNowMillis() + TIMEOUT_MILLIS;
+        deadlineMillis = clock.getNowMillis() + TIMEOUT_MILLIS;
     }
 
     long getScannedBytes() {
@@ -86,7 +102,7 @@ final class Comparison {
             return;
         }
         if (reply.getHashesCount() != subjects.size()) {
-            deadlineMillis = context.getNowMillis() + TIMEOUT_MILLIS;
+            deadlineMillis = clock.getNowMillis() + TIMEOUT_MILLIS;
             return;
         }
         for (int index = 0; index < subjects.size(); index++) {
@@ -96,7 +112,7 @@ final class Comparison {
 
     /** Takes the next step, and returns whether the comparison has ended. */
     boolean advance() {
-        long nowMillis = context.getNowMillis();
+        long nowMillis = clock.getNowMillis();
         if (batch.isScanning()) {
             batch.scanSlice();
             deadlineMillis = nowMillis + TIMEOUT_MILLIS;
@@ -120,26 +136,26 @@ final class Comparison {
     private void judgeCustomer(Subject subject) {
         Digest digest = subject.hash.getDigest();
         Map<RemoteReplica, Long> differences = subject.differences;
-        context.count(differences.isEmpty() ? Counter.SCRUB_CUSTOMERS_SKIPPED : Counter.SCRUB_CUSTOMERS_COMPARED);
+        counters.count(differences.isEmpty() ? Counter.SCRUB_CUSTOMERS_SKIPPED : Counter.SCRUB_CUSTOMERS_COMPARED);
         List<RemoteReplica> differingPeers = peers.stream()
                 .filter(peer -> differences.getOrDefault(peer, 0L) != 0)
                 .toList();
         if (differingPeers.isEmpty()) {
             return;
         }
-        context.count(Counter.SCRUB_MISMATCHES);
+        counters.count(Counter.SCRUB_MISMATCHES);
         if (differences.containsValue(0L)) {
             differingPeers.forEach(
                     peer -> peer.sendBulk(PeerMessage.newBuilder().setComparisonRequest(Positions.create(digest, 0))));
         } else if (differingPeers.size() > 1 && Set.copyOf(differences.values()).size() == 1) {
             LOG.error(
                     "{}: the records of customer {} differ from those on which the other replicas agree",
-                    context,
+                    localShard,
                     digest);
             customers.getStore().markCustomerDamaged(digest);
         } else {
-            LOG.error("{}: the replicas of customer {} differ, and no two of them agree", context, digest);
-            context.count(Counter.SCRUB_MISMATCHES_WITHOUT_MAJORITY);
+            LOG.error("{}: the replicas of customer {} differ, and no two of them agree", localShard, digest);
+            counters.count(Counter.SCRUB_MISMATCHES_WITHOUT_MAJORITY);
         }
     }
 }

@@ -1,14 +1,16 @@
 package io.domicile.core.scrub;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.merge.Positions;
 import io.domicile.core.partition.ContentHash;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.RecordLoad;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.CustomerHash;
 import io.domicile.protocol.wire.HashReply;
 import io.domicile.protocol.wire.HashRequest;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.RecordStore;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -27,15 +29,19 @@ final class HashBatch {
     /** What a customer counts for besides its records: about its metadata in the store. */
     private static final int CUSTOMER_BYTES = 256;
 
-    private final ShardContext context;
+    private final ShardSettings settings;
+    private final LocalClock clock;
+    private final RecordStore store;
     private final HashRequest request;
     private final List<ContentHash> hashes;
     private final RecordLoad recordLoad = new RecordLoad();
     private final MessageDigest sha256;
     private long scannedBytes;
 
-    HashBatch(ShardContext context, Customers customers, HashRequest request) {
-        this.context = context;
+    HashBatch(ShardSettings settings, LocalClock clock, RecordStore store, Customers customers, HashRequest request) {
+        this.settings = settings;
+        this.clock = clock;
+        this.store = store;
         this.request = request;
         try {
             sha256 = MessageDigest.getInstance("SHA-256");
@@ -69,7 +75,7 @@ final class HashBatch {
 
     /** Scans one slice if it is in memory, and otherwise starts to load it. */
     void scanSlice() {
-        if (recordLoad.isReady(context, () -> readSlice(ContentHash::trySlice), () -> {})) {
+        if (recordLoad.isReady(store, clock, () -> readSlice(ContentHash::trySlice), () -> {})) {
             scannedBytes += readSlice(ContentHash::scanSlice);
         }
     }
@@ -91,7 +97,7 @@ final class HashBatch {
     }
 
     private long readSlice(ToLongBiFunction<ContentHash, Long> reader) {
-        long maxBytes = context.getSettings().chunkBytes() / SLICES_PER_CHUNK;
+        long maxBytes = settings.chunkBytes() / SLICES_PER_CHUNK;
         long byteCount = 0;
         for (ContentHash hash : hashes) {
             if (byteCount < maxBytes && hash.isScanning()) {

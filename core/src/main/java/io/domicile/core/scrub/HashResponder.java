@@ -1,10 +1,12 @@
 package io.domicile.core.scrub;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.peer.RemoteReplica;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.HashRequest;
 import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.storage.RecordStore;
 import java.util.LinkedHashMap;
 import java.util.List;
 
@@ -19,12 +21,16 @@ final class HashResponder {
         }
     }
 
-    private final ShardContext context;
+    private final ShardSettings settings;
+    private final LocalClock clock;
+    private final RecordStore store;
     private final Customers customers;
     private final LinkedHashMap<Integer, Job> jobsByNodeId = new LinkedHashMap<>();
 
-    HashResponder(ShardContext context, Customers customers) {
-        this.context = context;
+    HashResponder(ShardSettings settings, LocalClock clock, RecordStore store, Customers customers) {
+        this.settings = settings;
+        this.clock = clock;
+        this.store = store;
         this.customers = customers;
     }
 
@@ -34,15 +40,17 @@ final class HashResponder {
         if (previous != null && !repeated) {
             previous.batch().close();
         }
-        HashBatch batch = previous != null && repeated ? previous.batch() : new HashBatch(context, customers, request);
-        Job job = new Job(from, batch, context.getNowMillis() + TIMEOUT_MILLIS);
+        HashBatch batch = previous != null && repeated
+                ? previous.batch()
+                : new HashBatch(settings, clock, store, customers, request);
+        Job job = new Job(from, batch, clock.getNowMillis() + TIMEOUT_MILLIS);
         jobsByNodeId.put(from.peer().getNodeId(), job);
         job.sendReply();
     }
 
     void tick() {
         for (Job job : List.copyOf(jobsByNodeId.values())) {
-            if (context.getNowMillis() > job.deadlineMillis()) {
+            if (clock.getNowMillis() > job.deadlineMillis()) {
                 job.batch().close();
                 jobsByNodeId.remove(job.requester().peer().getNodeId());
             }

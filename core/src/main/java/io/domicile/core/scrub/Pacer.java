@@ -1,6 +1,8 @@
 package io.domicile.core.scrub;
 
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.host.ShardSettings;
+import io.domicile.core.time.LocalClock;
+import io.domicile.storage.RecordStore;
 
 /**
  * Spaces the slices of a scrubbing pass. It allows one slice per scrubbing interval, or as many as a pass over the store
@@ -12,32 +14,34 @@ final class Pacer {
     /** The pause after a start and after each pass. */
     private static final int PAUSE_INTERVALS = 60;
 
-    private final ShardContext context;
+    private final ShardSettings settings;
+    private final LocalClock clock;
+    private final RecordStore store;
     private long nextSliceMillis;
 
-    Pacer(ShardContext context) {
-        this.context = context;
+    Pacer(ShardSettings settings, LocalClock clock, RecordStore store) {
+        this.settings = settings;
+        this.clock = clock;
+        this.store = store;
         startPause();
     }
 
     /** 256 KiB by default. */
     int getSliceBytes() {
-        return context.getSettings().chunkBytes() / 2;
+        return settings.chunkBytes() / 2;
     }
 
     boolean isDue() {
-        return context.getNowMillis() >= nextSliceMillis;
+        return clock.getNowMillis() >= nextSliceMillis;
     }
 
     /** Schedules the slice after one of {@code byteCount} that started at {@code startMillis}. */
     void recordSlice(long startMillis, long byteCount) {
-        long bytesPerInterval =
-                Math.max(getSliceBytes(), context.getHost().store().getStoredBytes() / MAX_PASS_INTERVALS);
-        nextSliceMillis = startMillis + byteCount * context.getSettings().scrubIntervalMillis() / bytesPerInterval;
+        long bytesPerInterval = Math.max(getSliceBytes(), store.getStoredBytes() / MAX_PASS_INTERVALS);
+        nextSliceMillis = startMillis + byteCount * settings.scrubIntervalMillis() / bytesPerInterval;
     }
 
     void startPause() {
-        nextSliceMillis =
-                context.getNowMillis() + PAUSE_INTERVALS * context.getSettings().scrubIntervalMillis();
+        nextSliceMillis = clock.getNowMillis() + PAUSE_INTERVALS * settings.scrubIntervalMillis();
     }
 }

@@ -1,12 +1,15 @@
 package io.domicile.core.scrub;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.merge.Positions;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.ShardContext;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.HashRequest;
 import io.domicile.protocol.wire.PeerMessage;
@@ -15,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +33,12 @@ public final class Scrubber {
 
     private record DigestRange(Digest first, Digest last) {}
 
-    private final ShardContext context;
+    private final LocalShard localShard;
+    private final ShardSettings settings;
+    private final LocalClock clock;
+    private final RandomGenerator random;
+    private final Counters counters;
+    private final RecordStore store;
     private final Partitions partitions;
     private final Customers customers;
     private final HashResponder responder;
@@ -46,13 +55,26 @@ public final class Scrubber {
     /** The running comparison belongs to the pass. */
     private boolean comparesRange;
 
-    public Scrubber(ShardContext context, Partitions partitions, Customers customers) {
-        this.context = context;
+    public Scrubber(
+            LocalShard localShard,
+            ShardSettings settings,
+            LocalClock clock,
+            RandomGenerator random,
+            Counters counters,
+            RecordStore store,
+            Partitions partitions,
+            Customers customers) {
+        this.localShard = localShard;
+        this.settings = settings;
+        this.clock = clock;
+        this.random = random;
+        this.counters = counters;
+        this.store = store;
         this.partitions = partitions;
         this.customers = customers;
-        responder = new HashResponder(context, customers);
-        devicePacer = new Pacer(context);
-        comparisonPacer = new Pacer(context);
+        responder = new HashResponder(settings, clock, store, customers);
+        devicePacer = new Pacer(settings, clock, store);
+        comparisonPacer = new Pacer(settings, clock, store);
     }
 
     public void receive(Partition partition, RemoteReplica from, PeerMessage message) {
@@ -93,12 +115,12 @@ public final class Scrubber {
 
     private void verifySlice() {
         verifying = true;
-        long startMillis = context.getNowMillis();
+        long startMillis = clock.getNowMillis();
         customers.getStore().verifySlice(devicePacer.getSliceBytes(), slice -> {
             verifying = false;
-            context.count(Counter.SCRUB_BYTES_VERIFIED, slice.byteCount());
+            counters.count(Counter.SCRUB_BYTES_VERIFIED, slice.byteCount());
             if (slice.endsPass()) {
-                context.count(Counter.SCRUB_DEVICE_PASSES);
+                counters.count(Counter.SCRUB_DEVICE_PASSES);
                 devicePacer.startPause();
             } else {
                 devicePacer.recordSlice(startMillis, slice.byteCount());
@@ -109,7 +131,7 @@ public final class Scrubber {
     /** A pass starts at a random digest, so that a node that restarts often still covers all customers. */
     private void continuePass() {
         if (remainingRanges.isEmpty()) {
-            Digest start = new Digest(context.getHost().random().nextLong(), 0);
+            Digest start = new Digest(random.nextLong(), 0);
             remainingRanges.add(new DigestRange(start.getSuccessor(), Digest.MAX));
             remainingRanges.add(new DigestRange(Digest.MIN, start));
         }
@@ -119,9 +141,9 @@ public final class Scrubber {
                         .map(RecordStore.IndexEntry::digest)
                         .toList();
         if (!listed.isEmpty()) {
-            int partitionIndex = context.getTopology().getPartition(listed.getFirst());
+            int partitionIndex = localShard.getTopology().getPartition(listed.getFirst());
             List<Digest> digests = listed.stream()
-                    .takeWhile(digest -> context.getTopology().getPartition(digest) == partitionIndex)
+                    .takeWhile(digest -> localShard.getTopology().getPartition(digest) == partitionIndex)
                     .toList();
             // The rest is empty after the last digest, whose successor may wrap around.
             remainingRanges.addFirst(
@@ -131,7 +153,7 @@ public final class Scrubber {
             comparesRange = true;
             startComparison(digests);
         } else if (remainingRanges.isEmpty()) {
-            context.count(Counter.SCRUB_COMPARISON_PASSES);
+            counters.count(Counter.SCRUB_COMPARISON_PASSES);
             comparisonPacer.startPause();
         }
     }
@@ -144,15 +166,14 @@ public final class Scrubber {
                         .filter(peer -> peer.isReachable() && partition.isHolder(peer))
                         .toList();
         if (peers.isEmpty()) {
-            context.count(Counter.SCRUB_CUSTOMERS_SKIPPED, digests.size());
+            counters.count(Counter.SCRUB_CUSTOMERS_SKIPPED, digests.size());
             return;
         }
-        HashRequest.Builder request =
-                HashRequest.newBuilder().setKey(context.getHost().random().nextLong());
+        HashRequest.Builder request = HashRequest.newBuilder().setKey(random.nextLong());
         digests.forEach(digest -> request.addCustomers(Positions.create(digest, 0))
                 .addHorizonsMillis(customers.getHeader(digest).getWatermarkMillis() + HORIZON_MILLIS));
-        comparisonStartMillis = context.getNowMillis();
-        comparison = new Comparison(context, customers, peers, request.build());
+        comparisonStartMillis = clock.getNowMillis();
+        comparison = new Comparison(localShard, settings, clock, counters, store, customers, peers, request.build());
     }
 
     private boolean isValid(Partition partition, HashRequest request) {

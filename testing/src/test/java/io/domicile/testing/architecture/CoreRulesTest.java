@@ -5,6 +5,8 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.domicile.core.Shard;
+import io.domicile.core.host.Host;
 import java.time.Instant;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -30,6 +32,18 @@ class CoreRulesTest {
                 .orShould()
                 .dependOnClassesThat()
                 .areAssignableTo(Executor.class)
+                .check(CORE);
+    }
+
+    /** Every other class names the devices that it uses in its constructor. */
+    @Test
+    void onlyShardReceivesWholeHost() {
+        noClasses()
+                .that()
+                .doNotBelongToAnyOf(Shard.class, Host.class)
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(Host.class)
                 .check(CORE);
     }
 

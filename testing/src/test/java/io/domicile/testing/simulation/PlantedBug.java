@@ -80,8 +80,8 @@ enum PlantedBug {
             "core.move.Settlement",
             "HolderSet.isLive(holder) && findStatement(holder) == null",
             "HolderSet.isLive(holder) && findStatement(holder) == null"
-                    + " && (holder.getNodeId() == context.getIdentity().nodeId()"
-                    + " || services.peers().get(holder.getNodeId()).isReachable())",
+                    + " && (holder.getNodeId() == localShard.getNodeId()"
+                    + " || peers.get(holder.getNodeId()).isReachable())",
             Invariant.ERASURE,
             Invariant.RECEIPT),
     DONE_BEFORE_EARLIER_MOVE(
