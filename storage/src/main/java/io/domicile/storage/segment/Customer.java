@@ -21,6 +21,7 @@ final class Customer {
     long version;
     long watermarkMillis;
     long latestRequestMillis;
+    long clockReading;
 
     /** The other fields of the newest header while the {@link HeaderCache} keeps them. Stale unless {@link #present}. */
     @Nullable

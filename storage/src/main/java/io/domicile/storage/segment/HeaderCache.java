@@ -41,6 +41,7 @@ final class HeaderCache {
                         .setVersion(customer.version)
                         .setWatermarkMillis(customer.watermarkMillis)
                         .setLatestRequestMillis(customer.latestRequestMillis)
+                        .setClockReading(customer.clockReading)
                         .build();
     }
 
@@ -63,11 +64,13 @@ final class HeaderCache {
         customer.version = header.getVersion();
         customer.watermarkMillis = header.getWatermarkMillis();
         customer.latestRequestMillis = header.getLatestRequestMillis();
+        customer.clockReading = header.getClockReading();
         CustomerHeader template = header.toBuilder()
                 .clearSequence()
                 .clearVersion()
                 .clearWatermarkMillis()
                 .clearLatestRequestMillis()
+                .clearClockReading()
                 .build();
         if (Objects.equals(template, customer.headerTemplate)) {
             return;
