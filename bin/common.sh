@@ -40,5 +40,7 @@ run_maven() {
 
 # Builds cli/target/lib with Maven goals and options $@.
 build_runtime_jars() {
+  # The generated class of a former message type would not compile.
+  rm -rf -- "$DOMICILE_HOME/protocol/target"
   run_maven --quiet -Djansi.mode=strip --threads 1C --projects cli --also-make -Dmaven.test.skip=true "$@"
 }

@@ -1,6 +1,7 @@
 package io.domicile.client;
 
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.LeaseRenewal;
 import io.domicile.protocol.wire.PlacementResult;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestFrame;
@@ -119,7 +120,9 @@ final class LoopbackCluster implements AutoCloseable {
                     Frames.parseMessage(RequestFrame.parser(), frame).getRequestsList()) {
                 Response.Builder response = request.hasProbe()
                         ? Response.newBuilder().setPlacement(PlacementResult.getDefaultInstance())
-                        : script.apply(request);
+                        : request.hasRenewLease()
+                                ? Response.newBuilder().setLeaseRenewal(LeaseRenewal.getDefaultInstance())
+                                : script.apply(request);
                 responses.addResponses(response.setResident(true).setCallId(request.getCallId()));
             }
             connection.send(responses.build());

@@ -35,6 +35,7 @@ import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.recovery.RecoveryCoordinator;
 import io.domicile.core.request.CommandExecutor;
+import io.domicile.core.request.PlacementFeed;
 import io.domicile.core.request.Relay;
 import io.domicile.core.request.RequestHandler;
 import io.domicile.core.runtime.BackgroundSigner;
@@ -50,6 +51,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BorderMessage;
+import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.PeerFrame;
 import io.domicile.protocol.wire.PeerMessage;
@@ -106,6 +108,7 @@ public final class Shard {
     private final BorderInbox borderInbox;
     private final OperatorCommands operatorCommands;
     private final RequestHandler requests;
+    private final PlacementFeed placementFeed;
     private final FrameDecoder decoder;
     private @Nullable DiskListener diskListener;
     private long tickCount;
@@ -123,6 +126,7 @@ public final class Shard {
         localShard = new LocalShard(identity);
         clock = new LocalClock(host.clock(), random);
         counters = new Counters();
+        placementFeed = new PlacementFeed(random);
         durability = new Durability(log, () -> counters.count(Counter.LOG_SYNCS));
         incarnations = new Incarnations(durability);
         health = new ShardHealth(log, store, durability, settings.checkpointBytes());
@@ -199,7 +203,8 @@ public final class Shard {
                 partitions,
                 customers,
                 catchUp,
-                border);
+                border,
+                placementFeed::revokeLeases);
         borderInbox = new BorderInbox(
                 counters, health, incarnations, router, border, moveDriver, locator, recovery::receiveBorderMessage);
         operatorCommands =
@@ -217,6 +222,7 @@ public final class Shard {
                 router,
                 executor,
                 relay,
+                placementFeed,
                 operatorCommands::execute);
         decoder = new FrameDecoder(partitions, borderInbox);
         log.replay(record -> LogReplay.replay(lifecycle, session, peers, incarnations, record));
@@ -339,6 +345,7 @@ public final class Shard {
                     localShard);
             partitions.getGroups().forEach(RaftGroup::distrust);
             peers.getAll().forEach(Peer::markDiskRecordOutdated);
+            placementFeed.revokeLeases();
             session.begin(true, () -> {});
         }
     }
@@ -466,6 +473,17 @@ public final class Shard {
         }
 
         @Override
+        public void notifyPlacementChange(Digest digest, CustomerHeader previous, CustomerHeader header) {
+            int home = header.getPlacement().getHome();
+            if (Customers.isResident(previous) && !Customers.isResident(header)) {
+                placementFeed.addDeparture(digest);
+            } else if (Customers.isResident(previous)
+                    && home != previous.getPlacement().getHome()) {
+                placementFeed.addRehome(digest, home);
+            }
+        }
+
+        @Override
         public void notifyMoveChange(Digest digest) {
             moveDriver.wake(digest);
         }
@@ -478,6 +496,7 @@ public final class Shard {
         @Override
         public void notifyRemoval(Partition partition) {
             catchUp.removePartition(partition);
+            placementFeed.revokeLeases();
         }
 
         @Override

@@ -30,6 +30,9 @@ public final class Limits {
     /** Contents are sent only this long after the send time of a request that confirmed residence. */
     public static final long RESIDENCE_WINDOW_MILLIS = 2_000;
 
+    /** How long a node waits until its confirmations of residence have expired, with a margin for clock drift. */
+    public static final long RESIDENCE_EXPIRY_MILLIS = RESIDENCE_WINDOW_MILLIS * 11 / 10;
+
     /** A shard refuses a request that it could not start within this time. */
     public static final long MAX_SERVER_WAIT_MILLIS = 1_000;
 

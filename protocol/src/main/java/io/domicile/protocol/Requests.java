@@ -44,8 +44,15 @@ public final class Requests {
     public static Permission getRequiredPermission(Request request) {
         return switch (request.getCommandCase()) {
             // A request without a known command is then refused as invalid.
-            case TRANSACTION, SCAN, PROBE, CREATE_CUSTOMER, LOCATE, REHOME, GET_TOPOLOGY, COMMAND_NOT_SET ->
-                getDigest(request).isCatalog() ? Permission.OPERATE : Permission.ACCESS_DATA;
+            case TRANSACTION,
+                    SCAN,
+                    PROBE,
+                    CREATE_CUSTOMER,
+                    LOCATE,
+                    REHOME,
+                    GET_TOPOLOGY,
+                    RENEW_LEASE,
+                    COMMAND_NOT_SET -> getDigest(request).isCatalog() ? Permission.OPERATE : Permission.ACCESS_DATA;
             default -> Permission.OPERATE;
         };
     }

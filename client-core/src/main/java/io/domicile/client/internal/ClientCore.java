@@ -268,6 +268,9 @@ public final class ClientCore {
     private static void requireWellFormed(Response response) {
         if (response.getResultCase() == Response.ResultCase.RESULT_NOT_SET
                 || response.getFailure().getCode() == FailureCode.UNRECOGNIZED
+                || (response.hasLeaseRenewal()
+                        && !response.getLeaseRenewal().getChangesList().stream()
+                                .allMatch(change -> isRegionIndex(change.getHome())))
                 || !isRegionIndex(response.getHome())
                 || !isRegionIndex(response.getRedirect().getHome())
                 || !isRegionIndex(response.getRedirect().getLeaderRegion())) {

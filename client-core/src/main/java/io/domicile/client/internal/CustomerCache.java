@@ -8,22 +8,26 @@ import org.jspecify.annotations.Nullable;
  */
 final class CustomerCache {
     static final int ABSENT = -1;
+    static final long NO_LEASE = 0;
 
     private static final int WAY_COUNT = 8;
     private static final int INITIAL_CAPACITY = 256;
 
-    // The fields of an entry. HOME holds the region index plus one, so that 0 marks a free entry.
+    // The fields of an entry. HOME holds the lease tag above the region index plus one, so 0 marks a free entry.
     private static final int DIGEST_LOW = 0;
     private static final int DIGEST_HIGH = 1;
     private static final int HOME = 2;
     private static final int EXPIRY_NANOS = 3;
     private static final int ENTRY_LENGTH = 4;
+    private static final int HOME_BITS = 2;
+    private static final long HOME_MASK = (1 << HOME_BITS) - 1;
     private static final int SET_LENGTH = WAY_COUNT * ENTRY_LENGTH;
 
     private static final int CACHE_LINE_LENGTH = 8;
 
     private final int maxCapacity;
     private long[] entries;
+    private long lastLeaseTag = NO_LEASE;
 
     /** Keeps the compiler from removing the loads of {@link #prefetchEntries}. */
     @SuppressWarnings("UnusedVariable")
@@ -62,7 +66,30 @@ final class CustomerCache {
     }
 
     int getHome(int index) {
-        return (int) entries[index + HOME] - 1;
+        return (int) (entries[index + HOME] & HOME_MASK) - 1;
+    }
+
+    void setHome(int index, int home) {
+        entries[index + HOME] = (entries[index + HOME] & ~HOME_MASK) | (home + 1L);
+    }
+
+    long createLeaseTag() {
+        return ++lastLeaseTag;
+    }
+
+    /** Returns the tag of the {@link ResidenceLease} that extends the confirmation, or {@link #NO_LEASE}. */
+    long getLeaseTag(int index) {
+        return entries[index + HOME] >>> HOME_BITS;
+    }
+
+    void setLeaseTag(int index, long tag) {
+        entries[index + HOME] = (tag << HOME_BITS) | (entries[index + HOME] & HOME_MASK);
+    }
+
+    /** Ends the confirmation of residence at {@code pastNanos}. */
+    void revokeConfirmation(int index, long pastNanos) {
+        setExpiryNanos(index, pastNanos);
+        setLeaseTag(index, NO_LEASE);
     }
 
     /** Returns when the confirmation of residence expires or expired. */
@@ -70,22 +97,24 @@ final class CustomerCache {
         return entries[index + EXPIRY_NANOS];
     }
 
-    void setExpiryNanos(int index, long expiryNanos) {
+    private void setExpiryNanos(int index, long expiryNanos) {
         entries[index + EXPIRY_NANOS] = expiryNanos;
     }
 
-    /** Sets the home, and extends the confirmation of residence if {@code expiryNanos} is later. */
-    void putEntry(long digestHigh, long digestLow, int home, long expiryNanos) {
+    /** Sets the home, extends the confirmation of residence if {@code expiryNanos} is later, and returns the index. */
+    int putEntry(long digestHigh, long digestLow, int home, long expiryNanos) {
         int index = findEntry(digestHigh, digestLow);
         if (index == ABSENT) {
             index = allocateEntry(digestLow);
             entries[index + DIGEST_LOW] = digestLow;
             entries[index + DIGEST_HIGH] = digestHigh;
+            setLeaseTag(index, NO_LEASE);
             setExpiryNanos(index, expiryNanos);
         } else if (expiryNanos - getExpiryNanos(index) > 0) {
             setExpiryNanos(index, expiryNanos);
         }
-        entries[index + HOME] = home + 1L;
+        setHome(index, home);
+        return index;
     }
 
     /** Returns a free entry of the set. If it is full and the cache cannot grow, the oldest confirmation is evicted. */

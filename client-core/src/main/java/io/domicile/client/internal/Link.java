@@ -54,6 +54,7 @@ final class Link {
 
     final ShardAddress address;
     final int region;
+    final ResidenceLease lease;
 
     /** The map lists this shard as a replica of a partition that the client uses. */
     boolean isReplica;
@@ -77,6 +78,7 @@ final class Link {
 
     private long unreachableSinceNanos;
     private long quietSinceNanos;
+    private long lastFrameNanos;
     private long pingDeadlineNanos;
     private long uploadEndNanos;
 
@@ -92,7 +94,14 @@ final class Link {
     private long overtakingByteCount;
 
     /** Creates a link that gives the calls that it cannot deliver to {@code rerouter}. */
-    Link(ShardAddress address, int region, ClientNetwork network, RandomGenerator random, Consumer<Call> rerouter) {
+    Link(
+            ShardAddress address,
+            int region,
+            ClientNetwork network,
+            RandomGenerator random,
+            ResidenceLease lease,
+            Consumer<Call> rerouter) {
+        this.lease = lease;
         this.address = address;
         this.region = region;
         this.network = network;
@@ -149,6 +158,10 @@ final class Link {
     /** Returns the shortest round trip seen, or 0 before the first response. */
     long getMinRoundTripNanos() {
         return minRoundTripNanos;
+    }
+
+    long getLastFrameNanos() {
+        return lastFrameNanos;
     }
 
     boolean hasQueuedCalls() {
@@ -243,6 +256,7 @@ final class Link {
 
     void handleFrame(long nowNanos) {
         hasFrameInRead = true;
+        lastFrameNanos = nowNanos;
         // Not reset on connect, so that a node that accepts and then closes connections is retried with backoff.
         reconnectDelayNanos = MIN_RECONNECT_NANOS;
         markReachable(nowNanos);
@@ -251,6 +265,7 @@ final class Link {
     void handleDisconnect(long nowNanos) {
         state = State.AWAITING_RECONNECT;
         isDown = true;
+        lease.dropConfirmations();
         reconnectNanos = nowNanos + random.nextLong(reconnectDelayNanos / 2, reconnectDelayNanos);
         reconnectDelayNanos = Math.min(MAX_RECONNECT_NANOS, reconnectDelayNanos * 2);
         markUnreachable(nowNanos);
@@ -270,6 +285,7 @@ final class Link {
                 pingDeadlineNanos += stalledNanos;
                 detectSilence(nowNanos);
                 expireAttempts(nowNanos);
+                lease.renewIfDue(this, nowNanos);
             }
             case AWAITING_RECONNECT -> {
                 if (nowNanos - lastNeededNanos >= UNUSED_AFTER_NANOS) {

@@ -20,11 +20,13 @@ final class ResidenceChecker {
 
     private final CustomerCache cache;
     private final CallTable calls;
+    private final LinkTable links;
     private final Consumer<Call> router;
     private final Map<Digest, Probe> probes = new HashMap<>();
     private final BiConsumer<Probe, Response> probeListener = this::releaseWaiters;
 
-    ResidenceChecker(CustomerCache cache, CallTable calls, Consumer<Call> router) {
+    ResidenceChecker(CustomerCache cache, CallTable calls, LinkTable links, Consumer<Call> router) {
+        this.links = links;
         this.cache = cache;
         this.calls = calls;
         this.router = router;
@@ -38,21 +40,32 @@ final class ResidenceChecker {
                 call.home = cache.getHome(index);
             }
             call.extendResidence(cache.getExpiryNanos(index));
+            long tag = cache.getLeaseTag(index);
+            for (Link link : links.getReplicaLinks(call.partition)) {
+                if (tag != CustomerCache.NO_LEASE && tag == link.lease.getTag()) {
+                    call.extendResidence(link.lease.getExpiryNanos());
+                }
+            }
         }
     }
 
     /** Updates the cache from the response to the last attempt of {@code call}. */
-    void recordResponse(Call call, Response response) {
-
+    void recordResponse(Call call, Link link, Response response) {
         if (response.getResident()) {
             // Counted from the send time: the node may have confirmed at any moment after it.
-            cache.putEntry(call.digestHigh, call.digestLow, response.getHome(), call.sentNanos + WINDOW_NANOS);
+            int index =
+                    cache.putEntry(call.digestHigh, call.digestLow, response.getHome(), call.sentNanos + WINDOW_NANOS);
+            // A relay may never have applied the arrival, and would then list no departure.
+            long tag = call.isRelayed ? CustomerCache.NO_LEASE : link.lease.tagConfirmation(call.sentNanos);
+            if (tag != CustomerCache.NO_LEASE) {
+                cache.setLeaseTag(index, tag);
+            }
         } else if (response.hasRedirect()) {
             cache.putEntry(call.digestHigh, call.digestLow, call.home, call.sentNanos);
         } else if (isDenial(response)) {
             int index = cache.findEntry(call.digestHigh, call.digestLow);
             if (index != CustomerCache.ABSENT) {
-                cache.setExpiryNanos(index, call.sentNanos);
+                cache.revokeConfirmation(index, call.sentNanos);
             }
         }
     }

@@ -75,8 +75,11 @@ final class Router {
         this.random = random;
         this.groups = new Group[(topology.getCatalogPartition() + 1) * Topology.REGION_COUNT];
         this.links = new LinkTable(
-                topology, location, (address, region) -> new Link(address, region, network, random, this::routeCall));
-        this.residence = new ResidenceChecker(cache, calls, this::routeCall);
+                topology,
+                location,
+                (address, region) ->
+                        new Link(address, region, network, random, new ResidenceLease(cache), this::routeCall));
+        this.residence = new ResidenceChecker(cache, calls, links, this::routeCall);
         this.fetcher = new TopologyFetcher(sharedTopology, links, random, nowNanos);
     }
 
@@ -150,7 +153,7 @@ final class Router {
 
     /** Handles the response to the last attempt of {@code call}. */
     void handleResponse(Call call, Link link, Response response) {
-        if (call instanceof TopologyFetcher.Fetch) {
+        if (call instanceof LinkCall) {
             call.complete(response);
             return;
         }
@@ -162,7 +165,7 @@ final class Router {
                 handleNotHosted(call, link);
             } else {
                 handleRedirect(call, link, redirect);
-                residence.recordResponse(call, response);
+                residence.recordResponse(call, link, response);
             }
             return;
         }
@@ -175,7 +178,7 @@ final class Router {
                 && !failure.getNeedsClockReading()
                 && !failure.getOutOfSpace();
         if (call.target == null) {
-            residence.recordResponse(call, response);
+            residence.recordResponse(call, link, response);
             if (!isUnavailable) {
                 recordLeader(call, link, response);
             }
@@ -228,7 +231,7 @@ final class Router {
 
     private void routeToShard(Call call, ShardAddress target) {
         Link link = links.findLink(target);
-        if (call instanceof TopologyFetcher.Fetch) {
+        if (call instanceof LinkCall) {
             call.reject(NODE_DOWN);
         } else if (link == null) {
             calls.failCall(call, NODE_UNLISTED);

@@ -30,8 +30,7 @@ final class TopologyFetcher {
     /** A fetch transfers the topology only if the own map is newer, except that this often it renews the foreign ones. */
     private static final long FULL_FETCH_INTERVAL_NANOS = MILLISECONDS.toNanos(60_000);
 
-    /** One attempt on one link. A link that cannot deliver it gives it to the router, which calls {@link #reject}. */
-    final class Fetch extends Call {
+    private final class Fetch extends LinkCall {
         private Fetch(ShardAddress target, long minVersion) {
             super(
                     Request.newBuilder()

@@ -84,6 +84,8 @@ final class ScriptedCluster implements ClientNetwork, Clock {
 
     Function<Attempt, Response.@Nullable Builder> topologyScript =
             attempt -> Response.newBuilder().setTopologyJson("");
+    Function<Attempt, Response.@Nullable Builder> leaseScript = attempt -> fail(FailureCode.FAILURE_CODE_UNAVAILABLE);
+
     final List<Attempt> topologyFetches = new ArrayList<>();
 
     boolean isWritable = true;
@@ -235,8 +237,11 @@ final class ScriptedCluster implements ClientNetwork, Clock {
         for (Request request : frame.getRequestsList()) {
             Attempt attempt = new Attempt(address.nodeId(), request, nowMillis);
             boolean isFetch = request.hasGetTopology();
-            (isFetch ? topologyFetches : attempts).add(attempt);
-            Response.Builder response = isUp ? (isFetch ? topologyScript : script).apply(attempt) : null;
+            if (!request.hasRenewLease()) {
+                (isFetch ? topologyFetches : attempts).add(attempt);
+            }
+            var responder = request.hasRenewLease() ? leaseScript : isFetch ? topologyScript : script;
+            Response.Builder response = isUp ? responder.apply(attempt) : null;
             if (response != null) {
                 responses.addResponses(response.setCallId(request.getCallId()));
             }

@@ -33,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * asks again. A purge removes only what tombstones cover, so a late request cannot harm a customer who has come back.
  */
 final class Eraser {
-    /** The residence window, with a margin for clock drift. */
-    private static final long WAIT_MILLIS = Limits.RESIDENCE_WINDOW_MILLIS * 11 / 10;
 
     private static final int STATEMENT_FORMAT_VERSION = 2;
     private static final long APPLY_TIMEOUT_MILLIS = 300;
@@ -124,7 +122,7 @@ final class Eraser {
         awaitingDecision.removeIf(job -> tryStart(job, nowMillis));
         while (isDue(purging.peek(), nowMillis)
                 && !network.hasPendingMessages(
-                        clock.getNowMillis() - (purging.element().deadlineMillis - WAIT_MILLIS))) {
+                        clock.getNowMillis() - (purging.element().deadlineMillis - Limits.RESIDENCE_EXPIRY_MILLIS))) {
             signStatement(purging.remove());
         }
         while (isDue(finished.peek(), nowMillis)) {
@@ -140,7 +138,7 @@ final class Eraser {
     private boolean tryStart(Job job, long nowMillis) {
         long sequence = job.request.getCustomer().getSequence();
         if (customers.getHeader(job.getDigest()).getSequence() >= sequence) {
-            job.deadlineMillis = nowMillis + WAIT_MILLIS;
+            job.deadlineMillis = nowMillis + Limits.RESIDENCE_EXPIRY_MILLIS;
             purging.add(job);
             checkpointer.requestPurge(() -> job.purged = true);
             return true;

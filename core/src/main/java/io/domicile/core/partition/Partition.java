@@ -396,6 +396,7 @@ public final class Partition {
     }
 
     private void handlePlacementChange(Digest digest, CustomerHeader previous, CustomerHeader header) {
+        listener.notifyPlacementChange(digest, previous, header);
         if (header.getGeneration() > previous.getGeneration()) {
             for (RaftGroup group : groups) {
                 group.getState()

@@ -2,6 +2,7 @@ package io.domicile.core.partition;
 
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
 
 /** What a partition asks of the parts of the shard that are built on it. */
 public interface PartitionListener {
@@ -22,6 +23,9 @@ public interface PartitionListener {
 
     /** A tombstone has covered contents that this replica stored. */
     void requestPurge();
+
+    /** The replica has replaced {@code previous} by {@code header}, whose placement may differ. */
+    void notifyPlacementChange(Digest digest, CustomerHeader previous, CustomerHeader header);
 
     /** The log holds contents that no tombstone covers. */
     void requestFullPurge();

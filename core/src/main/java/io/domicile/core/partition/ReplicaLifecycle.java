@@ -10,6 +10,7 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ReleaseStatement;
 import io.domicile.protocol.wire.Signed;
@@ -133,11 +134,15 @@ public final class ReplicaLifecycle {
         }
     }
 
-    /** Passes a signed statement to {@code onReleased} once no file or link holds anything of the replica, if it has left. */
+    /**
+     * If the replica has left, passes a signed statement to {@code onReleased} once no file or link holds anything of it,
+     * and its confirmations of residence have expired.
+     */
     public void release(int index, int replicaId, int requesterNodeId, Consumer<Signed> onReleased) {
         Release release = new Release(index, replicaId, requesterNodeId);
         if (!ReplicaSet.hasLeft(listReplicas(index), release.replicaId())
                 || network.hasPendingMessages(clock.getNowMillis() - lastRemovalMillis)
+                || clock.getNowMillis() < lastRemovalMillis + Limits.RESIDENCE_EXPIRY_MILLIS
                 || !pendingReleases.add(release)) {
             return;
         }

@@ -44,6 +44,7 @@ public final class RecoveryCoordinator {
     private final Partitions partitions;
     private final Customers customers;
     private final Border border;
+    private final Runnable onJoin;
     private final SurvivorRebuild survivorRebuild;
     private final InventoryResponder responder;
     private final Reconciliation.ReconciliationFactory reconciliationFactory;
@@ -70,7 +71,9 @@ public final class RecoveryCoordinator {
             Partitions partitions,
             Customers customers,
             CatchUp catchUp,
-            Border border) {
+            Border border,
+            Runnable onJoin) {
+        this.onJoin = onJoin;
         this.localShard = localShard;
         this.counters = counters;
         this.incarnations = incarnations;
@@ -131,6 +134,7 @@ public final class RecoveryCoordinator {
         }
         LOG.warn("{}: joins incarnation {} of its jurisdiction", localShard, incarnation);
         incarnations.start(incarnation);
+        onJoin.run();
         erasedDigests = null;
         lostCustomers.clear();
         unrepeatedErasures.clear();

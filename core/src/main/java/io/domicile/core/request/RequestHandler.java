@@ -52,6 +52,7 @@ public final class RequestHandler {
     private final Router router;
     private final CommandExecutor executor;
     private final Relay relay;
+    private final PlacementFeed placementFeed;
     private final Function<Request, Response.Builder> operatorCommands;
     private final Set<String> jurisdictionNames = new HashSet<>();
 
@@ -65,6 +66,7 @@ public final class RequestHandler {
             Router router,
             CommandExecutor executor,
             Relay relay,
+            PlacementFeed placementFeed,
             Function<Request, Response.Builder> operatorCommands) {
         this.localShard = localShard;
         this.counters = counters;
@@ -73,6 +75,7 @@ public final class RequestHandler {
         this.partitions = partitions;
         this.customers = customers;
         this.router = router;
+        this.placementFeed = placementFeed;
         this.operatorCommands = operatorCommands;
         this.executor = executor;
         this.relay = relay;
@@ -87,6 +90,10 @@ public final class RequestHandler {
         if (!role.hasPermission(permission)) {
             task.accept(Failures.create(
                     FailureCode.FAILURE_CODE_PERMISSION_DENIED, role.describeRefusal("the request", permission)));
+            return;
+        }
+        if (request.hasRenewLease()) {
+            task.accept(Response.newBuilder().setLeaseRenewal(placementFeed.renewLease(request.getRenewLease())));
             return;
         }
         if (request.hasGetShardStatus()

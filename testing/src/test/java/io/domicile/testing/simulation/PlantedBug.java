@@ -87,7 +87,7 @@ enum PlantedBug {
     DONE_BEFORE_EARLIER_MOVE(
             "core.move.Settlement", "listEarlierMoves(customer, move).isEmpty()", "true", Invariant.ERASURE),
     DONE_INSIDE_RESIDENCE_WINDOW(
-            "core.move.Eraser", "Limits.RESIDENCE_WINDOW_MILLIS * 11 / 10", "0", Invariant.RESIDENCY),
+            "core.move.Eraser", "nowMillis + Limits.RESIDENCE_EXPIRY_MILLIS", "nowMillis", Invariant.RESIDENCY),
     STORE_NOT_PURGED(
             "core.partition.Checkpointer",
             "store.purge(",
@@ -144,6 +144,9 @@ enum PlantedBug {
             Invariant.DURABILITY),
     UNKNOWN_OUTCOME_REPORTED_AS_DEFINITE(
             "client.internal.Call", "hasUnknownOutcome |= canChangeState();", "", Invariant.HISTORY),
+    DEPARTURE_NOT_LISTED("core.Shard", "placementFeed.addDeparture(digest);", "", Invariant.RESIDENCY),
+    LISTED_DEPARTURE_IGNORED(
+            "client.internal.ResidenceLease", "cache.revokeConfirmation(index, sentNanos);", "", Invariant.RESIDENCY),
     CONFIRMATION_WITHOUT_EXPIRY(
             "client.internal.Call", "nowNanos - residenceExpiryNanos < 0", "true", Invariant.RESIDENCY);
 

@@ -1,0 +1,46 @@
+package io.domicile.core.request;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.LeaseQuery;
+import io.domicile.protocol.wire.PlacementChange;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class PlacementFeedTest {
+    private final PlacementFeed feed = new PlacementFeed(new SplittableRandom(1));
+    private final LeaseQuery query = LeaseQuery.newBuilder()
+            .setFeedId(feed.renewLease(LeaseQuery.getDefaultInstance()).getFeedId())
+            .build();
+
+    @Test
+    void listsChangesInOrder() {
+        feed.addRehome(new Digest(0, 1), 0);
+        feed.addDeparture(new Digest(0, 2));
+
+        assertThat(feed.renewLease(query).getChangesList())
+                .containsExactly(
+                        PlacementChange.newBuilder().setDigestLow(1).setHome(0).build(),
+                        PlacementChange.newBuilder().setDigestLow(2).build());
+    }
+
+    @Test
+    void reportsGapOnceAChangeIsOverwritten() {
+        for (int index = 0; index < PlacementFeed.CAPACITY; index++) {
+            feed.addDeparture(new Digest(0, index));
+        }
+        assertThat(feed.renewLease(query).getContinuous()).isTrue();
+
+        feed.addDeparture(Digest.MIN);
+
+        assertThat(feed.renewLease(query).getContinuous()).isFalse();
+    }
+
+    @Test
+    void reportsGapAfterRevocation() {
+        feed.revokeLeases();
+
+        assertThat(feed.renewLease(query).getContinuous()).isFalse();
+    }
+}
