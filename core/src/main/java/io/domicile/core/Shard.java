@@ -62,6 +62,7 @@ import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.protocol.wire.Volume;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
+import io.domicile.storage.schedule.Scheduler;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,7 @@ public final class Shard {
     private final LocalShard localShard;
     private final ShardSettings settings;
     private final LocalClock clock;
+    private final Scheduler scheduler;
     private final Counters counters;
     private final ShardHealth health;
     private final WriteAheadLog log;
@@ -120,6 +122,7 @@ public final class Shard {
         startsUntrusted = identity.untrusted();
         log = host.log();
         store = host.store();
+        scheduler = host.scheduler();
         Network network = host.network();
         RandomGenerator random = host.random();
         Volume volume = host.volume();
@@ -148,7 +151,8 @@ public final class Shard {
                 peers,
                 partitions,
                 wiring);
-        checkpointer = new Checkpointer(settings, clock, counters, log, store, incarnations, partitions, peers);
+        checkpointer =
+                new Checkpointer(settings, clock, scheduler, counters, log, store, incarnations, partitions, peers);
         GroupFactory groupFactory = new GroupFactory(localShard, settings, clock, counters, health, durability, wiring);
         lifecycle = new ReplicaLifecycle(
                 localShard,
@@ -178,6 +182,7 @@ public final class Shard {
                 localShard,
                 settings,
                 clock,
+                scheduler,
                 counters,
                 network,
                 incarnations,
@@ -322,6 +327,7 @@ public final class Shard {
                 }
             }
         } while (durability.runDueActions() || waitList.runReady());
+        scheduler.poll(counters.getCount(Counter.REQUESTS) + counters.getCount(Counter.ENTRIES_APPLIED));
         log.flush();
         heartbeats.flush();
         peers.getAll().forEach(Peer::flush);

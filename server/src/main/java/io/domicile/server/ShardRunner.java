@@ -89,6 +89,7 @@ final class ShardRunner implements ShardInput {
                             connections,
                             storage.log(),
                             storage.store(),
+                            storage.scheduler(),
                             setup.volume,
                             setup.certificates,
                             storage.signingQueue()));

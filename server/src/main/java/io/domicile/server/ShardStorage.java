@@ -5,6 +5,7 @@ import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.directory.DataDirectory;
 import io.domicile.storage.disk.FileDisk;
 import io.domicile.storage.disk.WorkQueue;
+import io.domicile.storage.schedule.Scheduler;
 import io.domicile.storage.segment.SegmentStore;
 import io.domicile.storage.segment.SegmentStoreSettings;
 import io.domicile.storage.wal.LogSettings;
@@ -12,7 +13,8 @@ import io.domicile.storage.wal.SegmentedLog;
 import java.util.concurrent.Executor;
 
 /** The log, record store and signing thread of one shard. This is the only class that chooses their implementations. */
-record ShardStorage(WriteAheadLog log, RecordStore store, WorkQueue signingQueue) implements AutoCloseable {
+record ShardStorage(WriteAheadLog log, RecordStore store, Scheduler scheduler, WorkQueue signingQueue)
+        implements AutoCloseable {
     /** The store's cache gets this fraction of the shard's memory. */
     private static final int CACHE_DIVISOR = 8;
 
@@ -27,12 +29,16 @@ record ShardStorage(WriteAheadLog log, RecordStore store, WorkQueue signingQueue
                 new FileDisk(directory.getLogDirectory(shardIndex), completionExecutor, FatalErrors::haltProcess);
         FileDisk storeDisk =
                 new FileDisk(directory.getStoreDirectory(shardIndex), completionExecutor, FatalErrors::haltProcess);
-        WriteAheadLog log = SegmentedLog.open(logDisk, LogSettings.DEFAULT, commitPacer);
+        Scheduler scheduler = new Scheduler(System::nanoTime);
+        WriteAheadLog log = SegmentedLog.open(logDisk, LogSettings.DEFAULT, commitPacer, scheduler);
         try {
             return new ShardStorage(
                     log,
                     SegmentStore.open(
-                            storeDisk, SegmentStoreSettings.DEFAULT.withCacheBytes(memoryBytes / CACHE_DIVISOR)),
+                            storeDisk,
+                            SegmentStoreSettings.DEFAULT.withCacheBytes(memoryBytes / CACHE_DIVISOR),
+                            scheduler),
+                    scheduler,
                     storeDisk.openQueue("signing"));
         } catch (RuntimeException e) {
             log.close();

@@ -5,6 +5,7 @@ import io.domicile.protocol.wire.Volume;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.disk.WorkQueue;
+import io.domicile.storage.schedule.Scheduler;
 import java.util.random.RandomGenerator;
 
 /**
@@ -19,6 +20,7 @@ public record Host(
         Network network,
         WriteAheadLog log,
         RecordStore store,
+        Scheduler scheduler,
         Volume volume,
         Signer signer,
         WorkQueue signingQueue) {}

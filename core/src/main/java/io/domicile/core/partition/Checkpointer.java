@@ -13,6 +13,8 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.LogBase;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
+import io.domicile.storage.schedule.BackgroundWork;
+import io.domicile.storage.schedule.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +39,7 @@ public final class Checkpointer {
 
     private final ShardSettings settings;
     private final LocalClock clock;
+    private final Scheduler scheduler;
     private final Counters counters;
     private final WriteAheadLog log;
     private final RecordStore store;
@@ -54,6 +57,11 @@ public final class Checkpointer {
 
     private boolean purgeRequested;
     private boolean checkpointRunning;
+
+    /** Something waits for the running checkpoint. */
+    private boolean checkpointAwaited;
+
+    private long logBytesAtStart;
     private boolean purgeRunning;
     private long nextCheckpointMillis;
     private long nextPurgeMillis;
@@ -61,6 +69,7 @@ public final class Checkpointer {
     public Checkpointer(
             ShardSettings settings,
             LocalClock clock,
+            Scheduler scheduler,
             Counters counters,
             WriteAheadLog log,
             RecordStore store,
@@ -69,6 +78,7 @@ public final class Checkpointer {
             Peers peers) {
         this.settings = settings;
         this.clock = clock;
+        this.scheduler = scheduler;
         this.counters = counters;
         this.log = log;
         this.store = store;
@@ -112,6 +122,22 @@ public final class Checkpointer {
         if (!checkpointRunning && isCheckpointDue() && log.reserveSpace(countUnappliedBytes())) {
             startCheckpoint();
         }
+
+        double debt = computeDebt();
+        scheduler.setDebt(BackgroundWork.CHECKPOINT, debt);
+        scheduler.setDebt(BackgroundWork.LOG_TRUNCATION, debt);
+    }
+
+    /** A checkpoint must end before the next one is due. */
+    private double computeDebt() {
+        if (checkpointAwaited || !checkpointWaiters.isEmpty() || !log.hasCapacity()) {
+            return 1;
+        }
+        // The log's size drops when its truncation begins.
+        logBytesAtStart = log.getSizeBytes() < logBytesAtStart ? 0 : logBytesAtStart;
+        double threshold = settings.checkpointBytes();
+        double progress = Math.max(log.getSizeBytes() - logBytesAtStart, store.getDirtyBytes() - threshold) / threshold;
+        return progress * progress;
     }
 
     private boolean isCheckpointDue() {
@@ -159,6 +185,8 @@ public final class Checkpointer {
         counters.count(Counter.CHECKPOINTS);
         List<Runnable> waiters = List.copyOf(checkpointWaiters);
         checkpointWaiters.clear();
+        checkpointAwaited = !waiters.isEmpty();
+        logBytesAtStart = log.getSizeBytes();
         long firstKeptPosition = log.roll();
         List<NotedBase> bases = new ArrayList<>();
         for (Partition partition : partitions.getAll()) {
@@ -174,6 +202,7 @@ public final class Checkpointer {
             bases.forEach(noted -> noted.state().persistBase(noted.base()));
             log.truncate(firstKeptPosition, () -> {
                 checkpointRunning = false;
+                checkpointAwaited = false;
                 waiters.forEach(Runnable::run);
             });
         });

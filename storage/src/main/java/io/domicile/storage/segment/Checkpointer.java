@@ -1,5 +1,6 @@
 package io.domicile.storage.segment;
 
+import io.domicile.storage.schedule.BackgroundWork;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ final class Checkpointer implements Job {
             Runnable afterCommit,
             Runnable onCompleted) {}
 
+    private final BackgroundWork kind;
     private final Storage storage;
     private final Flusher flusher;
     private final Spiller spiller;
@@ -31,7 +33,8 @@ final class Checkpointer implements Job {
 
     private boolean committed;
 
-    Checkpointer(Storage storage, Flusher flusher, Spiller spiller, Cleaner cleaner) {
+    Checkpointer(BackgroundWork kind, Storage storage, Flusher flusher, Spiller spiller, Cleaner cleaner) {
+        this.kind = kind;
         this.storage = storage;
         this.flusher = flusher;
         this.spiller = spiller;
@@ -53,6 +56,11 @@ final class Checkpointer implements Job {
     }
 
     @Override
+    public BackgroundWork getKind() {
+        return kind;
+    }
+
+    @Override
     public @Nullable Step planStep() {
         Request request = current;
         if (request == null) {
@@ -63,6 +71,9 @@ final class Checkpointer implements Job {
             return () -> flusher.writeChanges(batch);
         }
         boolean awaitsCleaner = request.eraser == null ? cleaner.hasDamagedSegments() : cleaner.hasUntrackedExtents();
+        if (awaitsCleaner) {
+            cleaner.expediteSegment();
+        }
         if (awaitsCleaner || spiller.getServedCount() < request.spillCount) {
             return null;
         }

@@ -2,6 +2,8 @@ package io.domicile.storage.segment;
 
 import io.domicile.protocol.Digest;
 import io.domicile.storage.disk.DiskFile;
+import io.domicile.storage.schedule.BackgroundWork;
+import io.domicile.storage.schedule.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reclaims one segment at a time: copies its live data, commits without it, and overwrites it with zeros. */
 final class Cleaner implements Job {
+    /** Gives the cleaner about the share of the purge that waits for it. */
+    private static final double EXPEDITED_DEBT = 0.5;
+
     /** A segment to reclaim, with the customers that may still refer to it. */
     private static final class Victim {
         final Segment segment;
@@ -40,9 +45,17 @@ final class Cleaner implements Job {
     private final CleaningPolicy policy;
     private final DamageTracker damage;
     private final Flusher flusher;
+    private final Scheduler scheduler;
     private @Nullable Victim current;
 
-    Cleaner(Storage storage, CustomerIndex index, CleaningPolicy policy, DamageTracker damage, Flusher flusher) {
+    Cleaner(
+            Storage storage,
+            CustomerIndex index,
+            CleaningPolicy policy,
+            DamageTracker damage,
+            Flusher flusher,
+            Scheduler scheduler) {
+        this.scheduler = scheduler;
         this.storage = storage;
         this.index = index;
         this.policy = policy;
@@ -60,6 +73,16 @@ final class Cleaner implements Job {
         return current != null || hasDamagedSegments();
     }
 
+    /** Speeds up the work on the current segment, because another job waits for it. */
+    void expediteSegment() {
+        scheduler.setDebt(BackgroundWork.CLEANING, Math.max(EXPEDITED_DEBT, policy.getDebt()));
+    }
+
+    @Override
+    public BackgroundWork getKind() {
+        return BackgroundWork.CLEANING;
+    }
+
     @Override
     public @Nullable Step planStep() {
         Segment damagedSegment = current == null ? damage.findReclaimableSegment() : null;
@@ -69,6 +92,7 @@ final class Cleaner implements Job {
         Victim victim = current;
         if (victim == null) {
             Segment segment = policy.selectVictim();
+            scheduler.setDebt(BackgroundWork.CLEANING, policy.getDebt());
             return segment == null ? null : () -> listCustomers(segment);
         }
         List<Changes> batch = flusher.freezeChanges(victim.customersToFlush);

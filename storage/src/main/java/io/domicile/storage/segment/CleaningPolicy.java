@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class CleaningPolicy {
     private static final double MAX_DEAD_BYTES_RATIO = 0.4;
+
+    /** The further dead bytes, per live byte, at which the cleaner no longer pauses. */
+    private static final double DEBT_LIMIT_RATIO = 0.3;
+
     private static final int MAX_DEAD_ENTRIES_RATIO = 2;
     private static final int ALLOWED_DEAD_SEGMENTS = 2;
     /** The dead entries that are always allowed are those of segments filled with items of this size. */
@@ -18,6 +22,8 @@ final class CleaningPolicy {
     private final long allowedDeadBytes;
     /** Only segments with a lower id are cleaned, so the cleaner cannot run forever on its own output. */
     private long horizonId;
+
+    private double debt;
 
     CleaningPolicy(SegmentLog log, SegmentStoreSettings settings) {
         this.log = log;
@@ -30,16 +36,24 @@ final class CleaningPolicy {
         horizonId = log.getHeadId();
     }
 
+    /** Returns how far the last {@link #selectVictim} found the cleaner behind; 1 is the limit. */
+    double getDebt() {
+        return debt;
+    }
+
     @Nullable
     Segment selectVictim() {
+        double debtLimitBytes = allowedDeadBytes;
         double excessBytes = -allowedDeadBytes;
         long excessEntryCount = -allowedDeadBytes / TYPICAL_ITEM_BYTES;
         for (Segment segment : log.getSegments()) {
             boolean eligible = isEligible(segment);
+            debtLimitBytes += DEBT_LIMIT_RATIO * segment.liveBytes;
             excessBytes += (eligible ? segment.getDeadBytes() : 0) - MAX_DEAD_BYTES_RATIO * segment.liveBytes;
             excessEntryCount += (eligible ? segment.getDeadEntryCount() : 0)
                     - (long) MAX_DEAD_ENTRIES_RATIO * segment.liveEntryCount;
         }
+        debt = Math.max(excessBytes, (double) excessEntryCount * TYPICAL_ITEM_BYTES) / debtLimitBytes;
         if (excessBytes > 0) {
             return findMostProfitable(Segment::getDeadBytes);
         }

@@ -1,5 +1,6 @@
 package io.domicile.storage.segment;
 
+import io.domicile.storage.schedule.BackgroundWork;
 import org.jspecify.annotations.Nullable;
 
 /** A source of background steps. */
@@ -9,6 +10,8 @@ interface Job {
         /** Runs in the background, and returns the action that publishes its result on the shard's thread. */
         Runnable execute();
     }
+
+    BackgroundWork getKind();
 
     /** Runs on the shard's thread while no step is in progress. Returns null if there is nothing to do now. */
     @Nullable

@@ -1,6 +1,7 @@
 package io.domicile.storage.segment;
 
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.storage.schedule.BackgroundWork;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -65,6 +66,11 @@ final class Merger implements Job {
             storage.log().retireExtents(customer, current.output);
             current = null;
         }
+    }
+
+    @Override
+    public BackgroundWork getKind() {
+        return BackgroundWork.RUN_MERGE;
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.domicile.storage.segment;
 
 import io.domicile.storage.disk.WorkQueue;
+import io.domicile.storage.schedule.BackgroundWork;
+import io.domicile.storage.schedule.Scheduler;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,20 +18,22 @@ final class Pipeline implements AutoCloseable {
     private final WorkQueue queue;
     private final SegmentLog log;
     private final DiskSpace space;
+    private final Scheduler scheduler;
     private final List<Job> jobs;
     private int lastJobIndex;
     private boolean busy;
     private boolean closed;
     private @Nullable Runnable stalledPublication;
 
-    Pipeline(WorkQueue queue, SegmentLog log, DiskSpace space, List<Job> jobs) {
+    Pipeline(WorkQueue queue, SegmentLog log, DiskSpace space, Scheduler scheduler, List<Job> jobs) {
+        this.scheduler = scheduler;
         this.queue = queue;
         this.log = log;
         this.space = space;
         this.jobs = jobs;
     }
 
-    /** Starts a step if none is in progress and some job has one. */
+    /** Starts a step if none is in progress and some job has one that the scheduler allows. */
     void startNextStep() {
         if (busy || closed) {
             return;
@@ -37,7 +41,12 @@ final class Pipeline implements AutoCloseable {
         int firstIndex = jobs.get(lastJobIndex).isExclusive() ? lastJobIndex : lastJobIndex + 1;
         for (int attempt = 0; attempt < jobs.size(); attempt++) {
             int jobIndex = (firstIndex + attempt) % jobs.size();
-            Job.Step step = jobs.get(jobIndex).planStep();
+            Job job = jobs.get(jobIndex);
+            if (!job.isExclusive() && !scheduler.mayStartSlice(job.getKind())) {
+                scheduler.runWhenDue(job.getKind(), this::startNextStep);
+                continue;
+            }
+            Job.Step step = job.planStep();
             if (step != null) {
                 lastJobIndex = jobIndex;
                 submitStep(step);
@@ -68,7 +77,12 @@ final class Pipeline implements AutoCloseable {
 
     private void submitStep(Job.Step step) {
         busy = true;
-        queue.submit(() -> executeStep(step), this::completeStep);
+        BackgroundWork kind = jobs.get(lastJobIndex).getKind();
+        long startNanos = scheduler.startSlice();
+        queue.submit(() -> executeStep(step), outcome -> {
+            scheduler.finishSlice(kind, startNanos);
+            completeStep(outcome);
+        });
     }
 
     private Outcome executeStep(Job.Step step) {

@@ -7,6 +7,8 @@ import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.Disk;
+import io.domicile.storage.schedule.BackgroundWork;
+import io.domicile.storage.schedule.Scheduler;
 import io.domicile.storage.segment.ExtentSource.MissException;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -47,7 +49,7 @@ public final class SegmentStore implements RecordStore {
     private boolean damaged;
     private boolean damageCleared;
 
-    private SegmentStore(Disk disk, DamageMarker damageMarker, Recovery.Result recovered) {
+    private SegmentStore(Disk disk, DamageMarker damageMarker, Recovery.Result recovered, Scheduler scheduler) {
         this.damageMarker = damageMarker;
         damaged = damageMarker.isPresent();
         storage = recovered.storage();
@@ -63,13 +65,14 @@ public final class SegmentStore implements RecordStore {
         verifier = new SegmentVerifier(storage, index, damage);
         Merger merger = new Merger(storage, cleaningPolicy, damage);
         Flusher flusher = new Flusher(storage, buffer, merger, damage);
-        Cleaner cleaner = new Cleaner(storage, index, cleaningPolicy, damage, flusher);
-        checkpointer = new Checkpointer(storage, flusher, spiller, cleaner);
-        purger = new Checkpointer(storage, flusher, spiller, cleaner);
+        Cleaner cleaner = new Cleaner(storage, index, cleaningPolicy, damage, flusher, scheduler);
+        checkpointer = new Checkpointer(BackgroundWork.CHECKPOINT, storage, flusher, spiller, cleaner);
+        purger = new Checkpointer(BackgroundWork.PURGE, storage, flusher, spiller, cleaner);
         pipeline = new Pipeline(
                 disk.openQueue("store"),
                 storage.log(),
                 storage.space(),
+                scheduler,
                 List.of(cleaner, spiller, checkpointer, purger, merger, verifier, new SpareAllocator(storage)));
         index.visitFrom(Digest.MIN, customer -> {
             merger.considerCustomer(customer);
@@ -82,10 +85,16 @@ public final class SegmentStore implements RecordStore {
      * thread, since background work starts only with the first checkpoint or large import.
      */
     public static SegmentStore open(Disk disk, SegmentStoreSettings settings) {
+        return open(disk, settings, Scheduler.createUnpaced());
+    }
+
+    /** Opens a store whose background work {@code scheduler} paces. */
+    public static SegmentStore open(Disk disk, SegmentStoreSettings settings, Scheduler scheduler) {
         DamageMarker damageMarker = new DamageMarker(disk, disk.listFiles().contains(DamageMarker.NAME));
         SegmentFiles files = new SegmentFiles(disk);
         try {
-            return new SegmentStore(disk, damageMarker, Recovery.recoverStore(disk, settings, files, damageMarker));
+            return new SegmentStore(
+                    disk, damageMarker, Recovery.recoverStore(disk, settings, files, damageMarker), scheduler);
         } catch (RuntimeException e) {
             files.close();
             throw e;

@@ -13,7 +13,7 @@ package io.domicile.storage.segment;
 public record SegmentStoreSettings(
         int segmentBytes, int extentBytes, int blockBytes, int stepBytes, int stepCustomers, long cacheBytes) {
     public static final SegmentStoreSettings DEFAULT =
-            new SegmentStoreSettings(16 << 20, 256 << 10, 1 << 10, 4 << 20, 256, 32 << 20);
+            new SegmentStoreSettings(16 << 20, 256 << 10, 1 << 10, 1 << 20, 256, 32 << 20);
 
     private static final int MIN_SEGMENT_BYTES = 256;
     private static final int MAX_EXTENT_BYTES = 1 << 20;

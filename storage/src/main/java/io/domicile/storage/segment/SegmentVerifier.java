@@ -2,6 +2,7 @@ package io.domicile.storage.segment;
 
 import io.domicile.protocol.Digest;
 import io.domicile.storage.RecordStore.VerifiedSlice;
+import io.domicile.storage.schedule.BackgroundWork;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -48,6 +49,11 @@ final class SegmentVerifier implements Job {
             throw new IllegalStateException("A verification is already in progress");
         }
         request = new Request(maxBytes, onVerified);
+    }
+
+    @Override
+    public BackgroundWork getKind() {
+        return BackgroundWork.SCRUB;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.domicile.storage.segment;
 
+import io.domicile.storage.schedule.BackgroundWork;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a spare file in a store that has data, so that erasure and cleaning continue when others fill the disk. */
@@ -10,6 +11,11 @@ final class SpareAllocator implements Job {
 
     SpareAllocator(Storage storage) {
         this.storage = storage;
+    }
+
+    @Override
+    public BackgroundWork getKind() {
+        return BackgroundWork.IMPORT;
     }
 
     @Override

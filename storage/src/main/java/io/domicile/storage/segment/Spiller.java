@@ -1,5 +1,6 @@
 package io.domicile.storage.segment;
 
+import io.domicile.storage.schedule.BackgroundWork;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
@@ -43,6 +44,11 @@ final class Spiller implements Job {
     /** Returns how many requests have been served, provided that no step is in progress. */
     long getServedCount() {
         return queuedCount - queue.size();
+    }
+
+    @Override
+    public BackgroundWork getKind() {
+        return BackgroundWork.IMPORT;
     }
 
     @Override

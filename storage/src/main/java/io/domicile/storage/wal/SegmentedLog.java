@@ -6,6 +6,8 @@ import io.domicile.protocol.Limits;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.WorkQueue;
+import io.domicile.storage.schedule.BackgroundWork;
+import io.domicile.storage.schedule.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -46,10 +48,11 @@ public final class SegmentedLog implements WriteAheadLog {
     private final WorkQueue maintenanceQueue;
     private final PendingFrames pendingFrames;
     private final LongPredicate commitGate;
+    private final Scheduler scheduler;
     private final NavigableMap<Long, Long> rollOffsetsByPosition = new TreeMap<>();
     private final Deque<ContentsIndex> contentsIndexes = new ArrayDeque<>();
 
-    /** Frame boundaries, about one per segment, at which the steps of a truncation end. */
+    /** Frame boundaries, about one per transfer, at which the steps of a truncation end. */
     private final NavigableSet<Long> stepOffsets = new TreeSet<>();
 
     private Manifest manifest;
@@ -77,7 +80,9 @@ public final class SegmentedLog implements WriteAheadLog {
             SegmentFiles files,
             ManifestFiles manifestFiles,
             LogRecovery.Result recovered,
-            LongPredicate commitGate) {
+            LongPredicate commitGate,
+            Scheduler scheduler) {
+        this.scheduler = scheduler;
         this.commitGate = commitGate;
         this.settings = settings;
         this.files = files;
@@ -108,21 +113,21 @@ public final class SegmentedLog implements WriteAheadLog {
      * @throws IllegalStateException with nothing changed, if the log has another format version or other sizes
      */
     public static SegmentedLog open(Disk disk, LogSettings settings) {
-        return open(disk, settings, _ -> true);
+        return open(disk, settings, _ -> true, Scheduler.createUnpaced());
     }
 
     /**
-     * Recovers a log whose commits the host paces.
+     * Recovers a log whose commits and truncations the host paces.
      *
      * @param commitGate receives the number of records that are not durable, and returns whether their commit may
      *     start; after refusing, it must cause another {@link #flush}
      */
-    public static SegmentedLog open(Disk disk, LogSettings settings, LongPredicate commitGate) {
+    public static SegmentedLog open(Disk disk, LogSettings settings, LongPredicate commitGate, Scheduler scheduler) {
         SegmentFiles files = new SegmentFiles(disk, settings);
         ManifestFiles manifestFiles = new ManifestFiles(disk, settings);
         try {
             LogRecovery.Result recovered = new LogRecovery(settings, files, manifestFiles).recoverLog();
-            return new SegmentedLog(disk, settings, files, manifestFiles, recovered, commitGate);
+            return new SegmentedLog(disk, settings, files, manifestFiles, recovered, commitGate, scheduler);
         } catch (RuntimeException e) {
             files.close();
             throw e;
@@ -183,7 +188,7 @@ public final class SegmentedLog implements WriteAheadLog {
             commitInProgress = false;
             durableOffset = frames.getLast().endOffset();
             durablePosition = frames.getLast().getLastPosition();
-            if (settings.getSegmentStart(durableOffset) > startOffset) {
+            if (durableOffset - durableOffset % settings.getTransferBytes() > startOffset) {
                 stepOffsets.add(durableOffset);
             }
             frames.forEach(frame -> pendingBytes -= frame.getRecordBytes());
@@ -193,15 +198,17 @@ public final class SegmentedLog implements WriteAheadLog {
     private void startMaintenance() {
         // A full disk does not count as a blocked commit here: only a truncation can free space then.
         boolean commitBlocked = getSpareBytes() < 0 && !allocationFailed;
-        // Each step of a truncation recycles a segment, so once it has begun it also serves a blocked commit.
+        // A truncation recycles segments as it goes, so once it has begun it also serves a blocked commit.
         boolean truncationBegun = erasedOffset < manifest.startOffset();
+        boolean needsSpace = getSpareBytes() < requestedBytes + settings.reserveBytes() + settings.headroomBytes();
         if (erasure != null && durablePosition >= erasure.awaitedPosition) {
             startErasure(erasure);
         } else if (truncation != null
                 && durablePosition >= truncation.awaitedPosition
-                && (truncationBegun || !commitBlocked)) {
+                && (truncationBegun || !commitBlocked)
+                && (needsSpace || scheduler.mayStartSlice(BackgroundWork.LOG_TRUNCATION))) {
             startTruncationStep(truncation);
-        } else if (getSpareBytes() < requestedBytes + settings.reserveBytes() + settings.headroomBytes()) {
+        } else if (needsSpace) {
             if (flushesUntilAllocation == 0) {
                 startAllocation();
             } else {
@@ -229,6 +236,7 @@ public final class SegmentedLog implements WriteAheadLog {
         Manifest oldManifest = manifest;
         long recycleLimitOffset = pendingFrames.getEndOffset() + settings.maxSpareBytes();
         maintenanceInProgress = true;
+        long startNanos = scheduler.startSlice();
         maintenanceQueue.submit(
                 () -> maintenance.truncateLog(
                         oldManifest,
@@ -241,6 +249,7 @@ public final class SegmentedLog implements WriteAheadLog {
                     maintenanceInProgress = false;
                     manifest = newManifest;
                     erasedOffset = toOffset;
+                    scheduler.finishSlice(BackgroundWork.LOG_TRUNCATION, startNanos);
                     stepOffsets.headSet(toOffset).clear();
                     while (!contentsIndexes.isEmpty()
                             && contentsIndexes.getFirst().getEndOffset() <= toOffset) {

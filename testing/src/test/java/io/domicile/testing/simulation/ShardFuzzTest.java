@@ -21,6 +21,7 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestId;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.storage.schedule.Scheduler;
 import io.domicile.storage.segment.SegmentStore;
 import io.domicile.storage.segment.SegmentStoreSettings;
 import io.domicile.storage.wal.LogSettings;
@@ -169,6 +170,7 @@ class ShardFuzzTest {
                 SegmentStore.open(
                         openDirectory(disk, "store", nodeId),
                         new SegmentStoreSettings(1 << 18, 4_096, 512, 16_384, 4, 1 << 20)),
+                Scheduler.createUnpaced(),
                 SimulatedSigner.IN_PLACE_VOLUME,
                 new SimulatedSigner("node-" + nodeId),
                 openDirectory(disk, "signing", nodeId).openQueue("signing"));

@@ -18,6 +18,7 @@ import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.disk.Disk;
+import io.domicile.storage.schedule.Scheduler;
 import io.domicile.storage.segment.SegmentStore;
 import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SegmentedLog;
@@ -60,15 +61,16 @@ final class SimulatedShard implements Network {
         sendQueues = new SendQueues(cluster, machine);
         addKnownNodes(identity.topology());
         Monitor monitor = cluster.monitor;
+        Scheduler scheduler = new Scheduler(machine.clock::getMonotonicNanos);
         log = new ObservedLog(
-                SegmentedLog.open(openDirectory(getLogDirectory(index)), LogSettings.SIMULATION),
+                SegmentedLog.open(openDirectory(getLogDirectory(index)), LogSettings.SIMULATION, _ -> true, scheduler),
                 writeNumber -> monitor.observeDurableWrite(machine, writeNumber),
                 record -> {
                     monitor.leaders.observeLogRecord(machine, record);
                     cluster.membershipChecker.checkLogRecord(machine, record);
                 });
         store = new ObservedStore(
-                SegmentStore.open(openDirectory(getStoreDirectory(index)), cluster.scenario.storeSettings()),
+                SegmentStore.open(openDirectory(getStoreDirectory(index)), cluster.scenario.storeSettings(), scheduler),
                 (digest, header) -> monitor.observeHeader(machine, digest, header),
                 monitor::hasAcceptedDataLoss);
         DeviceChecker.checkRecoveredState(cluster, node.getDevice(), index, log, store);
@@ -78,6 +80,7 @@ final class SimulatedShard implements Network {
                 this,
                 log,
                 store,
+                scheduler,
                 machine.signer.volume,
                 machine.signer,
                 openDirectory("signing-" + index).openQueue("signing"));
