@@ -136,7 +136,8 @@ public final class Checkpointer {
         // The log's size drops when its truncation begins.
         logBytesAtStart = log.getSizeBytes() < logBytesAtStart ? 0 : logBytesAtStart;
         double threshold = settings.checkpointBytes();
-        double progress = Math.max((double) (log.getSizeBytes() - logBytesAtStart), store.getDirtyBytes() - threshold) / threshold;
+        double progress = Math.max((double) (log.getSizeBytes() - logBytesAtStart), store.getDirtyBytes() - threshold)
+                / threshold;
         return progress * progress;
     }
 
