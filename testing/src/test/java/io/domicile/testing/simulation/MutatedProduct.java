@@ -84,7 +84,8 @@ final class MutatedProduct extends ClassLoader {
 
     private static void compileEdit(PlantedBug.Edit edit, Path workDirectory) throws IOException {
         String module = edit.className().substring(0, edit.className().indexOf('.'));
-        Path sourceFile = Path.of(System.getProperty("domicile.home"), module, "src/main/java/io/domicile")
+        String moduleDirectory = module.equals("client") ? "client-core" : module;
+        Path sourceFile = Path.of(System.getProperty("domicile.home"), moduleDirectory, "src/main/java/io/domicile")
                 .resolve(edit.className().replace('.', '/') + ".java");
         String[] parts = Files.readString(sourceFile).split(createPattern(edit.originalText()), -1);
         assertThat(parts.length - 1)
