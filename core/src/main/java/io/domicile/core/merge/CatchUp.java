@@ -170,7 +170,7 @@ public final class CatchUp {
                     onFinished.run();
                 }
             });
-        } else if (current.isAbandoned()) {
+        } else if (current.isAbandoned() || (!queuedMerges.isEmpty() && current.isBlockedBy(repair::isStalled))) {
             merge = null;
         }
     }

@@ -1,7 +1,6 @@
 package io.domicile.core.merge;
 
 import io.domicile.core.partition.Customers;
-import io.domicile.core.partition.Damage;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
@@ -88,7 +87,7 @@ final class CopyReceiver {
         flight = null;
         counters.count(Counter.COPY_BYTES_RECEIVED, reply.getSerializedSize());
         for (int index = 0; index < reply.getChunksCount(); index++) {
-            repair.recordAnswer(partition, from, answered.digests().get(index), reply.getChunks(index));
+            repair.recordAnswer(partition, from, answered.request().getCustomers(index), reply.getChunks(index));
             receiveChunk(answered.digests().get(index), reply.getChunks(index));
         }
     }
@@ -121,7 +120,7 @@ final class CopyReceiver {
             Map.Entry<Digest, Need> entry = iterator.next();
             Digest digest = entry.getKey();
             Need need = entry.getValue();
-            long sequence = getUselessSequence(digest);
+            long sequence = customers.getUselessSequence(digest);
             if ((sequence >= need.minSequence() && !customers.isDamaged(digest))
                     || !need.peer().isReachable()) {
                 iterator.remove();
@@ -137,17 +136,12 @@ final class CopyReceiver {
             discardImport();
         }
         if (peer != null) {
-            request.setRequestId(++requestId);
+            request.setRequestId(++requestId)
+                    .setCheckExhaustion(digests.stream().anyMatch(repair::isAdoptionPending));
             flight = new Flight(peer, peer.getSession(), digests, request.build());
             flightTimer.start(clock.getNowMillis(), TIMEOUT_MILLIS);
             sendRequest(flight);
         }
-    }
-
-    /** Returns the highest sequence number of a copy that this replica would not install. */
-    private long getUselessSequence(Digest digest) {
-        Damage damage = customers.findDamage(digest);
-        return damage == null ? customers.getHeader(digest).getSequence() : damage.getBaseSequence() - 1;
     }
 
     private void sendRequest(Flight sent) {

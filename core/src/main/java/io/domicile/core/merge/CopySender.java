@@ -3,6 +3,7 @@ package io.domicile.core.merge;
 import com.google.protobuf.ByteString;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.Damage;
 import io.domicile.core.partition.Export;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.RecordLoad;
@@ -25,6 +26,7 @@ import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one peer's list and copy requests for one partition and slot, if the peer's disk is a holder. */
@@ -102,6 +104,10 @@ final class CopySender {
             deferredRequest = null;
         }
         if (!partition.isHolder(peer)) {
+            // An empty replica knows no holder, and cannot become one while the requester blocks every commit.
+            if (request.getCheckExhaustion()) {
+                reportExhaustion(request);
+            }
             return;
         }
         if (request.getRequestId() <= lastRequestId) {
@@ -124,8 +130,12 @@ final class CopySender {
         CopyReply.Builder reply =
                 CopyReply.newBuilder().setRequestId(lastRequestId).setSlot(request.getSlot());
         long remainingBytes = settings.chunkBytes();
+        Set<Digest> uncommitted = request.getCheckExhaustion() ? partition.listUncommittedCustomers() : Set.of();
         for (CustomerPosition position : request.getCustomersList()) {
             CustomerChunk chunk = readChunkOrDamage(position, continues, remainingBytes);
+            if (request.getCheckExhaustion() && isExhausted(position, uncommitted)) {
+                chunk = chunk.toBuilder().setExhausted(true).build();
+            }
             reply.addChunks(chunk);
             continues = false;
             remainingBytes -= chunk.getSerializedSize();
@@ -158,6 +168,29 @@ final class CopySender {
             remainingBytes -= customers.tryScan(
                     Positions.getDigest(request.getCustomers(index)), ByteString.EMPTY, remainingBytes);
         }
+    }
+
+    private void reportExhaustion(CopyRequest request) {
+        Set<Digest> uncommitted = partition.listUncommittedCustomers();
+        CopyReply.Builder reply =
+                CopyReply.newBuilder().setRequestId(request.getRequestId()).setSlot(request.getSlot());
+        for (CustomerPosition position : request.getCustomersList()) {
+            reply.addChunksBuilder().setUnavailable(true).setExhausted(isExhausted(position, uncommitted));
+        }
+        peer.sendBulk(PeerMessage.newBuilder().setCopyReply(reply));
+    }
+
+    /** Returns whether this replica cannot get intact records past {@code position}, even with the requester's copy. */
+    private boolean isExhausted(CustomerPosition position, Set<Digest> uncommitted) {
+        Digest digest = Positions.getDigest(position);
+        Damage damage = customers.findDamage(digest);
+        if (damage != null) {
+            return damage.getBaseSequence() > position.getSequence();
+        }
+        long sequence = customers.getHeader(digest).getSequence();
+        return !uncommitted.contains(digest)
+                && (sequence == position.getSequence()
+                        || (sequence < position.getSequence() && !partition.isHeld(digest)));
     }
 
     private CustomerChunk readChunkOrDamage(CustomerPosition position, boolean continues, long remainingBytes) {

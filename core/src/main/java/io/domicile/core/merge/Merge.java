@@ -15,6 +15,7 @@ import io.domicile.protocol.wire.ListReply;
 import io.domicile.protocol.wire.ListRequest;
 import io.domicile.protocol.wire.PeerMessage;
 import java.util.ArrayDeque;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +81,11 @@ final class Merge {
                 || !peer.isReachable()
                 || unansweredCount > MAX_UNANSWERED_LIST_REQUESTS
                 || ReplicaSet.hasLeft(partition.getReplicas().getListed(), peer.id());
+    }
+
+    /** Returns whether the next customer that the merge needs matches {@code isStalled}. */
+    boolean isBlockedBy(Predicate<Digest> isStalled) {
+        return !missing.isEmpty() && isStalled.test(Positions.getDigest(missing.peek()));
     }
 
     boolean isCopied() {

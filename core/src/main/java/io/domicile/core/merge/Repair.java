@@ -13,6 +13,8 @@ import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerChunk;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.CustomerPosition;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +25,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Asks the peers for copies of the shard's damaged customers.
  *
- * <p>A merge or a gap can also need a customer that only damaged peers have at that sequence number. Waiting would block
- * the log for all other customers. So this replica then adopts the peer's header, and repairs the customer likewise.
+ * <p>A merge or a gap can also need a customer that only damaged peers have at that sequence number. With one damaged
+ * disk, the other replicas' stores and logs still hold every change, so this replica waits for them. If all of them
+ * answer that they cannot advance it, waiting would block the log for ever. It then adopts the damaged peer's header.
  */
 final class Repair {
     private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
@@ -34,7 +37,12 @@ final class Repair {
     /** How long an intact peer or the log may take to deliver a customer before a damaged header is adopted. */
     private static final long ADOPTION_DELAY_MILLIS = 2_000;
 
-    private record Adoption(Partition partition, CustomerHeader header, long dueMillis) {}
+    /** How long a damaged customer may block a merge before the merges of other partitions go first. */
+    private static final long STALL_MILLIS = 2 * ADOPTION_DELAY_MILLIS;
+
+    /** {@code exhaustedSequences} holds, by replica id, the sequence number past which that replica cannot lead. */
+    private record Adoption(
+            Partition partition, CustomerHeader header, long startMillis, Map<Integer, Long> exhaustedSequences) {}
 
     private final LocalShard localShard;
     private final LocalClock clock;
@@ -61,7 +69,8 @@ final class Repair {
     }
 
     /** Notes what a peer has answered to a request for the customer. */
-    void recordAnswer(Partition partition, RemoteReplica from, Digest digest, CustomerChunk chunk) {
+    void recordAnswer(Partition partition, RemoteReplica from, CustomerPosition requested, CustomerChunk chunk) {
+        Digest digest = Positions.getDigest(requested);
         Damage damage = customers.findDamage(digest);
         if (damage != null) {
             boolean wasUnrepairable = damage.isUnrepairable();
@@ -80,9 +89,24 @@ final class Repair {
         }
         if (chunk.hasDamagedHeader()) {
             adoptions.putIfAbsent(
-                    digest,
-                    new Adoption(partition, chunk.getDamagedHeader(), clock.getNowMillis() + ADOPTION_DELAY_MILLIS));
+                    digest, new Adoption(partition, chunk.getDamagedHeader(), clock.getNowMillis(), new HashMap<>()));
         }
+        Adoption adoption = adoptions.get(digest);
+        if (adoption != null && chunk.getExhausted()) {
+            adoption.exhaustedSequences().put(from.id(), requested.getSequence());
+        } else if (adoption != null) {
+            adoption.exhaustedSequences().remove(from.id());
+        }
+    }
+
+    boolean isAdoptionPending(Digest digest) {
+        return adoptions.containsKey(digest);
+    }
+
+    /** Returns whether the customer has blocked a merge or a log for {@link #STALL_MILLIS}. */
+    boolean isStalled(Digest digest) {
+        Adoption adoption = adoptions.get(digest);
+        return adoption != null && clock.getNowMillis() >= adoption.startMillis() + STALL_MILLIS;
     }
 
     void tick() {
@@ -120,12 +144,20 @@ final class Repair {
                 && customers.getHeader(digest).getSequence() < sequence;
         if (!blocksLog) {
             adoptions.remove(digest);
-        } else if (clock.getNowMillis() < adoption.dueMillis() || partition.hasUnappliedContents(digest)) {
-            // Those contents may be the last intact copy, and an adopted header would make this replica skip them.
+        } else if (clock.getNowMillis() < adoption.startMillis() + ADOPTION_DELAY_MILLIS
+                || !areReplicasExhausted(digest, adoption)) {
             partition.requestCopy(digest, sequence);
         } else {
             adoptions.remove(digest);
             partition.adoptDamagedHeader(digest, adoption.header());
         }
+    }
+
+    private boolean areReplicasExhausted(Digest digest, Adoption adoption) {
+        Long sequence = customers.getUselessSequence(digest);
+        return adoption.partition().getReplicas().getListedOthers().stream()
+                        .allMatch(peer ->
+                                sequence.equals(adoption.exhaustedSequences().get(peer.id())))
+                && !adoption.partition().listUncommittedCustomers().contains(digest);
     }
 }

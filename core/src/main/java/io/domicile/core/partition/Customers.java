@@ -99,6 +99,12 @@ public final class Customers {
                 : null;
     }
 
+    /** Returns the highest sequence number of a copy that this replica would not install. */
+    public long getUselessSequence(Digest digest) {
+        Damage damage = findDamage(digest);
+        return damage == null ? getHeader(digest).getSequence() : damage.getBaseSequence() - 1;
+    }
+
     /** Counts those that the repair has noticed, which leaves out any of a partition that has left this shard. */
     public int countDamagedCustomers() {
         return damages.size();
@@ -175,8 +181,7 @@ public final class Customers {
     /** Advances to the header of a damaged peer. The records stay unless it erases them, but they no longer match it. */
     void adoptDamagedHeader(Digest digest, CustomerHeader header) {
         CustomerHeader previous = getHeader(digest);
-        // Only a clearing change or one to damaged records may skip sequence numbers, and an unknown customer has no
-        // mark.
+        // The store cannot mark an unknown customer, so only a clearing change may skip its sequence numbers.
         boolean clears = previous.getSequence() == 0 || header.getGeneration() > previous.getGeneration();
         store.markCustomerDamaged(digest);
         apply(

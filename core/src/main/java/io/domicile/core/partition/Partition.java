@@ -5,7 +5,6 @@ import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.HolderSet;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
-import io.domicile.core.raft.RaftLog;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.ShardHealth;
@@ -18,7 +17,9 @@ import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Residence;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,19 +165,21 @@ public final class Partition {
                 .orElseThrow();
     }
 
-    /** Returns whether a log has an entry with records of the customer that is not applied yet. */
-    public boolean hasUnappliedContents(Digest digest) {
-        for (RaftGroup group : getGroups()) {
-            RaftLog log = group.getState().getLog();
-            for (long entryIndex = Math.max(getAppliedIndex(group), log.getBaseIndex()) + 1;
-                    entryIndex <= log.getLastIndex();
-                    entryIndex++) {
-                if (digest.equals(PartitionEntry.from(log.get(entryIndex)).getContentOwner())) {
-                    return true;
+    /** Lists the customers with a logged change that a leader may yet report as committed. */
+    public Set<Digest> listUncommittedCustomers() {
+        Set<Digest> digests = new HashSet<>();
+        for (RaftGroup group : groups) {
+            long lastIndex =
+                    group.isBehindLeaderBase() ? 0 : group.getState().getLog().getLastIndex();
+            for (long entryIndex = group.getCommitIndex() + 1; entryIndex <= lastIndex; entryIndex++) {
+                Entry entry = getEntry(group, entryIndex).getDecoded();
+                if (entry.hasChange()) {
+                    digests.add(new Digest(
+                            entry.getChange().getDigestHigh(), entry.getChange().getDigestLow()));
                 }
             }
         }
-        return false;
+        return digests;
     }
 
     public boolean isHeld(Digest digest) {

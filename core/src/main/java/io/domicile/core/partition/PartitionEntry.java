@@ -122,7 +122,7 @@ public final class PartitionEntry implements LogEntry {
                 .build();
     }
 
-    private Entry getDecoded() {
+    Entry getDecoded() {
         try {
             return decoded != null ? decoded : Messages.parseShared(Entry.parser(), encoded);
         } catch (InvalidProtocolBufferException e) {

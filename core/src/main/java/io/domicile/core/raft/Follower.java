@@ -29,6 +29,8 @@ final class Follower {
     private long claimRound;
     private long replicatedIndex;
     private boolean caughtUp;
+    /** The base of the leader's log, if this log does not contain it. */
+    private long unmatchedBaseIndex;
 
     /** The matching index to acknowledge at the next flush, or -1. */
     private long unacknowledgedIndex = -1;
@@ -65,6 +67,10 @@ final class Follower {
 
     long getReplicatedIndex() {
         return replicatedIndex;
+    }
+
+    boolean isBehindLeaderBase() {
+        return log.getCommitIndex() < unmatchedBaseIndex;
     }
 
     ClaimReply.Builder receiveClaim(Replica from, Claim claim, long round) {
@@ -111,6 +117,12 @@ final class Follower {
         long index = append.getPreviousIndex();
         if (index >= log.getBaseIndex() && !log.contains(index, append.getPreviousTerm())) {
             if (append.getTruncated()) {
+                unmatchedBaseIndex = index;
+                if (index > log.getLastIndex() && log.getTerm(log.getLastIndex()) == append.getPreviousTerm()) {
+                    // One leader wrote both entries, so this log is a prefix of the committed one. It can hold the last
+                    // intact copy.
+                    committer.advanceCommitIndex(log.getLastIndex());
+                }
                 stateMachine.requestMerge(from);
             }
             rejectAppend(from, append, index > log.getLastIndex() ? log.getLastIndex() : log.getCommitIndex());
@@ -156,6 +168,7 @@ final class Follower {
     void forgetLeader() {
         unacknowledgedIndex = -1;
         claimSession = 0;
+        unmatchedBaseIndex = 0;
         caughtUp = false;
         support.forgetLeader();
     }

@@ -153,6 +153,11 @@ public final class RaftGroup {
         return follower.isCaughtUp();
     }
 
+    /** Returns whether the leader has dropped entries that this follower lacks, so that only a merge can advance it. */
+    public boolean isBehindLeaderBase() {
+        return follower.isBehindLeaderBase();
+    }
+
     /** Returns whether the membership in force includes this replica. */
     public boolean isVoter() {
         return members.isLocalVoter();

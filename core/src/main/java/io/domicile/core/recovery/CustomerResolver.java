@@ -91,7 +91,9 @@ final class CustomerResolver {
     /** Completes the change. With {@code wasErased}, an operator has shown that this jurisdiction erased the customer. */
     Outcome resolve(boolean wasErased) {
         Location location = findNewestLocation();
-        boolean isHere = location == null ? wasErased : location.jurisdiction().equals(jurisdiction);
+        boolean isHere = location == null
+                ? wasErased
+                : location.jurisdiction().equals(jurisdiction) || (wasErased && hasOnlyCompleteCopy(location));
         ForeignRecord newerCopy = isHere && !wasErased ? findNewerCopy(location) : null;
         if (newerCopy != null) {
             int attempt = newerCopy.summary().getGeneration();
@@ -100,7 +102,7 @@ final class CustomerResolver {
             isHere = false;
         }
         int newestAttempt = location == null ? 0 : location.attempt();
-        if (decideOtherMoves() && !isHere) {
+        if (decideOtherMoves() && !isHere && newerCopy == null) {
             // The commit that proved the departure never took effect.
             // A third jurisdiction that is recovering too can have copied it into its hint.
             isHere = records.stream()
@@ -116,6 +118,13 @@ final class CustomerResolver {
         }
         Moves.setMoves(change, placement, moves.values());
         return outcome;
+    }
+
+    /** Returns whether the prepared copy here is the newest state, which a restored source would activate. */
+    private boolean hasOnlyCompleteCopy(Location location) {
+        return placement.getResidence() == Residence.RESIDENCE_PREPARED
+                && location.attempt() < previous.getGeneration()
+                && records.stream().noneMatch(ForeignRecord::isResident);
     }
 
     private boolean hasOtherDestination(Move move) {
@@ -167,11 +176,18 @@ final class CustomerResolver {
             }
             for (Move move : List.copyOf(moves.values())) {
                 int attempt = move.getAttempt();
-                if (move.getState() == MoveState.MOVE_STATE_ERASING
-                        && move.getDestinationJurisdiction().equals(record.jurisdiction())
-                        && (record.isStaging(attempt) || record.hasAborted(attempt))) {
+                if (move.getState() != MoveState.MOVE_STATE_ERASING
+                        || !move.getDestinationJurisdiction().equals(record.jurisdiction())) {
+                    continue;
+                }
+                if (record.isStaging(attempt) || record.hasAborted(attempt)) {
                     decideMove(attempt, record, MoveState.MOVE_STATE_ABORTING);
                     revokesCommit = true;
+                } else if (record.isPrepared(attempt)) {
+                    // The lost history may have discarded this commit, and issued higher versions than the copy has.
+                    moves.put(
+                            attempt,
+                            move.toBuilder().setIncarnation(incarnation).build());
                 }
             }
         }

@@ -17,11 +17,9 @@ record ForeignRecord(String jurisdiction, Location location, CustomerSummary sum
 
     /** Returns the attempts by which the customer has arrived here. Attempt 0 is its creation. */
     IntStream streamArrivals() {
-        boolean isResident = summary.getResidence() == Residence.RESIDENCE_RESIDENT
-                || summary.getResidence() == Residence.RESIDENCE_FROZEN;
         return IntStream.concat(
                         listDepartures().stream().mapToInt(MoveSummary::getArrivalAttempt),
-                        isResident ? IntStream.of(summary.getGeneration()) : IntStream.empty())
+                        isResident() ? IntStream.of(summary.getGeneration()) : IntStream.empty())
                 .distinct();
     }
 
@@ -36,6 +34,15 @@ record ForeignRecord(String jurisdiction, Location location, CustomerSummary sum
         return !summary.getReconciling()
                 && summary.getResidence() == Residence.RESIDENCE_STAGING
                 && summary.getGeneration() == attempt;
+    }
+
+    boolean isResident() {
+        return summary.getResidence() == Residence.RESIDENCE_RESIDENT
+                || summary.getResidence() == Residence.RESIDENCE_FROZEN;
+    }
+
+    boolean isPrepared(int attempt) {
+        return summary.getResidence() == Residence.RESIDENCE_PREPARED && summary.getGeneration() == attempt;
     }
 
     boolean hasAborted(int attempt) {

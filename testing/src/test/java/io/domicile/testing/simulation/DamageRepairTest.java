@@ -142,35 +142,62 @@ class DamageRepairTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void laggingReplicaAdoptsDamagedHeaderOnlyWithoutUnappliedContents(boolean checkpointed) {
+    void laggingReplicaWaitsForIntactPeerAndMergesOtherPartitions(boolean checkpointed) {
         FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
-            SimulatedNode damaged = script.getNode(EU, 0);
-            SimulatedNode intact = script.getNode(EU, 1);
             SimulatedNode lagging = script.getNode(EU, 2);
             if (checkpointed) {
                 storeValue(script);
             }
-            lagging.holdDown(true);
-            storeValue(script);
-            storeValue(script);
-            intact.holdDown(true);
-            // The restart drops the log entries that the lagging replica needs.
-            damaged.holdDown(true);
-            damaged.getDevice().corruptRecords(script.customer);
+            damageOnlyPeerOfLaggingReplica(script);
 
-            damaged.release();
-            lagging.release();
-
-            script.runForMillis(10_000);
-            assertThat(script.getCounter(lagging, "damaged_headers_adopted")).isEqualTo(checkpointed ? 1 : 0);
-            assertThat(script.listGroups(lagging).stream().allMatch(GroupStatus::getCaughtUp))
-                    .isEqualTo(checkpointed);
+            script.runForMillis(20_000);
+            int partition = script.cluster.scenario.topology().getPartition(script.customer.digest());
+            assertThat(script.listGroups(lagging))
+                    .filteredOn(group -> !group.getCaughtUp())
+                    .map(GroupStatus::getPartition)
+                    .containsOnly(partition);
             assertThat(script.call(EU, script.createGet("large")).hasFailure()).isTrue();
-            intact.release();
+            script.getNode(EU, 1).release();
             script.waitUntilSettled();
-            script.waitUntil(() -> script.getCounter(lagging, "customers_repaired") == (checkpointed ? 1 : 0));
+            assertThat(script.getCounter(lagging, "damaged_headers_adopted")).isZero();
             assertThat(readReplica(script, lagging, "large")).isEqualTo(VALUE);
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laggingReplicaAdoptsDamagedHeaderIfNoReplicaHasTheRecords(boolean replacesDisk) {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            damageOnlyPeerOfLaggingReplica(script);
+            SimulatedNode third = script.getNode(EU, 1);
+            if (replacesDisk) {
+                third.replaceDevice(true);
+            } else {
+                third.getDevice().corruptRecords(script.customer);
+            }
+            third.release();
+
+            script.waitUntilSettled();
+            assertThat(script.getCounter(script.getNode(EU, 2), "damaged_headers_adopted"))
+                    .isOne();
+            assertThat(script.call(EU, script.createGet("large")).getFailure().getDetail())
+                    .contains("damaged on every replica");
+        });
+    }
+
+    /** Leaves {@code eu-1} damaged, {@code eu-2} current but down, and {@code eu-3} in need of a merge. */
+    private static void damageOnlyPeerOfLaggingReplica(FaultScript script) {
+        SimulatedNode damaged = script.getNode(EU, 0);
+        SimulatedNode lagging = script.getNode(EU, 2);
+        lagging.holdDown(true);
+        storeValue(script);
+        storeValue(script);
+        script.getNode(EU, 1).holdDown(true);
+        // The restart drops the log entries that the lagging replica needs.
+        damaged.holdDown(true);
+        damaged.getDevice().corruptRecords(script.customer);
+        damaged.release();
+        lagging.release();
     }
 
     private static void storeValue(FaultScript script) {

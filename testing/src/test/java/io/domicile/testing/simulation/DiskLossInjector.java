@@ -174,6 +174,8 @@ final class DiskLossInjector {
             cluster.membershipChecker.observeRestore(device);
             if (flagged || wasUntrusted) {
                 node.markUntrusted();
+            } else {
+                node.hasUndetectedRollback = true;
             }
             if (cutsPeer && random.nextBoolean()) {
                 events.scheduleMillis(downMillis + DETECTION_MILLIS, () -> isolatePair(node.machine, lagging));
@@ -267,7 +269,8 @@ final class DiskLossInjector {
             return;
         }
         List<BooleanSupplier> nextChecks = new ArrayList<>();
-        if (cluster.maps.isUpToDate(node)
+        if (!node.hasUndetectedRollback
+                && cluster.maps.isUpToDate(node)
                 && node.getShards().stream()
                         .flatMap(shard -> shard.getStatus().getGroupsList().stream())
                         .allMatch(group -> group.getCaughtUp() && !group.getRecovering())) {

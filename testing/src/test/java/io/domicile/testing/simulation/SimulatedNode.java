@@ -24,6 +24,9 @@ final class SimulatedNode implements DiskListener {
     /** The operator may have removed the node, so it gets no restore that nothing would erase. */
     boolean isLeaving;
 
+    /** The disk was rolled back without a flag, and no node has noticed. A witness that is cut off still can. */
+    boolean hasUndetectedRollback;
+
     /** Why the node stopped for its disk, or null. On a retired disk it stays down until {@link #release}. */
     String rejectionReason;
 
@@ -200,11 +203,13 @@ final class SimulatedNode implements DiskListener {
 
     @Override
     public void handleDurableStart() {
+        hasUndetectedRollback &= !untrusted;
         untrusted &= --startingShardCount > 0;
     }
 
     @Override
     public void handleOldDisk() {
+        hasUndetectedRollback = false;
         shards.forEach(SimulatedShard::distrustDisk);
     }
 

@@ -1,0 +1,79 @@
+package io.domicile.core.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.core.customer.Moves;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.CustomerSummary;
+import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.MoveSummary;
+import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.Residence;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CustomerResolverTest {
+    private static final int INCARNATION = 3;
+
+    @Test
+    void preparedDestinationIsToldToRaiseItsCounters() {
+        Placement placement = resolvePlacement(createPreparedCopy("eu", 1));
+
+        assertThat(placement.getMoves(0).getState()).isEqualTo(MoveState.MOVE_STATE_ERASING);
+        assertThat(placement.getMoves(0).getIncarnation()).isEqualTo(INCARNATION);
+    }
+
+    @Test
+    void hintLeadsToLaterPreparedCopyAlthoughCommitIsRevoked() {
+        CustomerSummary aborted = CustomerSummary.newBuilder()
+                .setGeneration(2)
+                .addMoves(
+                        MoveSummary.newBuilder().setAttempt(1).setInbound(true).setState(MoveState.MOVE_STATE_ABORTED))
+                .build();
+
+        Placement placement =
+                resolvePlacement(new ForeignRecord("eu", new Location(1, "us"), aborted), createPreparedCopy("br", 2));
+
+        assertThat(placement.getMovesList())
+                .map(Move::getState)
+                .containsExactly(MoveState.MOVE_STATE_ABORTING, MoveState.MOVE_STATE_ERASING);
+        assertThat(placement.getHintJurisdiction()).isEqualTo("br");
+        assertThat(placement.getLost()).isFalse();
+    }
+
+    @Test
+    void repeatedErasureCoversPreparedCopyWhoseSourceForgotTheMove() {
+        CustomerHeader prepared = CustomerHeader.newBuilder()
+                .setGeneration(2)
+                .setPlacement(Placement.newBuilder()
+                        .setResidence(Residence.RESIDENCE_PREPARED)
+                        .setHintJurisdiction("us"))
+                .build();
+        Change.Builder change = Change.newBuilder().setHeader(prepared);
+
+        assertThat(new CustomerResolver("eu", prepared, List.of(), INCARNATION, 0, change).resolve(true))
+                .isEqualTo(CustomerResolver.Outcome.ERASED);
+        assertThat(change.getClear()).isTrue();
+    }
+
+    private static ForeignRecord createPreparedCopy(String jurisdiction, int attempt) {
+        CustomerSummary summary = CustomerSummary.newBuilder()
+                .setResidence(Residence.RESIDENCE_PREPARED)
+                .setGeneration(attempt)
+                .build();
+        return new ForeignRecord(jurisdiction, new Location(attempt - 1, "us"), summary);
+    }
+
+    /** The restored log of {@code us} ends with a commit of move 1 to {@code eu}, which the lost history discarded. */
+    private static Placement resolvePlacement(ForeignRecord... records) {
+        Move move =
+                Move.newBuilder().setAttempt(1).setDestinationJurisdiction("eu").build();
+        CustomerHeader restored = Moves.commit(Change.newBuilder(), Placement.getDefaultInstance(), move)
+                .getHeader();
+        Change.Builder change = Change.newBuilder().setHeader(restored);
+        new CustomerResolver("us", restored, List.of(records), INCARNATION, 0, change).resolve(false);
+        return change.getHeader().getPlacement();
+    }
+}
