@@ -77,10 +77,13 @@ final class Destination {
         }
         Change.Builder change =
                 customer.createChange().setClear(chunk.getIndex() == 0).addAllMutations(mutations);
+        // Replicas may have dropped the records that expired by the final state of a cancelled freeze.
+        long stagedWatermarkMillis = change.getClear() ? 0 : change.getHeader().getWatermarkMillis();
         change.getHeaderBuilder()
                 .setGeneration(message.getAttempt())
                 .setVersion(chunk.getFinalState().getVersion())
-                .setWatermarkMillis(chunk.getFinalState().getWatermarkMillis())
+                .setWatermarkMillis(
+                        Math.max(stagedWatermarkMillis, chunk.getFinalState().getWatermarkMillis()))
                 .setLatestRequestMillis(chunk.getFinalState().getLatestRequestMillis())
                 .setPlacement(customer.getPlacement().toBuilder()
                         .setResidence(

@@ -208,6 +208,15 @@ final class PlacementTracker {
         if (previous != null && header.getSequence() <= previous.getSequence()) {
             return;
         }
+        require(
+                previous == null
+                        || header.getPlacement().getStream() == 0
+                        || header.getPlacement().getStream()
+                                != previous.getPlacement().getStream()
+                        || header.getGeneration() != previous.getGeneration()
+                        || header.getWatermarkMillis() >= previous.getWatermarkMillis(),
+                Invariant.REPLICAS_AGREE,
+                () -> describeHeader(header) + " lowers the watermark of staged records");
         latestHeaders[jurisdiction] = header;
         boolean changesPlacement = previous == null || !previous.getPlacement().equals(header.getPlacement());
         if (changesPlacement) {
