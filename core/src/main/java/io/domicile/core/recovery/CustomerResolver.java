@@ -90,6 +90,23 @@ final class CustomerResolver {
 
     /** Completes the change. With {@code wasErased}, an operator has shown that this jurisdiction erased the customer. */
     Outcome resolve(boolean wasErased) {
+        // A restored log can hold an uncommitted erasure whose attempt a move then took.
+        Move erasure = placement.getErased() ? moves.get(placement.getAttempt()) : null;
+        if (erasure == null || Moves.isFinished(erasure)) {
+            return resolvePlacement(wasErased);
+        }
+        boolean hasLeft = records.stream()
+                .flatMapToInt(ForeignRecord::streamArrivals)
+                .anyMatch(attempt -> attempt == erasure.getAttempt());
+        if (hasLeft || hasOtherDestination(erasure)) {
+            moves.remove(erasure.getAttempt());
+            placement.clearErased();
+            return resolvePlacement(!hasLeft);
+        }
+        return resolvePlacement(wasErased);
+    }
+
+    private Outcome resolvePlacement(boolean wasErased) {
         Location location = findNewestLocation();
         boolean isHere = location == null
                 ? wasErased

@@ -58,6 +58,33 @@ class CustomerResolverTest {
         assertThat(change.getClear()).isTrue();
     }
 
+    @Test
+    void restoredErasureFollowsAbortOfMoveThatTookItsAttempt() {
+        Placement placement = resolvePlacement("", createPreparedCopy("eu", 1));
+
+        assertThat(placement.getMovesList())
+                .map(Move::getDestinationJurisdiction)
+                .containsExactly("eu", "");
+        assertThat(placement.getMoves(0).getState()).isEqualTo(MoveState.MOVE_STATE_ABORTING);
+        assertThat(placement.getErased()).isTrue();
+    }
+
+    @Test
+    void restoredErasureYieldsToArrivalThatTookItsAttempt() {
+        CustomerSummary resident = CustomerSummary.newBuilder()
+                .setResidence(Residence.RESIDENCE_RESIDENT)
+                .setGeneration(1)
+                .build();
+
+        Placement placement = resolvePlacement("", new ForeignRecord("eu", new Location(1, "eu"), resident));
+
+        assertThat(placement.getMovesList())
+                .map(Move::getDestinationJurisdiction)
+                .containsExactly("eu");
+        assertThat(placement.getHintJurisdiction()).isEqualTo("eu");
+        assertThat(placement.getErased()).isFalse();
+    }
+
     private static ForeignRecord createPreparedCopy(String jurisdiction, int attempt) {
         CustomerSummary summary = CustomerSummary.newBuilder()
                 .setResidence(Residence.RESIDENCE_PREPARED)
@@ -68,8 +95,15 @@ class CustomerResolverTest {
 
     /** The restored log of {@code us} ends with a commit of move 1 to {@code eu}, which the lost history discarded. */
     private static Placement resolvePlacement(ForeignRecord... records) {
-        Move move =
-                Move.newBuilder().setAttempt(1).setDestinationJurisdiction("eu").build();
+        return resolvePlacement("eu", records);
+    }
+
+    /** An empty {@code destination} makes move 1 an erasure. */
+    private static Placement resolvePlacement(String destination, ForeignRecord... records) {
+        Move move = Move.newBuilder()
+                .setAttempt(1)
+                .setDestinationJurisdiction(destination)
+                .build();
         CustomerHeader restored = Moves.commit(Change.newBuilder(), Placement.getDefaultInstance(), move)
                 .getHeader();
         Change.Builder change = Change.newBuilder().setHeader(restored);
