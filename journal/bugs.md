@@ -153,7 +153,8 @@ Most were reported against `e201a4f`; the others are gaps in the first fixes. Th
 | Other jurisdictions could not locate a customer who was damaged on every replica. | Every border message waited for intact records, decisions included. | Queries, first chunks and aborts that clear the records no longer wait. | `DamageRepairTest` |
 | With one full disk and one node down, writes retried until their timeout. | An unreachable voter counted as having space. | They are refused at once. | `FullDiskTest` |
 | `local start` would time out with a full disk or an unrepairable customer (from the source). | It waited for problems that need an operator. | It reports them and returns. | `ShardReportsTest` |
-| One damaged disk left a customer damaged on every replica. | A lagging replica adopted a damaged peer's header while its own log had the last intact changes. | It keeps them and waits. **Open:** a merging replica does not apply its log, so the customer stays unavailable. | Simulator, record corruption: 1 of 9,000 seeds (7232) |
+| One damaged disk left a customer damaged on every replica. | Lagging replicas adopted a damaged peer's header while their stores and logs had the last intact changes. | A replica adopts only when no replica can supply the records (`damage.md`). | Simulator: 6 of 100,000 seeds; `DamageRepairTest` |
+| The scrubber reported intact staged copies as different. | A chunk after a cancelled freeze reset the watermark to 0, and only some replicas had dropped the expired records. | The watermark of a stream never falls. | Simulator: 2 of 100,000 seeds (9546, 93077); `REPLICAS_AGREE` checks it |
 | An unreadable sector in a log or manifest stopped the node at every start. | Every read error was fatal. | It is overwritten, and is damage if it may have held records. | `SegmentedLogTest` |
 | With two full disks, writes hung, leaders resigned, and reads failed. | Followers refused admitted entries, and clients repeated the refusal. | Admitted entries commit in preallocated space, and the refusal ends the call. | `FullDiskTest` |
 | A node could not restart on a full volume, or could not vote afterwards. | The start wrote files, and its checkpoint copied more than the log had room for. | The files have fallbacks, and the checkpoint waits. | `FullDiskTest`, `TopologyHolderTest`, `NativeLibrariesTest` |

@@ -31,3 +31,26 @@ Bits flipped at random offsets rarely hit live records: 300 seeds repaired 9 cus
 aimed at the records of a running node, 5,000 seeds repaired 2,279, rolled 54 forward and adopted one header.
 
 The scrubber's cost under load was not measured.
+
+## When to adopt a damaged header
+
+A lagging replica can need a customer that only a damaged peer has at that sequence number. Adopting the peer's header unblocks
+its log, but makes its own records useless.
+
+| Rule | Result |
+|---|---|
+| Adopt after 2 s | Lost data in 6 of 100,000 seeds (5529, 23941, 32070, 66073, 66885, 77911). The intact replicas adopted one after the other, or a learner adopted and replaced one. In 13 more, the adoption of an unknown customer skipped sequence numbers without clearing. |
+| Not while the own log has contents of the customer (0c512b1) | Seed 7232 stalled. The other replica could still adopt and acknowledge, so the leader dropped the entries whose commit the first one had to learn. |
+| Never | Rejected by reasoning: after two faults, one lost customer would stop its partition for good, and could not be erased. |
+| When every other replica answers that its store and logs cannot help | Chosen. |
+
+Without adoption, a replica acknowledges an index only if it holds everything up to it. Two replicas acknowledged each
+committed index, so one damaged disk leaves every change on another. The cost: a lagging replica whose only running peer is the
+damaged one keeps that partition unavailable until the third returns. Its merge yields to those of other partitions.
+
+The first guess was that a merging replica does not apply its log. It does, but it cannot tell which entries below the leader's
+base are committed. It now infers that if its last entry has the base's term. Entries of older terms stay undecidable, and after
+two faults they are given up.
+
+At e4c1565, 100,000 seeds repaired 43,553 customers, and 32,000 with extra record corruption repaired 70,324. None adopted a
+header, and none failed.

@@ -61,8 +61,24 @@ two causes could have given a customer two homes.
 | 15 | The erasing jurisdiction and the one before it were both restored, and the customer was back in the earlier one. | A documented limit. The checker now exempts this case. |
 | 8 | Faults of the simulator: a snapshot of a stalled, empty disk, and a version check across a lost creation. | |
 
+## Entries that the lost history had discarded
+
+A restored log can end with an entry that a later leader replaced. The recovery commits it. That caused three of these five.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 10839 | Revoking such a commit also cancelled the activation of a later prepared copy. The source reported the customer as lost, and gave no hint. | The later copy wins. |
+| 42100 | Such a commit activated a prepared copy without floors, although the lost history had issued a higher version. | A commit whose destination is still prepared carries the incarnation. |
+| 139899, with a disaster in every run | Such an erasure had the attempt of a real move. The destination kept its staged copy after the receipt. | The move is aborted, and the erasure repeated after it. If the customer has arrived there, the erasure is dropped. |
+| 55538 | The erasing jurisdiction was restored to a prepared copy, which its restored source then activated. | A repeated erasure covers that copy, unless the customer is resident elsewhere. |
+| 86925 | We suspected a restored peer's outdated record. But the node had really been rolled back, and its only witness was cut off for 10 s. The simulator restored a second region meanwhile. | The simulator counts an undetected rollback as not recovered. |
+
+At 69e4b63, 32,000 seeds with a disaster wherever one is allowed all passed.
+
 ## Not covered
 
+- A discarded erasure is recognized only while another jurisdiction has a copy or an arrival with its attempt. If the lost
+  history went on to later attempts, the tombstone stays. No seed has reached this.
 - An arrival does not record its source. If two jurisdictions recover at once, either can claim a move that neither
   remembers, and its receipt then lists the claimant's disks. The real source erases its copy when it reconciles.
 - Two rolled-back nodes that served before any witness answered have forked the history. A recovery that combines both sides
