@@ -35,6 +35,10 @@ public final class VolumeInspector {
 
     /** {@code fileSystem} is the type, with the mount option if that decides. */
     public record Inspection(String fileSystem, Overwrite overwrite) {
+        public boolean isVolatile() {
+            return fileSystem.equals("tmpfs") || fileSystem.equals("ramfs");
+        }
+
         /** Returns what the node's statements say. */
         public Volume createVolume() {
             return Volume.newBuilder()

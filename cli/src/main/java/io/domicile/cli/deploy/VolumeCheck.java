@@ -24,6 +24,11 @@ final class VolumeCheck {
             return;
         }
         Inspection inspection = VolumeInspector.inspectVolume(config.dataDirectory());
+        if (inspection.isVolatile()) {
+            throw CommandException.createInvalidArgument(
+                    "data_directory " + config.dataDirectory() + " is on file system " + inspection.fileSystem()
+                            + ", which loses all records at a reboot; use XFS or ext4");
+        }
         String problem = switch (inspection.overwrite()) {
             case IN_PLACE -> null;
             case OUT_OF_PLACE -> "does not overwrite in place";

@@ -25,7 +25,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** The erasures in one jurisdiction that receipts and audit logs prove. No other jurisdiction knows of them. */
+/** The erasures that receipts and audit logs prove. Only the jurisdiction of an erasure knows of it. */
 final class ErasureEvidence {
     private static final ObjectMapper MAPPER = Json.createMapper();
 
@@ -33,6 +33,8 @@ final class ErasureEvidence {
     private final Topology topology;
     private final String jurisdiction;
     private final Set<Digest> receiptDigests = new HashSet<>();
+    private final Set<Digest> foreignReceiptDigests = new HashSet<>();
+    private final Set<String> foreignOrderIds = new HashSet<>();
 
     /** By the id of an order. Its result can be in another file. */
     private final Map<String, Digest> orderedDigests = new HashMap<>();
@@ -45,7 +47,7 @@ final class ErasureEvidence {
         this.jurisdiction = jurisdiction;
     }
 
-    /** Verifies a receipt, or each file below a directory. Receipts of moves and of other jurisdictions add nothing. */
+    /** Verifies a receipt, or each file below a directory. Receipts of moves add nothing. */
     void readReceipts(Path path, Function<String, Path> authorityFiles) throws IOException {
         for (Path file : listFiles(path)) {
             ReceiptJson receipt;
@@ -55,9 +57,9 @@ final class ErasureEvidence {
             } catch (CommandException e) {
                 throw new CommandException(e.getCode(), file + ": " + e.getMessage(), e);
             }
-            if (receipt.destinationJurisdiction() == null
-                    && receipt.sourceJurisdiction().equals(jurisdiction)) {
-                receiptDigests.add(MoveId.parse(receipt.moveId()).digest());
+            if (receipt.destinationJurisdiction() == null) {
+                (receipt.sourceJurisdiction().equals(jurisdiction) ? receiptDigests : foreignReceiptDigests)
+                        .add(MoveId.parse(receipt.moveId()).digest());
             }
         }
     }
@@ -76,22 +78,28 @@ final class ErasureEvidence {
     }
 
     Set<Digest> listErased() {
-        Set<Digest> digests = selectOrders(Set.of("accepted"));
+        Set<Digest> digests = selectOrders(Set.of("accepted"), false);
         digests.addAll(receiptDigests);
+        return digests;
+    }
+
+    Set<Digest> listErasedAbroad() {
+        Set<Digest> digests = selectOrders(Set.of("accepted"), true);
+        digests.addAll(foreignReceiptDigests);
         return digests;
     }
 
     /** Lists the customers with an order that may or may not have run. Erasing them is left to the operator. */
     Set<Digest> listUncertain() {
-        Set<Digest> digests = selectOrders(Set.of("outcome_unknown", ""));
+        Set<Digest> digests = selectOrders(Set.of("outcome_unknown", ""), false);
         digests.removeAll(listErased());
         return digests;
     }
 
-    private Set<Digest> selectOrders(Set<String> expectedOutcomes) {
+    private Set<Digest> selectOrders(Set<String> expectedOutcomes, boolean isForeign) {
         Set<Digest> digests = new TreeSet<>();
         orderedDigests.forEach((id, digest) -> {
-            if (expectedOutcomes.contains(outcomes.getOrDefault(id, ""))) {
+            if (expectedOutcomes.contains(outcomes.getOrDefault(id, "")) && foreignOrderIds.contains(id) == isForeign) {
                 digests.add(digest);
             }
         });
@@ -116,8 +124,10 @@ final class ErasureEvidence {
         String id = entry.path("id").asText();
         if (entry.has("outcome")) {
             outcomes.put(id, entry.path("outcome").asText());
-        } else if (entry.at("/order/action").asText().equals("erase")
-                && isLocalNode(entry.path("node").asText())) {
+        } else if (entry.at("/order/action").asText().equals("erase")) {
+            if (!isLocalNode(entry.path("node").asText())) {
+                foreignOrderIds.add(id);
+            }
             orderedDigests.put(
                     id, Digest.parseHex(entry.at("/order/customer_digest").asText()));
         }

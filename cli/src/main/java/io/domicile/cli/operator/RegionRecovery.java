@@ -57,7 +57,7 @@ final class RegionRecovery {
                     .formatted(jurisdiction));
             lines.add(("Customers who had left it were erased there. %d erasures in the given receipts and audit"
                             + " logs hold there. Any other customer who was erased in the lost time may have reappeared."
-                            + " If another jurisdiction was restored too, locate every erased customer.")
+                            + " If another jurisdiction was restored too, give it the same files.")
                     .formatted(repeatedErasures));
             uncertainErasures.forEach(digest ->
                     lines.add("The erasure of customer " + digest + " has an unknown outcome, and was not repeated."));
@@ -85,10 +85,12 @@ final class RegionRecovery {
         List<RecoveryProcedure.Report> reports = requireAllNodes(current.reports());
         requireRecoveryNeeded(reports);
         Set<Digest> erased = evidence.listErased();
+        Set<Digest> erasedAbroad = evidence.listErasedAbroad();
+        int erasureCount = erased.size() + erasedAbroad.size();
         requireArgument(
-                erased.size() <= Limits.MAX_REPEATED_ERASURES,
+                erasureCount <= Limits.MAX_REPEATED_ERASURES,
                 "the files show %d erasures, and the limit is %d; give only those since the oldest disk's state"
-                        .formatted(erased.size(), Limits.MAX_REPEATED_ERASURES));
+                        .formatted(erasureCount, Limits.MAX_REPEATED_ERASURES));
         List<String> nodeNames = reports.stream()
                 .filter(RecoveryProcedure.Report::isRecovering)
                 .map(RecoveryProcedure.Report::nodeName)
@@ -103,6 +105,7 @@ final class RegionRecovery {
                         .filter(name -> !name.equals(jurisdiction))
                         .toList(),
                 erased);
+        procedure.addForeignErasures(erasedAbroad);
         try {
             runProcedure(procedure, current.reports());
         } catch (RecoveryProcedure.BlockedException e) {

@@ -133,8 +133,8 @@ final class Reconciliation {
         }
     }
 
-    /** Takes the next step. {@code erasedDigests} is null until this process has received the operator's order. */
-    void advance(@Nullable NavigableSet<Digest> erasedDigests) {
+    /** Takes the next step. {@code erasures} is null until this process has received the operator's order. */
+    void advance(@Nullable ProvenErasures erasures) {
         if (!leader.mayPropose()
                 || group.getCommitIndex() < group.getState().getLog().getLastIndex()) {
             return;
@@ -143,8 +143,8 @@ final class Reconciliation {
             collectCustomers();
         } else if (cursor == null) {
             finish();
-        } else if (erasedDigests != null && health.hasCapacity() && !health.isBacklogged()) {
-            advancePage(cursor, erasedDigests);
+        } else if (erasures != null && health.hasCapacity() && !health.isBacklogged()) {
+            advancePage(cursor, erasures);
         }
     }
 
@@ -168,7 +168,7 @@ final class Reconciliation {
         hasAllCustomers = !partition.hasHeldChanges();
     }
 
-    private void advancePage(Digest first, NavigableSet<Digest> erasedDigests) {
+    private void advancePage(Digest first, ProvenErasures erasures) {
         // A recovery abroad can revoke what that jurisdiction has answered, on the strength of this one's old state.
         if (page == null || !pageIncarnations.equals(incarnations.getForeign())) {
             page = startPage(first);
@@ -188,9 +188,9 @@ final class Reconciliation {
         }
         NavigableSet<Digest> digests = new TreeSet<>(listedSequences.keySet());
         digests.addAll(complete.listDigests());
-        digests.addAll(erasedDigests.subSet(first, true, complete.getLast(), true));
+        digests.addAll(erasures.local().subSet(first, true, complete.getLast(), true));
         for (Digest digest : digests.headSet(complete.getLast(), true)) {
-            reconcileCustomer(digest, complete.getRecords(digest), erasedDigests.contains(digest));
+            reconcileCustomer(digest, complete.getRecords(digest), erasures);
         }
         boolean isLast = complete.getLast().equals(localShard.getTopology().getLastDigest(partition.getIndex()));
         cursor = isLast ? null : complete.getLast().getSuccessor();
@@ -222,7 +222,8 @@ final class Reconciliation {
         return arrivals;
     }
 
-    private void reconcileCustomer(Digest digest, List<ForeignRecord> records, boolean wasErased) {
+    private void reconcileCustomer(Digest digest, List<ForeignRecord> records, ProvenErasures erasures) {
+        boolean wasErased = erasures.local().contains(digest);
         CustomerHeader header = customers.getHeader(digest);
         Change.Builder change = Change.newBuilder()
                 .setDigestHigh(digest.high())
@@ -245,7 +246,8 @@ final class Reconciliation {
                 incarnations.getCurrent(),
                 clock.getWallMillis(),
                 change);
-        CustomerResolver.Outcome outcome = resolver.resolve(wasErased);
+        CustomerResolver.Outcome outcome = resolver.resolve(
+                wasErased || (header.getSequence() > 0 && erasures.foreign().contains(digest)));
         String hint = change.getHeader().getPlacement().getHintJurisdiction();
         if (wasErased && !hint.isEmpty()) {
             LOG.warn("{}: erased customer {} is in the restored data of {}; erase it again", localShard, digest, hint);

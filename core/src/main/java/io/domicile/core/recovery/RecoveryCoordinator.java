@@ -56,7 +56,7 @@ public final class RecoveryCoordinator {
     private final Set<String> surveyedJurisdictions = new TreeSet<>();
 
     /** The erasures of the order that started the current incarnation, or null if this process has not received it. */
-    private @Nullable NavigableSet<Digest> erasedDigests;
+    private @Nullable ProvenErasures erasures;
 
     public RecoveryCoordinator(
             LocalShard localShard,
@@ -111,7 +111,10 @@ public final class RecoveryCoordinator {
     /** Carries out one step of an order. Returns why it is invalid, or null. */
     public @Nullable String receiveOrder(ForcedRebuild order) {
         int incarnation = order.getIncarnation();
-        if (incarnation < 0 || incarnation > Limits.MAX_INCARNATION || order.getErasedDigestsCount() % 2 != 0) {
+        if (incarnation < 0
+                || incarnation > Limits.MAX_INCARNATION
+                || order.getErasedDigestsCount() % 2 != 0
+                || order.getForeignErasedDigestsCount() % 2 != 0) {
             return "force_rebuild needs an incarnation of at most " + Limits.MAX_INCARNATION + ", and whole digests";
         }
         if (incarnation == 0) {
@@ -122,7 +125,8 @@ public final class RecoveryCoordinator {
             }
         } else if (incarnation == incarnations.getCurrent()
                 || (incarnation > incarnations.getCurrent() && tryJoin(incarnation))) {
-            erasedDigests = selectErasures(order);
+            erasures = new ProvenErasures(
+                    selectErasures(order.getErasedDigestsList()), selectErasures(order.getForeignErasedDigestsList()));
         }
         return null;
     }
@@ -135,7 +139,7 @@ public final class RecoveryCoordinator {
         LOG.warn("{}: joins incarnation {} of its jurisdiction", localShard, incarnation);
         incarnations.start(incarnation);
         onJoin.run();
-        erasedDigests = null;
+        erasures = null;
         lostCustomers.clear();
         unrepeatedErasures.clear();
         surveyedJurisdictions.clear();
@@ -176,7 +180,7 @@ public final class RecoveryCoordinator {
                     reconciliations
                             .computeIfAbsent(
                                     leader, _ -> reconciliationFactory.createReconciliation(partition, group, leader))
-                            .advance(erasedDigests);
+                            .advance(erasures);
                 }
             }
         }
@@ -196,7 +200,7 @@ public final class RecoveryCoordinator {
                 .setHighestIncarnation(Math.max(incarnations.getHighest(), incarnations.getLastOrdered()))
                 .setOrderedIncarnation(
                         incarnations.getOrdered(session.getLineage().getId()))
-                .setStarted(erasedDigests != null)
+                .setStarted(erasures != null)
                 .addAllSurveyed(surveyedJurisdictions)
                 .addAllWaitingFor(awaited)
                 .addAllLostCustomers(lostCustomers)
@@ -215,10 +219,10 @@ public final class RecoveryCoordinator {
         }
     }
 
-    private NavigableSet<Digest> selectErasures(ForcedRebuild order) {
+    private NavigableSet<Digest> selectErasures(List<Long> halves) {
         NavigableSet<Digest> digests = new TreeSet<>();
-        for (int index = 0; index < order.getErasedDigestsCount(); index += 2) {
-            Digest digest = new Digest(order.getErasedDigests(index), order.getErasedDigests(index + 1));
+        for (int index = 0; index < halves.size(); index += 2) {
+            Digest digest = new Digest(halves.get(index), halves.get(index + 1));
             if (partitions.find(digest) != null && !digest.isCatalog()) {
                 digests.add(digest);
             }

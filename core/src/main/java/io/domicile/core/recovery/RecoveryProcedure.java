@@ -7,6 +7,7 @@ import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.RecoveryStatus;
 import io.domicile.protocol.wire.ShardStatus;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,6 +51,7 @@ public final class RecoveryProcedure {
 
     private final Set<String> unsurveyedJurisdictions;
     private final List<Digest> erasedDigests;
+    private final List<Digest> foreignErasedDigests = new ArrayList<>();
     private final Set<String> lostCustomers = new TreeSet<>();
     private final Set<String> unrepeatedErasures = new TreeSet<>();
     private int incarnation;
@@ -85,6 +87,11 @@ public final class RecoveryProcedure {
                                                         .getOrDefault(new GroupId(group), Set.of())
                                                         .size()
                                                 > 1));
+    }
+
+    /** Adds erasures in other jurisdictions, which no longer know of them if they were restored too. */
+    public void addForeignErasures(Collection<Digest> digests) {
+        foreignErasedDigests.addAll(digests);
     }
 
     /** Returns the order that every shard must get next, or null if none is due. */
@@ -147,6 +154,8 @@ public final class RecoveryProcedure {
         if (isStored) {
             erasedDigests.forEach(
                     digest -> order.addErasedDigests(digest.high()).addErasedDigests(digest.low()));
+            foreignErasedDigests.forEach(
+                    digest -> order.addForeignErasedDigests(digest.high()).addForeignErasedDigests(digest.low()));
         }
         return order.build();
     }

@@ -49,7 +49,7 @@ class VolumeIT {
             """)
     void serverFormatsNeitherANewNorAReplacementDisk(String formatScript, String mountOptions, String fileSystem)
             throws IOException {
-        ClusterDirectory cluster = createClusterOnImage(formatScript, mountOptions);
+        ClusterDirectory cluster = createClusterOnImage(formatScript, "-o " + mountOptions);
         Path configFile = cluster.getConfigFile(cluster.topology().listNodes().getFirst());
 
         for (String option : List.of("--bootstrap", "--restored", "--output=text")) {
@@ -62,8 +62,19 @@ class VolumeIT {
     }
 
     @Test
+    void serverFormatsNoVolatileDisk() throws IOException {
+        ClusterDirectory cluster = createClusterOnImage("true", "-t tmpfs");
+        Path configFile = cluster.getConfigFile(cluster.topology().listNodes().getFirst());
+
+        CommandResult result = CommandResult.runInProcess("server", "--config", configFile.toString(), "--bootstrap");
+
+        assertThat(result.stderr()).contains("file system tmpfs, which loses all records at a reboot");
+        assertThat(NodeConfig.read(configFile).dataDirectory()).doesNotExist();
+    }
+
+    @Test
     void receiptsOfExistingDirectoriesSayThatTheBytesWereNotOverwritten() throws IOException {
-        ClusterDirectory cluster = createClusterOnImage("mkfs.btrfs -q image", "loop");
+        ClusterDirectory cluster = createClusterOnImage("mkfs.btrfs -q image", "-o loop");
         for (Topology.Node node : cluster.topology().listNodes()) {
             new FirstStart(cluster.getConfigFile(node)).prepareDataDirectory(true, false);
             servers.add(DomicileServer.start(NodeConfig.read(cluster.getConfigFile(node)), false));
@@ -91,8 +102,7 @@ class VolumeIT {
         CommandResult mount = CommandResult.runCommand(List.of(
                 "sh",
                 "-c",
-                "cd \"$0\" && truncate -s 2G image && " + formatScript
-                        + " && mkdir mount && mount -o \"$1\" image mount",
+                "cd \"$0\" && truncate -s 2G image && " + formatScript + " && mkdir mount && mount $1 image mount",
                 directory.toString(),
                 mountOptions));
         assumeTrue(mount.exitCode() == 0, "This machine cannot mount the image: " + mount.stderr());

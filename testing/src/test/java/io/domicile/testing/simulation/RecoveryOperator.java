@@ -18,6 +18,7 @@ final class RecoveryOperator {
     /** The erasures that the operator's receipts and audit logs show. */
     final List<Digest> erasedDigests = new ArrayList<>();
 
+    final List<Digest> foreignErasedDigests = new ArrayList<>();
     final TreeSet<String> lostCustomers = new TreeSet<>();
 
     private final Cluster cluster;
@@ -92,6 +93,7 @@ final class RecoveryOperator {
             List<String> others = new ArrayList<>(Scenario.JURISDICTIONS);
             others.remove(jurisdiction);
             procedure = new RecoveryProcedure(others, erasedDigests);
+            procedure.addForeignErasures(foreignErasedDigests);
         }
         try {
             ForcedRebuild order = procedure.planOrder(reports);

@@ -190,6 +190,19 @@ class RegionRecoveryTest {
         });
     }
 
+    /** No other jurisdiction knows the customer, as after a restore of the one that erased it. */
+    @Test
+    void repeatsForeignErasureOfCustomerWhoWouldLiveHere() {
+        FaultScript.run(script -> {
+            script.cluster.getRecoveryOperator(EU).foreignErasedDigests.add(script.customer.digest());
+
+            script.recoverJurisdiction(EU, restoreSnapshots(script, takeSnapshots(script), true));
+
+            assertThat(getFailureCode(script, EU)).isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
+            script.waitUntil(() -> script.cluster.monitor.residency.findForbiddenCopy() == null);
+        });
+    }
+
     @Test
     void waitsForJurisdictionThatIsDown() {
         FaultScript.run(script -> {
