@@ -24,6 +24,7 @@ import io.domicile.protocol.wire.IncarnationNotice;
 import io.domicile.protocol.wire.RecoveryStatus;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
