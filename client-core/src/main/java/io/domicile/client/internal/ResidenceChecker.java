@@ -56,7 +56,10 @@ final class ResidenceChecker {
             int index =
                     cache.putEntry(call.digestHigh, call.digestLow, response.getHome(), call.sentNanos + WINDOW_NANOS);
             // A relay may never have applied the arrival, and would then list no departure.
-            long tag = call.isRelayed ? CustomerCache.NO_LEASE : link.lease.tagConfirmation(call.sentNanos);
+            // The catalog is one customer, whose probes are fewer than the renewals of a lease.
+            long tag = call.isRelayed || call.getDigest().isCatalog()
+                    ? CustomerCache.NO_LEASE
+                    : link.lease.tagConfirmation(call.sentNanos);
             if (tag != CustomerCache.NO_LEASE) {
                 cache.setLeaseTag(index, tag);
             }

@@ -16,7 +16,7 @@ final class ResidenceLease {
     /** A client learns of a re-home within this time, and is redirected until then. */
     private static final long RENEWAL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
-    private static final long IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(10_000);
+    private static final long IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(4_000);
 
     private final CustomerCache cache;
 
