@@ -2,7 +2,6 @@ package io.domicile.core.recovery;
 
 import io.domicile.protocol.Digest;
 import java.util.NavigableSet;
-import java.util.Set;
 
 /** The customers of one shard whom an operator has shown to be erased, in this jurisdiction or in another one. */
-record ProvenErasures(NavigableSet<Digest> local, Set<Digest> foreign) {}
+record ProvenErasures(NavigableSet<Digest> local, NavigableSet<Digest> foreign) {}

@@ -188,6 +188,7 @@ final class Reconciliation {
         }
         NavigableSet<Digest> digests = new TreeSet<>(listedSequences.keySet());
         digests.addAll(complete.listDigests());
+        digests.addAll(erasures.foreign().subSet(first, true, complete.getLast(), true));
         digests.addAll(erasures.local().subSet(first, true, complete.getLast(), true));
         for (Digest digest : digests.headSet(complete.getLast(), true)) {
             reconcileCustomer(digest, complete.getRecords(digest), erasures);
@@ -246,8 +247,10 @@ final class Reconciliation {
                 incarnations.getCurrent(),
                 clock.getWallMillis(),
                 change);
-        CustomerResolver.Outcome outcome = resolver.resolve(
-                wasErased || (header.getSequence() > 0 && erasures.foreign().contains(digest)));
+        // If no jurisdiction knows an erased customer, this one may be its issuer, and must not create it again.
+        CustomerResolver.Outcome outcome = resolver.resolve(wasErased
+                || ((header.getSequence() > 0 || records.isEmpty())
+                        && erasures.foreign().contains(digest)));
         String hint = change.getHeader().getPlacement().getHintJurisdiction();
         if (wasErased && !hint.isEmpty()) {
             LOG.warn("{}: erased customer {} is in the restored data of {}; erase it again", localShard, digest, hint);

@@ -204,6 +204,17 @@ class RegionRecoveryTest {
     }
 
     @Test
+    void refusesIdThatWasCreatedAfterSnapshotAndErasedAbroad() {
+        FaultScript.runWithoutCustomer(script -> {
+            script.cluster.getRecoveryOperator(EU).foreignErasedDigests.add(script.customer.digest());
+
+            script.recoverJurisdiction(EU, restoreSnapshots(script, takeSnapshots(script), true));
+
+            assertThat(script.call(EU, script.createCustomer(0)).hasFailure()).isTrue();
+        });
+    }
+
+    @Test
     void waitsForJurisdictionThatIsDown() {
         FaultScript.run(script -> {
             Runnable endLoss = restoreSnapshots(script, takeSnapshots(script), true);
