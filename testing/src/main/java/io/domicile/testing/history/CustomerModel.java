@@ -120,6 +120,26 @@ final class CustomerModel {
         };
     }
 
+    /**
+     * Returns whether {@code step} is a read that returned a record version up to {@code lastVersion} that the record
+     * does not have. A version is never assigned again, so such a read matches no later state.
+     */
+    boolean hasOverwrittenResult(Step step, long lastVersion) {
+        if (step.isWrite) {
+            return false;
+        }
+        List<Operation> operations = step.call.request().getTransaction().getOperationsList();
+        List<OperationResult> results = step.call.response().getTransaction().getResultsList();
+        for (int index = 0; index < Math.min(operations.size(), results.size()); index++) {
+            long version = results.get(index).getVersion();
+            Value current = records.get(operations.get(index).getKey());
+            if (version > 0 && version <= lastVersion && (current == null || current.version() != version)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Applies {@code step} if it succeeds in the current state with the results that its caller saw. */
     boolean applyWrite(Step step, long version) {
         Request request = step.call.request();

@@ -127,7 +127,11 @@ final class LinearizationSearch {
     private @Nullable Frame applyNextChoice(Frame frame) {
         Slot slot = frame.slotIndex < slots.size() ? slots.get(frame.slotIndex) : new Slot(Long.MAX_VALUE, List.of());
         int candidateCount = slot.candidates().size();
-        long deadlineNanos = findFirstCompletion().timeNanos;
+        Event blocking = findFirstCompletion();
+        if (blocking.step != null && model.hasOverwrittenResult(blocking.step, frame.lastVersion)) {
+            return null;
+        }
+        long deadlineNanos = blocking.timeNanos;
         while (frame.choiceIndex < candidateCount) {
             if (linearizeWrite(slot.candidates().get(frame.choiceIndex++), slot.version(), deadlineNanos)) {
                 return new Frame(undoLog.size(), frame.slotIndex + 1, slot.version());
