@@ -224,3 +224,13 @@ planted bugs.
 | `RecordedWorkload` starts a checkpoint with each purge | **A gap.** `SegmentStoreCrashTest` crashes at every mutation of the two together, but never of a purge alone. Only random crashes cover that. |
 | The fault case of `TransferIT` moved into the harness | Longer, and with all faults. It no longer requires that the final recovery finds an abandoned transfer. |
 | Acceptance tests share a cluster and run commands in process | The same assertions, with less use of `bin/domicile` itself. |
+
+## Two harness runs of 30 minutes at ce5185c
+
+The run with one node per region passed, with 6,222 finished moves.
+
+**Open:** `bin/fault-test --duration 1800 --seed 208330140 --customers 48 --nodes-per-region 2 --membership` failed with one
+violation, `unexpected_error` at 694 s: `TransferWorkload.runMoves` threw `wrong_jurisdiction: no client for jurisdiction br`,
+5.3 s after a fault began to drop the outbound traffic of `eu-2`. No other check failed. The likely cause is in the harness:
+it repeats `startMove` without an idempotency key, through a router that knows only the source, so a repeat after a lost
+response finds that the customer has left. This is inferred from the code and the timing, and has not been reproduced.

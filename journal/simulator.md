@@ -67,3 +67,10 @@ At that commit all 24 planted bugs are caught, `OLD_DISK_UNDETECTED` included, s
 At ac70572 all 25 are caught, in 7 minutes on 8 cores.
 
 After the changes to the log, the store, request ids and the support time, seeds 1 to 100,000 all passed again at f73ceef.
+
+## A search that ran out of backtracks
+
+At 1d602ea, seed 58709 failed `HISTORY` with `SEARCH_EXHAUSTED`; the other 99,999 passed. The history is linearizable. The
+search skipped an unknown delete, overwrote a record that a pending read had returned, and then tried the orders of about 60
+unknown writes after the last known version. Two changes to the order of choices did not help. The search now abandons a state
+in which the first pending read can never match. The backtrack limit is unchanged.
