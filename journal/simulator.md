@@ -74,3 +74,4 @@ At 1d602ea, seed 58709 failed `HISTORY` with `SEARCH_EXHAUSTED`; the other 99,99
 search skipped an unknown delete, overwrote a record that a pending read had returned, and then tried the orders of about 60
 unknown writes after the last known version. Two changes to the order of choices did not help. The search now abandons a state
 in which the first pending read can never match. The backtrack limit is unchanged.
+With that change, seeds 1 to 100,000 all passed.
