@@ -82,3 +82,5 @@ with 2 shards, 69,700 with 1, 67,400 with 1 and 4,096 requests outstanding, and 
   was not investigated.
 - Domicile's runs vary more than RheaKV's: 69,300 to 99,000 on one machine within ten minutes.
 - The YCSB binding loaded 1,000 rows and ran 2,000 operations, and every read passed its integrity check.
+
+In `docs/comparison.md`, the medians of alternating runs are from `1ff30ee`, and the times of single requests from `98d27b1`.

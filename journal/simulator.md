@@ -75,3 +75,5 @@ search skipped an unknown delete, overwrote a record that a pending read had ret
 unknown writes after the last known version. Two changes to the order of choices did not help. The search now abandons a state
 in which the first pending read can never match. The backtrack limit is unchanged.
 With that change, seeds 1 to 100,000 all passed.
+
+The duration and the counter coverage in `docs/simulator.md` are from the campaign at 69e4b63, where all 100,000 seeds passed too.
