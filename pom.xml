@@ -6,7 +6,7 @@
 
   <groupId>io.domicile</groupId>
   <artifactId>domicile-parent</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>Domicile, a replicated record store that keeps each customer's data in one jurisdiction.</description>
 
