@@ -177,7 +177,15 @@ public final class Shard {
         Router router = new Router(settings, clock, counters, partitions, customers, waitList, heartbeats);
         border = new Border(localShard, counters, network, incarnations);
         witnesses = new Witnesses(
-                localShard, clock, log, incarnations, session, peers, border::sendToNode, wiring::distrustDisk);
+                localShard,
+                clock,
+                log,
+                incarnations,
+                session,
+                peers,
+                border::sendToNode,
+                this::hasReplicatedState,
+                wiring::distrustDisk);
         moveDriver = new MoveDriver(
                 localShard,
                 settings,
@@ -367,6 +375,10 @@ public final class Shard {
 
     public ShardStatus getStatus() {
         return operatorCommands.getStatus();
+    }
+
+    private boolean hasReplicatedState() {
+        return recovery.hasData() || !partitions.getGroups().stream().allMatch(RaftGroup::isEmpty);
     }
 
     private void sweep() {

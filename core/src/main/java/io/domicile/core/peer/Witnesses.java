@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 
 /**
  * Exchanges durable positions with shards of other jurisdictions. If all disks of a jurisdiction are rolled back
@@ -28,6 +29,7 @@ public final class Witnesses {
     private final Session session;
     private final WitnessedDisks witnessedDisks;
     private final BiConsumer<Integer, BorderMessage.Builder> sender;
+    private final BooleanSupplier hasReplicatedState;
     private final Runnable onOldDisk;
 
     /** By the node id of each of this shard's witnesses, the highest position of this session that it has answered. */
@@ -46,6 +48,7 @@ public final class Witnesses {
      * Creates the exchange.
      *
      * @param sender sends a message to a node of another jurisdiction
+     * @param hasReplicatedState whether the shard has anything that belongs to an incarnation
      * @param onOldDisk a witness has seen a later state of this disk than the one that the session started from
      */
     public Witnesses(
@@ -56,6 +59,7 @@ public final class Witnesses {
             Session session,
             Peers peers,
             BiConsumer<Integer, BorderMessage.Builder> sender,
+            BooleanSupplier hasReplicatedState,
             Runnable onOldDisk) {
         this.localShard = localShard;
         this.clock = clock;
@@ -63,6 +67,7 @@ public final class Witnesses {
         this.incarnations = incarnations;
         this.session = session;
         this.sender = sender;
+        this.hasReplicatedState = hasReplicatedState;
         this.onOldDisk = onOldDisk;
         witnessedDisks = peers.getWitnessedDisks();
         updateWitnesses();
@@ -110,13 +115,20 @@ public final class Witnesses {
         if (reply.getSession() != session.getId() || !answeredPositions.containsKey(nodeId)) {
             return;
         }
-        // A disk that was given up in a recovery can be intact, and is still older than its jurisdiction.
-        if (reply.getStale()
-                || reply.getIncarnation() > Math.max(incarnations.getCurrent(), incarnations.getLastOrdered())) {
+        if (reply.getStale() || hasStateBefore(reply.getIncarnation())) {
             onOldDisk.run();
         } else {
             answeredPositions.merge(nodeId, reply.getDurablePosition(), Math::max);
         }
+    }
+
+    /**
+     * A disk that was given up in a recovery can be intact, and is still older than its jurisdiction. A shard without
+     * state belongs to no incarnation: it joins that of its first peer.
+     */
+    private boolean hasStateBefore(int incarnation) {
+        return incarnation > Math.max(incarnations.getCurrent(), incarnations.getLastOrdered())
+                && hasReplicatedState.getAsBoolean();
     }
 
     private void runRound() {

@@ -231,7 +231,8 @@ public final class RecoveryCoordinator {
         return digests;
     }
 
-    private boolean hasData() {
+    /** Returns whether the shard has a customer or a log entry. */
+    public boolean hasData() {
         return !customers.getStore().listCustomers(Digest.MIN, Digest.MAX, 1).isEmpty()
                 || partitions.getGroups().stream()
                         .anyMatch(group -> group.getState().getLog().getLastIndex() > 0);

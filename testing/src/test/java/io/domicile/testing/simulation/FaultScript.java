@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.MoveId;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.MoveReference;
@@ -47,17 +48,14 @@ final class FaultScript {
     private final Recorder recorder = new Recorder(environment);
     private final List<Runnable> linkRepairs = new ArrayList<>();
 
-    private FaultScript(ShardSettings settings) {
+    private FaultScript(Topology topology, ShardSettings settings) {
         SplittableRandom random = environment.createRandom("customers");
         customer = Stream.generate(() -> Customer.drawCustomers(random, 1).getFirst())
                 .filter(candidate -> candidate.issuer() == EU)
                 .findFirst()
                 .orElseThrow();
         Scenario scenario = ScaleSimulation.createScenario(
-                ScaleSimulation.createTopology(1, PARTITION_COUNT),
-                settings,
-                new Scenario.Load(1, 0, 1, 1, 0, 0, 0, 0, 0),
-                List.of(EU));
+                topology, settings, new Scenario.Load(1, 0, 1, 1, 0, 0, 0, 0, 0), List.of(EU));
         cluster = new Cluster(environment, scenario, new Monitor(environment, List.of(customer)));
     }
 
@@ -67,7 +65,11 @@ final class FaultScript {
     }
 
     private static void runWithoutCustomer(ShardSettings settings, Consumer<FaultScript> steps) {
-        FaultScript script = new FaultScript(settings);
+        runWithoutCustomer(ScaleSimulation.createTopology(1, PARTITION_COUNT), settings, steps);
+    }
+
+    static void runWithoutCustomer(Topology topology, ShardSettings settings, Consumer<FaultScript> steps) {
+        FaultScript script = new FaultScript(topology, settings);
         LogCapture.runCapturing(_ -> {}, () -> {
             script.cluster.nodes.forEach(SimulatedNode::start);
             script.waitUntilSettled();
@@ -150,7 +152,9 @@ final class FaultScript {
     }
 
     List<GroupStatus> listGroups(SimulatedNode node) {
-        return node.findShard(0).getStatus().getGroupsList();
+        return node.getShards().stream()
+                .flatMap(shard -> shard.getStatus().getGroupsList().stream())
+                .toList();
     }
 
     long countLedGroups(SimulatedNode node) {

@@ -5,6 +5,10 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.core.catalog.MapEdits;
+import io.domicile.core.catalog.NodeAddress;
+import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.util.List;
@@ -115,6 +119,34 @@ class ForeignWitnessTest {
     }
 
     @Test
+    void shardWithoutPartitionIsNotOlderThanLastRecovery() {
+        Topology oneShard = ScaleSimulation.createTopology(1, 4);
+        Topology topology = new Topology(oneShard.clusterId(), 4, 4, oneShard.jurisdictions(), List.of());
+        FaultScript.runWithoutCustomer(topology, ShardSettings.DEFAULT, script -> {
+            List<SimulatedNode> initialNodes = script.cluster.listNodes(EU);
+            initialNodes.forEach(node -> node.holdDown(true));
+            initialNodes.forEach(SimulatedNode::markUntrusted);
+            Runnable endLoss = script.cluster.monitor.acceptDataLoss(EU);
+            initialNodes.forEach(SimulatedNode::release);
+            script.recoverJurisdiction(EU, endLoss);
+            script.cluster.getRecoveryOperator(EU).stop();
+            List<SimulatedNode> addedNodes = addNodesInTwoRegions(script);
+            assertThat(addedNodes)
+                    .allMatch(node -> node.getShards().stream()
+                            .anyMatch(shard -> shard.getStatus().getGroupsCount() == 0));
+
+            addedNodes.forEach(node -> node.holdDown(false));
+            addedNodes.forEach(SimulatedNode::release);
+
+            script.runForMillis(REPORT_MILLIS);
+            script.waitUntilSettled();
+            assertThat(addedNodes)
+                    .flatMap(SimulatedNode::getShards)
+                    .allMatch(shard -> shard.getStatus().getCountersOrThrow("groups_recovered") == 0);
+        });
+    }
+
+    @Test
     void idleWitnessesDoNotMakeEachOtherSync() {
         FaultScript.run(script -> {
             script.cluster.nodes.forEach(node -> node.getAgent().stop());
@@ -125,6 +157,31 @@ class ForeignWitnessTest {
 
             assertThat(listSyncCounts(script)).isEqualTo(syncCounts);
         });
+    }
+
+    /** Returns the new nodes, once each has taken over some partitions. */
+    private static List<SimulatedNode> addNodesInTwoRegions(FaultScript script) {
+        Cluster cluster = script.cluster;
+        MapEditor editor = new MapEditor(cluster, EU);
+        List<Machine> spares = cluster.listSpares(EU).subList(0, 2);
+        for (Machine spare : spares) {
+            NodeAddress address = new NodeAddress(spare.name, spare.name, 1, 2, 3);
+            editor.addEdit(
+                    "add " + spare,
+                    false,
+                    (topology, _) -> MapEdits.addNode(topology, "eu-" + (spare.region + 1), address));
+        }
+        script.waitUntil(() -> spares.stream()
+                        .map(cluster::getNode)
+                        .allMatch(node -> node != null
+                                && cluster.maps
+                                                .getTopology()
+                                                .listPartitions(node.nodeId)
+                                                .size()
+                                        >= 2)
+                && cluster.maps.findUnfinishedChange(cluster.nodes) == null);
+        script.waitUntilSettled();
+        return spares.stream().map(cluster::getNode).toList();
     }
 
     private static List<Long> listSyncCounts(FaultScript script) {
