@@ -626,12 +626,12 @@ components:
         move_id: {type: string}
         state: {type: string, enum: [copying, cutting_over, erasing, done, aborting, aborted]}
         destination_jurisdiction: {type: string, description: Absent for an erasure.}
-        destination_home: {type: string, description: Absent for an erasure.}
+        destination_home: {type: string, description: Absent for an erasure or without started_at.}
         waiting_for:
           type: array
           description: Nodes (with a replaced disk or an invalid certificate), jurisdictions, earlier moves, or `other moves` while the copy is queued.
           items: {type: string}
-        started_at: {type: string, format: date-time}
+        started_at: {type: string, format: date-time, description: Absent if a recovery reconstructed the move.}
         finished_at: {type: string, format: date-time}
         receipt:
           description: Null until the state is done.
@@ -647,8 +647,8 @@ components:
         move_id: {type: string}
         source_jurisdiction: {type: string}
         destination_jurisdiction: {type: string, description: Absent for an erasure.}
-        destination_home: {type: string, description: Absent for an erasure and in version 1.}
-        started_at: {type: string, format: date-time, description: Absent in version 1.}
+        destination_home: {type: string, description: Absent for an erasure or without started_at.}
+        started_at: {type: string, format: date-time, description: Absent in version 1 or if a recovery reconstructed the move.}
         finished_at: {type: string, format: date-time, description: Absent in version 1.}
         signed_by: {type: string, description: The node that drove the move.}
         holders:

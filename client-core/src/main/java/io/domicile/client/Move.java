@@ -9,9 +9,10 @@ import java.util.Optional;
  * The status of a jurisdiction move or an erasure.
  *
  * @param destinationJurisdiction empty for an erasure
- * @param destinationHome empty for an erasure
+ * @param destinationHome empty for an erasure, and for a move that {@code region recover} reconstructed
  * @param waitingFor the nodes, jurisdictions or earlier moves that the move waits for
  * @param receipt present in state {@link State#DONE}
+ * @param startedAtMillis 0 for a move that {@code region recover} reconstructed
  * @param finishedAtMillis 0 until the move has finished
  */
 public record Move(

@@ -96,7 +96,9 @@ final class ResultDecoder {
                 status.getMoveId(),
                 Move.State.valueOf(status.getState().name().substring(STATE_PREFIX.length())),
                 destination,
-                destination.map(name -> getRegionName(name, status.getDestinationHome())),
+                destination
+                        .filter(name -> status.getStartedAtMillis() != 0)
+                        .map(name -> getRegionName(name, status.getDestinationHome())),
                 List.copyOf(status.getWaitingForList()),
                 status.hasReceipt() ? Optional.of(status.getReceipt()) : Optional.empty(),
                 status.getStartedAtMillis(),

@@ -160,7 +160,8 @@ class DomicileClientTest {
             Response.Builder response = Response.newBuilder();
             response.getMoveBuilder()
                     .setDestinationJurisdiction(request.getStartMove().getDestinationJurisdiction())
-                    .setDestinationHome(request.getStartMove().getDestinationHome());
+                    .setDestinationHome(request.getStartMove().getDestinationHome())
+                    .setStartedAtMillis(1);
             return response;
         };
 

@@ -49,7 +49,8 @@ public final class MoveCommand {
             table.addRow(
                     move.moveId(),
                     listed.sourceJurisdiction(),
-                    Objects.toString(move.destinationHome(), "(erase)"),
+                    Objects.toString(
+                            move.destinationHome(), Objects.toString(move.destinationJurisdiction(), "(erase)")),
                     move.state(),
                     Objects.toString(move.startedAt(), "-"),
                     String.join(", ", move.waitingFor()));

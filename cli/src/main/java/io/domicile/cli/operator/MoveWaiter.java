@@ -38,9 +38,12 @@ public final class MoveWaiter {
     static String describeMove(Move move) {
         return "%s %s%s: %s%s"
                 .formatted(
-                        move.destinationHome().isPresent() ? "move" : "erasure",
+                        move.destinationJurisdiction().isPresent() ? "move" : "erasure",
                         move.moveId(),
-                        move.destinationHome().map(home -> " to " + home).orElse(""),
+                        move.destinationHome()
+                                .or(move::destinationJurisdiction)
+                                .map(destination -> " to " + destination)
+                                .orElse(""),
                         move.state().getStateName(),
                         move.waitingFor().isEmpty() ? "" : ", waiting for " + String.join(", ", move.waitingFor()));
     }

@@ -70,6 +70,7 @@ final class ReceiptSigner {
         String destinationHome = localShard
                 .getTopology()
                 .findJurisdiction(move.getDestinationJurisdiction())
+                .filter(_ -> move.getStartedAtMillis() != 0)
                 .map(map -> map.regions().get(move.getDestinationHome()).name())
                 .orElse("");
         try {

@@ -222,10 +222,7 @@ final class CustomerResolver {
         Move known = moves.get(attempt);
         Move.Builder move = known != null
                 ? known.toBuilder()
-                : Move.newBuilder()
-                        .setAttempt(attempt)
-                        .setArrivalAttempt(findLastArrival(attempt))
-                        .setStartedAtMillis(wallMillis);
+                : Move.newBuilder().setAttempt(attempt).setArrivalAttempt(findLastArrival(attempt));
         move.setState(state)
                 .setDestinationJurisdiction(destination.jurisdiction())
                 .setIncarnation(incarnation)

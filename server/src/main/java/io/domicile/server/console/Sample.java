@@ -53,7 +53,7 @@ record Sample(long timeMillis, int groupsPerHome, List<Region> regions, int unfi
             return new MoveRow(
                     move.moveId(),
                     move.state().getStateName(),
-                    move.destinationHome().orElse(null),
+                    move.destinationHome().or(move::destinationJurisdiction).orElse(null),
                     move.waitingFor(),
                     move.startedAtMillis(),
                     move.finishedAtMillis(),

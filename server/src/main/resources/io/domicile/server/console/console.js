@@ -183,10 +183,10 @@ function renderMoves(list, moves) {
     const action = move.destination_home ? `Move to ${move.destination_home}` : 'Erasure';
     const seconds = (move.finished_at_millis - move.started_at_millis) / 1000;
     return createElement('li', '',
-      createTime(move.started_at_millis),
+      move.started_at_millis > 0 ? createTime(move.started_at_millis) : '',
       `${action}: `,
       createElement('strong', '', move.state),
-      move.finished_at_millis > 0 ? ` after ${seconds.toFixed(1)} s` : '',
+      move.started_at_millis > 0 && move.finished_at_millis > 0 ? ` after ${seconds.toFixed(1)} s` : '',
       createElement('div', 'detail', describeProgress(move)),
       createElement('div', 'detail', createElement('code', '', move.move_id)));
   }));

@@ -10,6 +10,8 @@ import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.MoveStatus;
+import io.domicile.protocol.wire.Receipt;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
@@ -40,6 +42,32 @@ class RegionRecoveryTest {
                     .isEqualTo("us");
             assertThat(script.read(US, "key")).isEqualTo("spent");
             script.waitUntil(() -> script.cluster.monitor.residency.findForbiddenCopy() == null);
+        });
+    }
+
+    @Test
+    void receiptOmitsWhatWasLostWithTheStartOfTheMove() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script);
+            script.getNode(EU, 2).holdDown(true);
+            int attempt = script.startMove(EU, US);
+            script.waitForMove(attempt, MoveState.MOVE_STATE_ERASING);
+            script.write(US, "key", "spent");
+            Runnable endLoss = restoreSnapshots(script, snapshots, true);
+            script.getNode(EU, 2).release();
+
+            script.recoverJurisdiction(EU, endLoss);
+
+            script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
+            MoveStatus status = script.getMove(EU, attempt);
+            assertThat(status.getStartedAtMillis()).isZero();
+            assertThat(status.getReceipt()).satisfies(signed -> {
+                Receipt receipt = Receipt.parseFrom(signed.getBody());
+                assertThat(receipt.getStartedAtMillis()).isZero();
+                assertThat(receipt.getDestinationHome()).isEmpty();
+                assertThat(receipt.getDestinationJurisdiction()).isEqualTo("us");
+                assertThat(receipt.getFinishedAtMillis()).isPositive();
+            });
         });
     }
 
