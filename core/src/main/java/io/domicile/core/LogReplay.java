@@ -8,6 +8,7 @@ import io.domicile.core.partition.ReplicaLifecycle;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.Session;
 import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.SteadyClock;
 import io.domicile.protocol.wire.LogRecord;
 
 /** Hands each record of the write-ahead log to the group or peer that wrote it. */
@@ -15,11 +16,20 @@ final class LogReplay {
     private LogReplay() {}
 
     static void replay(
-            ReplicaLifecycle lifecycle, Session session, Peers peers, Incarnations incarnations, ByteString encoded) {
+            ReplicaLifecycle lifecycle,
+            Session session,
+            Peers peers,
+            Incarnations incarnations,
+            SteadyClock steadyClock,
+            ByteString encoded) {
         try {
             LogRecord record = LogRecord.parseFrom(encoded);
             if (record.hasIncarnations()) {
                 incarnations.restore(record.getIncarnations());
+                return;
+            }
+            if (record.hasClocks()) {
+                steadyClock.restoreRanges(record.getClocks());
                 return;
             }
             if (record.hasLineage()) {

@@ -45,6 +45,7 @@ import io.domicile.core.runtime.Durability;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.scrub.Scrubber;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
@@ -136,7 +137,8 @@ public final class Shard {
         BackgroundSigner signer = new BackgroundSigner(host.signer(), host.signingQueue());
 
         session = new Session(settings, clock, random, log, durability);
-        Customers customers = new Customers(store);
+        SteadyClock steadyClock = new SteadyClock(clock, random, durability);
+        Customers customers = new Customers(store, steadyClock);
         peers = new Peers(localShard, settings, clock, counters, network, log, durability, incarnations, session);
         partitions = new Partitions(localShard);
         heartbeats = new Heartbeats(
@@ -151,8 +153,8 @@ public final class Shard {
                 peers,
                 partitions,
                 wiring);
-        checkpointer =
-                new Checkpointer(settings, clock, scheduler, counters, log, store, incarnations, partitions, peers);
+        checkpointer = new Checkpointer(
+                settings, clock, steadyClock, scheduler, counters, log, store, incarnations, partitions, peers);
         GroupFactory groupFactory = new GroupFactory(localShard, settings, clock, counters, health, durability, wiring);
         lifecycle = new ReplicaLifecycle(
                 localShard,
@@ -223,7 +225,7 @@ public final class Shard {
         operatorCommands =
                 new OperatorCommands(localShard, counters, store, partitions, customers, holders, recovery, moveDriver);
         CommandExecutor executor = new CommandExecutor(
-                localShard, settings, clock, random, counters, health, store, incarnations, moveDriver, locator);
+                localShard, settings, clock, steadyClock, counters, health, store, incarnations, moveDriver, locator);
         Relay relay = new Relay(settings, clock, counters);
         requests = new RequestHandler(
                 localShard,
@@ -238,7 +240,7 @@ public final class Shard {
                 placementFeed,
                 operatorCommands::execute);
         decoder = new FrameDecoder(partitions, borderInbox);
-        log.replay(record -> LogReplay.replay(lifecycle, session, peers, incarnations, record));
+        log.replay(record -> LogReplay.replay(lifecycle, session, peers, incarnations, steadyClock, record));
         lifecycle.finishReplay();
     }
 

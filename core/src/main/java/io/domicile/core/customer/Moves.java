@@ -85,8 +85,6 @@ public final class Moves {
     public static Change.Builder commit(Change.Builder change, Placement placement, Move move) {
         long epoch = placement.getEpoch() + 1;
         change.setClear(true).clearMutations().getHeaderBuilder().setGeneration(move.getAttempt());
-        // The watermark returns with the time abroad, which a reading from this stay would add again.
-        change.getHeaderBuilder().clearClockReading();
         return putMove(
                 change,
                 placement.toBuilder()

@@ -8,6 +8,7 @@ import io.domicile.core.raft.RaftLog;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.LogBase;
@@ -39,6 +40,7 @@ public final class Checkpointer {
 
     private final ShardSettings settings;
     private final LocalClock clock;
+    private final SteadyClock steadyClock;
     private final Scheduler scheduler;
     private final Counters counters;
     private final WriteAheadLog log;
@@ -69,6 +71,7 @@ public final class Checkpointer {
     public Checkpointer(
             ShardSettings settings,
             LocalClock clock,
+            SteadyClock steadyClock,
             Scheduler scheduler,
             Counters counters,
             WriteAheadLog log,
@@ -78,6 +81,7 @@ public final class Checkpointer {
             Peers peers) {
         this.settings = settings;
         this.clock = clock;
+        this.steadyClock = steadyClock;
         this.scheduler = scheduler;
         this.counters = counters;
         this.log = log;
@@ -123,6 +127,9 @@ public final class Checkpointer {
             startCheckpoint();
         }
 
+        if (steadyClock.isPersistenceDue() && log.hasCapacity()) {
+            steadyClock.persistRanges();
+        }
         double debt = computeDebt();
         scheduler.setDebt(BackgroundWork.CHECKPOINT, debt);
         scheduler.setDebt(BackgroundWork.LOG_TRUNCATION, debt);
@@ -199,6 +206,7 @@ public final class Checkpointer {
         }
         peers.persistDisks();
         incarnations.persist();
+        steadyClock.persistRanges();
         store.checkpoint(() -> {
             bases.forEach(noted -> noted.state().persistBase(noted.base()));
             log.truncate(firstKeptPosition, () -> {

@@ -1,6 +1,7 @@
 package io.domicile.core.partition;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.runtime.SteadyClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -25,6 +26,7 @@ public final class Customers {
     private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
 
     private final RecordStore store;
+    private final SteadyClock steadyClock;
     private final Map<Digest, List<ChangeObserver>> observers = new HashMap<>();
     private final Map<Digest, Damage> damages = new HashMap<>();
     private final Map<Digest, OpenImport> imports = new HashMap<>();
@@ -33,8 +35,9 @@ public final class Customers {
 
     private record OpenImport(int generation, RecordStore.Import records) {}
 
-    public Customers(RecordStore store) {
+    public Customers(RecordStore store, SteadyClock steadyClock) {
         this.store = store;
+        this.steadyClock = steadyClock;
     }
 
     public static boolean isResident(CustomerHeader header) {
@@ -62,6 +65,10 @@ public final class Customers {
 
     public RecordStore getStore() {
         return store;
+    }
+
+    SteadyClock getSteadyClock() {
+        return steadyClock;
     }
 
     /** Returns the header; for an unknown customer, one with sequence 0 that names the initial owner. The catalog always exists. */
@@ -161,6 +168,7 @@ public final class Customers {
             throw new IllegalStateException("customer " + digest + " has no import of the header's generation");
         }
         forgetRecords(digest);
+        steadyClock.observeReading(header.getClockReading());
         open.records().install(header);
     }
 
@@ -210,6 +218,7 @@ public final class Customers {
                 retainedBytes += damage.getRetainedBytes();
             }
         }
+        steadyClock.observeReading(header.getClockReading());
         store.apply(digest, header, change.getClear(), change.getMutationsList());
     }
 

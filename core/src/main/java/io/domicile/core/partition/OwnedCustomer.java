@@ -3,6 +3,7 @@ package io.domicile.core.partition;
 import com.google.protobuf.ByteString;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.runtime.SteadyClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -26,6 +27,11 @@ public final class OwnedCustomer {
     private final boolean recordsLost;
 
     private final Proposals.@Nullable PendingCustomer pending;
+
+    /** The time of this call, or 0 until {@link #getClockReading} takes it. */
+    private long clockReading;
+
+    private long watermarkMillis;
 
     OwnedCustomer(
             Digest digest,
@@ -73,6 +79,31 @@ public final class OwnedCustomer {
         return pending != null ? pending.header : appliedHeader;
     }
 
+    /** Returns the time of this call on the shard's {@link SteadyClock}. */
+    public long getClockReading() {
+        readClock();
+        return clockReading;
+    }
+
+    /** Returns the watermark at the time of this call. */
+    public long getWatermarkMillis() {
+        readClock();
+        return watermarkMillis;
+    }
+
+    /** The watermark runs only where the customer resides, so no time counts in two jurisdictions. */
+    private void readClock() {
+        if (clockReading == 0) {
+            SteadyClock clock = customers.getSteadyClock();
+            CustomerHeader latest = getLatestHeader();
+            clockReading = clock.getReading();
+            watermarkMillis = latest.getWatermarkMillis();
+            if (Customers.isResident(appliedHeader)) {
+                watermarkMillis += clock.measureElapsedMillis(latest.getClockReading(), clockReading);
+            }
+        }
+    }
+
     public @Nullable StoredRecord getAppliedRecord(ByteString key) {
         return recordsLost ? null : customers.getStore().getRecord(digest, key);
     }
@@ -83,7 +114,9 @@ public final class OwnedCustomer {
         if (record == null) {
             record = getAppliedRecord(key);
         }
-        return record == null || record.getDeleted() || Customers.isExpired(record, getLatestHeader()) ? null : record;
+        return record == null || record.getDeleted() || Customers.isExpired(record, getWatermarkMillis())
+                ? null
+                : record;
     }
 
     /** Returns whether this shard and a quorum of the owning group have disk space for a change with contents. */
@@ -110,13 +143,17 @@ public final class OwnedCustomer {
         }
     }
 
-    /** Starts the next change: its header is the latest one with the next sequence number and no placement. */
+    /** Starts the next change: its header is the latest one with the next sequence number, the present time and no placement. */
     public Change.Builder createChange() {
         CustomerHeader latest = getLatestHeader();
         return Change.newBuilder()
                 .setDigestHigh(digest.high())
                 .setDigestLow(digest.low())
-                .setHeader(latest.toBuilder().clearPlacement().setSequence(latest.getSequence() + 1));
+                .setHeader(latest.toBuilder()
+                        .clearPlacement()
+                        .setSequence(latest.getSequence() + 1)
+                        .setWatermarkMillis(getWatermarkMillis())
+                        .setClockReading(getClockReading()));
     }
 
     public void propose(Change.Builder builder, Completion completion) {

@@ -11,6 +11,7 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.Change;
@@ -21,7 +22,6 @@ import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
 import io.domicile.storage.RecordStore;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +37,6 @@ public final class CommandExecutor {
     private final ShardHealth health;
     private final RecordStore store;
     private final Locator locator;
-    private final SteadyClock steadyClock;
     private final Deduplicator deduplicator;
     private final PlacementCommands placements;
     private final HomeAdvisor homeAdvisor;
@@ -46,7 +45,7 @@ public final class CommandExecutor {
             LocalShard localShard,
             ShardSettings settings,
             LocalClock clock,
-            RandomGenerator random,
+            SteadyClock steadyClock,
             Counters counters,
             ShardHealth health,
             RecordStore store,
@@ -59,7 +58,6 @@ public final class CommandExecutor {
         this.health = health;
         this.store = store;
         this.locator = locator;
-        steadyClock = new SteadyClock(clock, random);
         deduplicator = new Deduplicator(settings, clock, counters, steadyClock);
         homeAdvisor = new HomeAdvisor(localShard, settings, clock);
         placements = new PlacementCommands(localShard, clock, counters, incarnations, driver);
@@ -146,7 +144,7 @@ public final class CommandExecutor {
             responder.accept(refusal);
             return;
         }
-        long clockReading = steadyClock.getReading();
+        long clockReading = customer.getClockReading();
         Response.Builder response = null;
         refusal = placements.checkAdmission(customer, request);
         if (refusal == null) {
@@ -177,7 +175,7 @@ public final class CommandExecutor {
                     committed ? answer : Failures.createUnavailable("the leader changed during the request")));
             return;
         }
-        deduplicator.recordAnswer(change, request, response.build(), clockReading);
+        deduplicator.recordAnswer(change, request, response.build());
         propose(customer, change, response.setClockReading(clockReading), responder);
     }
 

@@ -8,6 +8,7 @@ import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.IdempotencyKeys;
 import io.domicile.protocol.Limits;
@@ -30,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * under the idempotency key, or else under the request id. It therefore travels with the customer. Request ids of one
  * slot share a record, which holds the newest result and refuses the older ids.
  *
- * <p>No wall clock can expire a result. The watermark advances only by time that one shard has measured between two
- * writes, and an attempt whose result may have expired must prove that its call is still open.
+ * <p>No wall clock can expire a result. The watermark advances only by time that monotonic clocks have measured,
+ * and an attempt whose result may have expired must prove that its call is still open.
  */
 final class Deduplicator {
     private static final int FINGERPRINT_BYTES = 16;
@@ -113,7 +114,7 @@ final class Deduplicator {
     }
 
     /** Adds what answers every later attempt of {@code request} with {@code response}. */
-    void recordAnswer(Change.Builder change, Request request, Response response, long clockReading) {
+    void recordAnswer(Change.Builder change, Request request, Response response) {
         CustomerHeader.Builder header = change.getHeaderBuilder();
         StoredResult.Builder result = StoredResult.newBuilder().setResponse(response.toByteString());
         StoredRecord.Builder record = StoredRecord.newBuilder();
@@ -140,9 +141,6 @@ final class Deduplicator {
             record.setKey(SystemKeys.forRequestId(id));
         }
         if (!change.getClear()) {
-            long elapsedMillis = steadyClock.measureElapsedMillis(header.getClockReading(), clockReading);
-            header.setWatermarkMillis(header.getWatermarkMillis() + elapsedMillis)
-                    .setClockReading(clockReading);
             change.addMutations(record.setValue(result.build().toByteString())
                     .setExpiresAtMillis(header.getWatermarkMillis() + retentionMillis));
         }
