@@ -397,9 +397,12 @@ public final class Shard {
             if (leader != null) {
                 leader.reconfigure();
             }
-            group.compactLog(
-                    settings.retainedLogBytes() / partitions.getGroups().size());
+            compactLog(group);
         }
+    }
+
+    private void compactLog(RaftGroup group) {
+        group.compactLog(settings.retainedLogBytes() / partitions.getGroups().size());
     }
 
     private void dispatch(Peer from, FrameDecoder.Message message) {
@@ -480,6 +483,11 @@ public final class Shard {
         @Override
         public void notifyGeneration(Digest digest, int generation) {
             checkpointer.noteGeneration(digest, generation);
+        }
+
+        @Override
+        public void compactLog(RaftGroup group) {
+            Shard.this.compactLog(group);
         }
 
         @Override

@@ -25,7 +25,8 @@ import java.util.Map;
  * Schedules checkpoints and purges. One of each may be in progress.
  *
  * <p>A checkpoint saves the store and truncates the write-ahead log. It rolls the log and copies the entries that are
- * not applied into the new segment, so a group that cannot commit never delays truncation.
+ * not applied into the new segment, so a group that cannot commit never delays truncation. After a start, the whole
+ * log is unapplied until leaders confirm it. While the copy would be large, checkpoints then save only the store.
  *
  * <p>A purge costs as much as the erased data. The store makes the tombstones durable and overwrites what they cover,
  * and then the log overwrites the same customers' contents. Replay skips those entries, since the store is past them.
@@ -35,6 +36,14 @@ public final class Checkpointer {
     private static final long MIN_INTERVAL_MILLIS = 900;
 
     private static final int MAX_RAISED_GENERATIONS = 10_000;
+
+    /** After a start, a truncation waits this long for the unapplied entries to become few. */
+    private static final long MAX_REPLAY_WAIT_MILLIS = 30_000;
+
+    /** Unapplied entries of at most this fraction of the checkpoint size are few. */
+    private static final int SMALL_COPY_DIVISOR = 8;
+
+    private static final long MIN_SMALL_COPY_BYTES = 16 << 10;
 
     private record NotedBase(PersistentState state, LogBase base) {}
 
@@ -49,6 +58,7 @@ public final class Checkpointer {
     private final Partitions partitions;
     private final Peers peers;
     private final List<Runnable> checkpointWaiters = new ArrayList<>();
+    private final List<Runnable> truncationWaiters = new ArrayList<>();
     private final List<Runnable> purgeWaiters = new ArrayList<>();
 
     /** The generations that have risen since the last purge started. */
@@ -67,6 +77,9 @@ public final class Checkpointer {
     private boolean purgeRunning;
     private long nextCheckpointMillis;
     private long nextPurgeMillis;
+
+    /** The log is not truncated before this time, unless the disk is full. */
+    private long firstTruncationMillis;
 
     public Checkpointer(
             ShardSettings settings,
@@ -89,6 +102,7 @@ public final class Checkpointer {
         this.incarnations = incarnations;
         this.peers = peers;
         this.partitions = partitions;
+        firstTruncationMillis = clock.getNowMillis() + MAX_REPLAY_WAIT_MILLIS;
     }
 
     /** Runs {@code onDurable} once the store's present state is durable. */
@@ -122,9 +136,12 @@ public final class Checkpointer {
         if (purgeRequested && !purgeRunning && clock.getNowMillis() >= nextPurgeMillis) {
             startPurge();
         }
+        boolean truncates = mayTruncateLog();
         // On a full disk, copies that do not fit would block the log, and so every vote and commit.
-        if (!checkpointRunning && isCheckpointDue() && log.reserveSpace(countUnappliedBytes())) {
-            startCheckpoint();
+        if (!checkpointRunning
+                && isCheckpointDue(truncates)
+                && (!truncates || log.reserveSpace(countUnappliedBytes()))) {
+            startCheckpoint(truncates);
         }
 
         if (steadyClock.isPersistenceDue() && log.hasCapacity()) {
@@ -137,7 +154,7 @@ public final class Checkpointer {
 
     /** A checkpoint must end before the next one is due. */
     private double computeDebt() {
-        if (checkpointAwaited || !checkpointWaiters.isEmpty() || !log.hasCapacity()) {
+        if (checkpointAwaited || !checkpointWaiters.isEmpty() || !truncationWaiters.isEmpty() || !log.hasCapacity()) {
             return 1;
         }
         // The log's size drops when its truncation begins.
@@ -148,9 +165,19 @@ public final class Checkpointer {
         return progress * progress;
     }
 
-    private boolean isCheckpointDue() {
+    /** Copies of replayed entries stay in memory until they are durable, and every vote and commit waits behind them. */
+    private boolean mayTruncateLog() {
+        long smallCopyBytes = Math.max(MIN_SMALL_COPY_BYTES, settings.checkpointBytes() / SMALL_COPY_DIVISOR);
+        if (clock.getNowMillis() < firstTruncationMillis && countUnappliedBytes() <= smallCopyBytes) {
+            firstTruncationMillis = clock.getNowMillis();
+        }
+        return clock.getNowMillis() >= firstTruncationMillis || !log.hasCapacity();
+    }
+
+    private boolean isCheckpointDue(boolean truncates) {
         long threshold = settings.checkpointBytes();
-        boolean requested = !checkpointWaiters.isEmpty() || !log.hasCapacity() || log.getSizeBytes() >= threshold;
+        boolean needsTruncation = !truncationWaiters.isEmpty() || !log.hasCapacity() || log.getSizeBytes() >= threshold;
+        boolean requested = !checkpointWaiters.isEmpty() || (truncates && needsTruncation);
         return store.getDirtyBytes() >= threshold || (requested && clock.getNowMillis() >= nextCheckpointMillis);
     }
 
@@ -181,20 +208,37 @@ public final class Checkpointer {
         }));
         if (purgeNeedsCheckpoint) {
             purgeNeedsCheckpoint = false;
-            requestCheckpoint(erase);
+            truncationWaiters.add(erase);
         } else {
             erase.run();
         }
     }
 
-    private void startCheckpoint() {
+    private void startCheckpoint(boolean truncates) {
         checkpointRunning = true;
         nextCheckpointMillis = clock.getNowMillis() + MIN_INTERVAL_MILLIS;
         counters.count(Counter.CHECKPOINTS);
-        List<Runnable> waiters = List.copyOf(checkpointWaiters);
+        List<Runnable> waiters = new ArrayList<>(checkpointWaiters);
         checkpointWaiters.clear();
+        if (truncates) {
+            waiters.addAll(truncationWaiters);
+            truncationWaiters.clear();
+        }
         checkpointAwaited = !waiters.isEmpty();
         logBytesAtStart = log.getSizeBytes();
+        Runnable onCompleted = () -> {
+            checkpointRunning = false;
+            checkpointAwaited = false;
+            waiters.forEach(Runnable::run);
+        };
+        if (truncates) {
+            saveStoreAndTruncateLog(onCompleted);
+        } else {
+            store.checkpoint(onCompleted);
+        }
+    }
+
+    private void saveStoreAndTruncateLog(Runnable onCompleted) {
         long firstKeptPosition = log.roll();
         List<NotedBase> bases = new ArrayList<>();
         for (Partition partition : partitions.getAll()) {
@@ -209,11 +253,7 @@ public final class Checkpointer {
         steadyClock.persistRanges();
         store.checkpoint(() -> {
             bases.forEach(noted -> noted.state().persistBase(noted.base()));
-            log.truncate(firstKeptPosition, () -> {
-                checkpointRunning = false;
-                checkpointAwaited = false;
-                waiters.forEach(Runnable::run);
-            });
+            log.truncate(firstKeptPosition, onCompleted);
         });
     }
 }

@@ -40,6 +40,10 @@ public final class GroupFactory {
         raftSettings = new RaftSettings(settings.supportMillis(), settings.chunkBytes(), settings.retainedLogBytes());
     }
 
+    long getRetainedLogBytes() {
+        return raftSettings.retainedLogBytes();
+    }
+
     RaftGroup createGroup(Partition partition, int home, DiskCapacity capacity) {
         ReplicaSet replicas = partition.getReplicas();
         Replica localReplica = new Replica(replicas.getLocalId(), localShard.getNodeId(), localShard.getRegion());

@@ -32,6 +32,7 @@ public final class Partition {
     static final long COPY_DELAY_MILLIS = 60;
 
     private static final int PREFETCH_COUNT = 16;
+    private static final int COMPACTIONS_PER_RETAINED_LOG = 16;
 
     private final LocalClock clock;
     private final Counters counters;
@@ -43,6 +44,10 @@ public final class Partition {
     private final List<RaftGroup> groups = new ArrayList<>();
     private final List<Proposals> proposals = new ArrayList<>();
     private final FreeSpace freeSpace;
+
+    /** The applied entries of one batch after which the log is compacted. */
+    private final long compactionBytes;
+
     private final HeldChanges heldChanges = new HeldChanges();
 
     /** By home: the last entry that was applied, skipped or held. */
@@ -74,6 +79,7 @@ public final class Partition {
         this.waitList = waitList;
         this.listener = listener;
         freeSpace = new FreeSpace(health, replicas);
+        compactionBytes = groupFactory.getRetainedLogBytes() / COMPACTIONS_PER_RETAINED_LOG;
         for (int home = 0; home < Topology.REGION_COUNT; home++) {
             groups.add(groupFactory.createGroup(this, home, freeSpace));
             proposals.add(new Proposals());
@@ -226,11 +232,14 @@ public final class Partition {
     void applyCommitted(RaftGroup group) {
         int home = group.getHome();
         processedIndexes[home] = getProcessedIndex(group);
+        long appliedBytes = 0;
         for (long count = 0; processedIndexes[home] < group.getCommitIndex(); count++) {
             long entryIndex = ++processedIndexes[home];
             if (count % PREFETCH_COUNT == 0) {
                 prefetchEntries(group, entryIndex);
             }
+
+            appliedBytes += getEntry(group, entryIndex).getSizeBytes();
             Entry entry = getEntry(group, entryIndex).takeDecoded();
             if (entry.hasChange()) {
                 processChange(group, entryIndex, entry.getChange());
@@ -238,6 +247,12 @@ public final class Partition {
                 entry.getHoldersList().forEach(group.getState().getHolders()::merge);
             }
             proposals.get(home).complete(entryIndex);
+            if (appliedBytes > compactionBytes) {
+                // After a start, one batch is the whole log. The store copies it, and two copies may not fit in memory.
+                counters.count(Counter.LOG_COMPACTIONS_DURING_APPLY);
+                listener.compactLog(group);
+                appliedBytes = 0;
+            }
         }
     }
 

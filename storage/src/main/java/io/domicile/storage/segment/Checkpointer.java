@@ -70,7 +70,7 @@ final class Checkpointer implements Job {
         if (!batch.isEmpty()) {
             return () -> flusher.writeChanges(batch);
         }
-        boolean awaitsCleaner = request.eraser == null ? cleaner.hasDamagedSegments() : cleaner.hasUntrackedExtents();
+        boolean awaitsCleaner = cleaner.hasDamagedSegments();
         if (awaitsCleaner) {
             cleaner.expediteSegment();
         }

@@ -27,6 +27,9 @@ final class Cleaner implements Job {
         final Segment segment;
         final Queue<Digest> digests;
         final boolean damaged;
+
+        /** The evacuated customers. They track their dead extents here until those are zero, so no purge waits. */
+        final List<Customer> evacuatedCustomers = new ArrayList<>();
         /** The customers whose descriptors must be written from memory before the evacuation reads them. */
         Iterator<Customer> customersToFlush = Collections.emptyIterator();
 
@@ -68,11 +71,6 @@ final class Cleaner implements Job {
         return (current != null && current.damaged) || damage.findReclaimableSegment() != null;
     }
 
-    /** Returns whether some segment holds extents that their customer's entry no longer tracks. */
-    boolean hasUntrackedExtents() {
-        return current != null || hasDamagedSegments();
-    }
-
     /** Speeds up the work on the current segment, because another job waits for it. */
     void expediteSegment() {
         scheduler.setDebt(BackgroundWork.CLEANING, Math.max(EXPEDITED_DEBT, policy.getDebt()));
@@ -91,8 +89,9 @@ final class Cleaner implements Job {
         }
         Victim victim = current;
         if (victim == null) {
-            Segment segment = policy.selectVictim();
+            Segment sparseSegment = policy.selectVictim();
             scheduler.setDebt(BackgroundWork.CLEANING, policy.getDebt());
+            Segment segment = sparseSegment != null ? sparseSegment : damage.findSegmentWithoutParity();
             return segment == null ? null : () -> listCustomers(segment);
         }
         List<Changes> batch = flusher.freezeChanges(victim.customersToFlush);
@@ -116,6 +115,7 @@ final class Cleaner implements Job {
         if (integrity != FooterEntry.Integrity.INTACT) {
             return () -> damage.markSegment(segment);
         }
+        storage.log().sealSegment(segment);
         current = new Victim(segment, digests, false);
         return () -> {};
     }
@@ -144,7 +144,7 @@ final class Cleaner implements Job {
         List<Runnable> publications = new ArrayList<>();
         long targetLiveBytes = victim.segment.liveBytes - storage.settings().stepBytes();
         for (Customer customer : customers) {
-            customer.deadExtents = Runs.removeSlot(customer.deadExtents, victim.segment.slot);
+
             if (refersToSlot(customer, victim.segment.slot)) {
                 try {
                     publications.add(evacuateCustomer(customer, victim.segment, targetLiveBytes));
@@ -162,6 +162,7 @@ final class Cleaner implements Job {
                 break;
             }
             victim.digests.remove();
+            victim.evacuatedCustomers.add(customer);
         }
         return () -> publications.forEach(Runnable::run);
     }
@@ -200,7 +201,9 @@ final class Cleaner implements Job {
                 moved[movedCount++] = address;
             }
         }
-        Runnable publication = storage.writeDescriptor(customer, descriptor, Arrays.copyOf(moved, movedCount));
+        long[] replaced = Arrays.copyOf(moved, movedCount);
+        customer.deadExtents = Runs.concatenate(customer.deadExtents, replaced);
+        Runnable publication = storage.writeDescriptor(customer, descriptor, replaced);
         return intact
                 ? publication
                 : () -> {
@@ -229,6 +232,9 @@ final class Cleaner implements Job {
         storage.files().verifyZeros(segment.slot, fromOffset, toOffset);
         victim.zeroedBytes = toOffset;
         if (toOffset == file.getSizeBytes()) {
+            for (Customer customer : victim.evacuatedCustomers) {
+                customer.deadExtents = Runs.removeSlot(customer.deadExtents, segment.slot);
+            }
             storage.files().releaseFile(segment.slot);
             current = null;
             return () -> damage.forgetSegment(segment);

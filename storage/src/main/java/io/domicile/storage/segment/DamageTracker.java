@@ -21,6 +21,9 @@ final class DamageTracker {
     private final NavigableSet<Digest> damagedDigests = new TreeSet<>();
     private final Set<Segment> damagedSegments = new LinkedHashSet<>();
 
+    /** Their footers are intact, so nothing waits for their rewrite. After an upgrade they can be the whole store. */
+    private final Set<Segment> segmentsWithoutParity = new LinkedHashSet<>();
+
     DamageTracker(Storage storage, HeaderCache headerCache, ChangeBuffer buffer) {
         this.storage = storage;
         this.headerCache = headerCache;
@@ -74,16 +77,31 @@ final class DamageTracker {
         damagedSegments.add(segment);
     }
 
+    void markMissingParity(Segment segment) {
+        segmentsWithoutParity.add(segment);
+    }
+
     /** Returns a damaged segment that the cleaner can reclaim now. No step may be in progress. */
     @Nullable
     Segment findReclaimableSegment() {
-        return damagedSegments.stream()
-                .filter(segment -> segment.pinCount == 0)
-                .findFirst()
-                .orElse(null);
+        return findUnpinnedSegment(damagedSegments);
+    }
+
+    /** Does the same as {@link #findReclaimableSegment} for the segments that lack only their parity. */
+    @Nullable
+    Segment findSegmentWithoutParity() {
+        return findUnpinnedSegment(segmentsWithoutParity);
     }
 
     void forgetSegment(Segment segment) {
         damagedSegments.remove(segment);
+        segmentsWithoutParity.remove(segment);
+    }
+
+    private static @Nullable Segment findUnpinnedSegment(Set<Segment> segments) {
+        return segments.stream()
+                .filter(segment -> segment.pinCount == 0)
+                .findFirst()
+                .orElse(null);
     }
 }

@@ -86,8 +86,10 @@ final class SegmentVerifier implements Job {
         boolean hasParity = storage.salvageReader().readParity(segment, SalvageReader.Source.DEVICE) != null;
         boolean lacksParity = !hasParity && segment.committedBounds.dataEnd() > 0;
         return () -> {
-            if (integrity != FooterEntry.Integrity.INTACT || lacksParity) {
+            if (integrity != FooterEntry.Integrity.INTACT) {
                 damage.markSegment(segment);
+            } else if (lacksParity) {
+                damage.markMissingParity(segment);
             }
             finishRequest(current, segment.sizeBytes - segment.footerStart);
         };

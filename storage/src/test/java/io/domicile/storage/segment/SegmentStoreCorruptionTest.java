@@ -118,10 +118,42 @@ class SegmentStoreCorruptionTest {
         disk.corruptBit("store/segment-0", segment.dataEnd - 1);
 
         verifyWholeStore(store);
-        simulation.awaitCallback(store::checkpoint);
-
+        simulation.scheduler.runUntilIdle();
         assertThat(listCommittedSegments()).noneMatch(each -> each.id == segment.id);
         assertThat(readRecords(simulation.reopenAfterCrash(), createDigest(1))).containsExactly(SECRET);
+    }
+
+    /** No segment of format version 1 has a parity. Each parameter starts the purge at another step of the rewrite. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 4, 6, 8, 10, 12})
+    void checkpointAndPurgeDoNotWaitForSegmentsWithoutParity(int eventCount) {
+        int customerCount = 300;
+        RecordStore store = simulation.openStore();
+        for (int index = 0; index < customerCount; index++) {
+            StoredRecord record = index % 2 == 0 ? SECRET : createRecord("key", "intact");
+            store.apply(createDigest(index), createHeader(1, 0), false, List.of(record));
+        }
+        simulation.awaitCallback(store::checkpoint);
+        List<Segment> segments = listCommittedSegments();
+        segments.forEach(segment -> disk.corruptBit("store/segment-" + segment.slot, segment.dataEnd - 1));
+        verifyWholeStore(store);
+        simulation.awaitCallback(store::checkpoint);
+        simulation.awaitCallback(store::purge);
+        long lastId = segments.getLast().id;
+        assertThat(listCommittedSegments())
+                .filteredOn(each -> each.id <= lastId)
+                .hasSizeGreaterThan(5);
+
+        for (int index = 0; index < eventCount; index++) {
+            simulation.scheduler.runNextEvent();
+        }
+        for (int index = 0; index < customerCount; index += 2) {
+            store.apply(createDigest(index), createHeader(2, 1), true, List.of());
+        }
+        simulation.awaitCallback(store::purge);
+        assertThat(disk.containsBytes("secret".getBytes(UTF_8))).isFalse();
+        simulation.scheduler.runUntilIdle();
+        assertThat(listCommittedSegments()).noneMatch(each -> each.id <= lastId);
     }
 
     @Test
