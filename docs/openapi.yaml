@@ -71,6 +71,7 @@ paths:
         "413": {$ref: "#/components/responses/Error413"}
         "421": {$ref: "#/components/responses/Error421"}
         "422": {$ref: "#/components/responses/Error422"}
+        "428": {$ref: "#/components/responses/Error428"}
         "429": {$ref: "#/components/responses/Error429"}
         "503": {$ref: "#/components/responses/Error503"}
         "504": {$ref: "#/components/responses/Error504"}
@@ -214,6 +215,7 @@ paths:
         "413": {$ref: "#/components/responses/Error413"}
         "421": {$ref: "#/components/responses/Error421"}
         "422": {$ref: "#/components/responses/Error422"}
+        "428": {$ref: "#/components/responses/Error428"}
         "429": {$ref: "#/components/responses/Error429"}
         "503": {$ref: "#/components/responses/Error503"}
         "504": {$ref: "#/components/responses/Error504"}
@@ -243,6 +245,7 @@ paths:
         "413": {$ref: "#/components/responses/Error413"}
         "421": {$ref: "#/components/responses/Error421"}
         "422": {$ref: "#/components/responses/Error422"}
+        "428": {$ref: "#/components/responses/Error428"}
         "429": {$ref: "#/components/responses/Error429"}
         "503": {$ref: "#/components/responses/Error503"}
         "504": {$ref: "#/components/responses/Error504"}
@@ -347,7 +350,8 @@ components:
     ExpectedEpoch:
       name: expected_epoch
       in: query
-      description: A customer with another epoch is condition_failed.
+      required: true
+      description: The epoch of the customer's placement. A customer with another epoch is condition_failed.
       schema: {type: integer, format: int64, minimum: 1}
     IdempotencyKey:
       name: Idempotency-Key
@@ -523,6 +527,12 @@ components:
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
+    Error428:
+      description: The request has no expected_epoch, and had no effect. The body has the current epoch.
+      x-codes: [epoch_required]
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
     Error429:
       description: Retry later. This attempt had no effect.
       x-codes: [overloaded]
@@ -693,6 +703,7 @@ components:
             - too_large
             - wrong_jurisdiction
             - idempotency_mismatch
+            - epoch_required
             - overloaded
             - moving
             - unavailable
@@ -701,4 +712,4 @@ components:
         retryable: {type: boolean}
         operation_index: {type: integer}
         jurisdiction: {type: string, description: "With epoch, a hint of where the customer resides."}
-        epoch: {type: integer, format: int64}
+        epoch: {type: integer, format: int64, description: "Without jurisdiction, the current epoch."}

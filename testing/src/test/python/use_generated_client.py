@@ -94,11 +94,12 @@ def check_transactions(api):
 
 
 def check_placement_and_erasure(api):
-    call_with_retries(api.rehome, CUSTOMER_ID, Rehome(home="eu-2", pinned=True))
+    epoch = call_with_retries(api.get_customer, CUSTOMER_ID).epoch
+    call_with_retries(api.rehome, CUSTOMER_ID, epoch, Rehome(home="eu-2", pinned=True))
     placement = call_with_retries(api.get_customer, CUSTOMER_ID)
     assert_equal((placement.home, placement.pinned), ("eu-2", True))
-    assert_error(400, "invalid_argument", api.start_move, CUSTOMER_ID, Home(home="eu-3"))
-    move = call_with_retries(api.erase_customer, CUSTOMER_ID)
+    assert_error(400, "invalid_argument", api.start_move, CUSTOMER_ID, placement.epoch, Home(home="eu-3"))
+    move = call_with_retries(api.erase_customer, CUSTOMER_ID, placement.epoch)
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while move.state != "done" and time.monotonic() < deadline:
         time.sleep(0.05)

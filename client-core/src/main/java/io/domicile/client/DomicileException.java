@@ -52,7 +52,10 @@ public final class DomicileException extends RuntimeException {
         return Optional.of(failure.getHintJurisdiction()).filter(name -> !name.isEmpty());
     }
 
-    /** Returns the placement epoch of the hint, or 0. Of two hints, the one with the higher epoch is newer. */
+    /**
+     * Returns the placement epoch of the hint, or 0. Of two hints, the one with the higher epoch is newer. If an expected
+     * epoch was wrong, it returns the current one.
+     */
     public long getHintEpoch() {
         return failure.getHintEpoch();
     }

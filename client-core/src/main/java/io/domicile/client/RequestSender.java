@@ -11,7 +11,6 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +44,7 @@ final class RequestSender {
 
     /** Starts a re-home, a move or an erasure. The caller adds the command with the expected epoch. */
     Request.Builder createRequest(String customerId, PlacementOptions options) {
-        return createRequest(customerId, new RequestOptions(options.idempotencyKey(), false))
-                .setAgeMillis(options.age().toMillis());
+        return createRequest(customerId, new RequestOptions(options.idempotencyKey(), false));
     }
 
     Request.Builder createMoveRequest(String customerId, StartMove.Builder move, PlacementOptions options) {
@@ -101,19 +99,10 @@ final class RequestSender {
         private final CompletableFuture<T> future = new CompletableFuture<>();
         private final BiFunction<Response, RequestTrace, T> resultFactory;
 
-        /** Read only for a re-home or a move. */
-        private final long creationNanos;
-
         FutureCall(
                 Request request, @Nullable ShardAddress target, BiFunction<Response, RequestTrace, T> resultFactory) {
             super(request, target);
             this.resultFactory = resultFactory;
-            creationNanos = request.hasRehome() || request.hasStartMove() ? System.nanoTime() : 0;
-        }
-
-        @Override
-        protected long measureQueueMillis() {
-            return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - creationNanos);
         }
 
         @Override

@@ -68,7 +68,13 @@ class DomicileServerTest extends ClusterFixture {
         parseBody(403, nodes.sendRequest("eu-app", "POST", CUSTOMER + "/moves", "{\"home\": \"us-1\"}"));
 
         String movePath = "/moves/"
-                + parseBody(202, nodes.sendRequest("eu-admin", "POST", CUSTOMER + "/moves", "{\"home\": \"us-1\"}"))
+                + parseBody(
+                                202,
+                                nodes.sendRequest(
+                                        "eu-admin",
+                                        "POST",
+                                        CUSTOMER + "/moves?expected_epoch=1",
+                                        "{\"home\": \"us-1\"}"))
                         .get("move_id")
                         .asText();
         parseBody(400, nodes.sendRequest("eu-admin", "POST", CUSTOMER + "-other" + movePath + "/abort", ""));
@@ -110,7 +116,9 @@ class DomicileServerTest extends ClusterFixture {
         // Jurisdiction us is down, so the move stays undecided.
         String moveId = admin.startMove("eu:SECRET", "us-1").join().moveId();
         parseBody(202, nodes.sendRequest("eu-admin", "POST", CUSTOMER + "/moves/" + moveId + "/abort", ""));
-        parseBody(400, nodes.sendRequest("eu-admin", "POST", CUSTOMER + "/moves", "{\"home\": \"SECRET\"}"));
+        parseBody(
+                400,
+                nodes.sendRequest("eu-admin", "POST", CUSTOMER + "/moves?expected_epoch=1", "{\"home\": \"SECRET\"}"));
         admin.createCustomer("eu:SECRET-erased", "eu-1").join();
         admin.eraseCustomer("eu:SECRET-erased").join();
         admin.retireDisk(2, 0xABC).join();
@@ -125,7 +133,7 @@ class DomicileServerTest extends ClusterFixture {
                 .noneMatch(line -> line.contains("SECRET"));
 
         Files.move(cluster.getFile("eu-1-0/audit"), cluster.getFile("moved-audit"));
-        assertThat(parseBody(503, nodes.sendRequest("eu-admin", "DELETE", "/v1/customers/eu:kept", ""))
+        assertThat(parseBody(503, nodes.sendRequest("eu-admin", "DELETE", "/v1/customers/eu:kept?expected_epoch=1", ""))
                         .get("detail")
                         .asText())
                 .contains("audit log");

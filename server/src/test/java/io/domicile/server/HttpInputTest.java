@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.client.DomicileClient;
 import io.domicile.client.Operation;
+import io.domicile.client.Placement;
 import io.domicile.client.RequestOptions;
 import io.domicile.protocol.Limits;
 import java.io.IOException;
@@ -96,12 +97,10 @@ class HttpInputTest extends ClusterFixture {
             parseBody(
                     400, nodes.sendRequest("eu-app", "POST", transactions, DEPOSIT.replace("1}", "1, " + field + "}")));
         }
-        String read = "{\"operations\": [{\"op\": \"get\", \"key\": \"balance\"}]}";
-        parseBody(400, nodes.sendRequest("eu-app", "POST", transactions, read, "Idempotency-Key", "read-1"));
 
         assertThat(readBalance()).isEqualTo("1");
         assertThat(client.locate(CUSTOMER_ID).join().home()).isEqualTo("eu-1");
-        parseBody(202, nodes.sendRequest("eu-admin", "DELETE", CUSTOMER, "{}"));
+        parseBody(202, nodes.sendRequest("eu-admin", "DELETE", CUSTOMER + "?expected_epoch=1", "{}"));
     }
 
     @Test
@@ -119,6 +118,82 @@ class HttpInputTest extends ClusterFixture {
         assertThat(client.locate(CUSTOMER_ID).join().home()).isEqualTo("eu-2");
         parseBody(202, sendErasure("2"));
         parseBody(404, nodes.sendRequest("eu-app", "GET", CUSTOMER, ""));
+    }
+
+    /** A request that a relay has held back is indistinguishable from one that is sent late. */
+    @Test
+    void delayedCommandDoesNotUndoALaterPin() throws IOException, InterruptedException {
+        client.rehome(CUSTOMER_ID, "eu-3", true, RequestOptions.DEFAULT).join();
+
+        for (Map.Entry<String, Integer> entry :
+                Map.of("", 428, "?expected_epoch=1", 412).entrySet()) {
+            for (HttpResponse<String> response : sendPlacementCommands(CUSTOMER, entry.getKey())) {
+                assertThat(parseBody(entry.getValue(), response)
+                                .required("epoch")
+                                .asLong())
+                        .isEqualTo(2);
+            }
+        }
+
+        assertThat(client.locate(CUSTOMER_ID).join())
+                .extracting(Placement::home, Placement::epoch, Placement::pinned)
+                .containsExactly("eu-3", 2L, true);
+    }
+
+    @Test
+    void delayedCommandDoesNotUndoALaterRedundantRehome() throws IOException, InterruptedException {
+        parseBody(200, sendHome("/rehome", "eu-1", "1"));
+
+        for (HttpResponse<String> response : sendPlacementCommands(CUSTOMER, "?expected_epoch=1")) {
+            parseBody(412, response);
+        }
+    }
+
+    @Test
+    void commandWithoutAnEpochUsesNoKeyAndIsNotAudited() throws IOException, InterruptedException {
+        for (HttpResponse<String> response : sendPlacementCommands(CUSTOMER, "", "Idempotency-Key", "key")) {
+            assertThat(parseBody(428, response).required("code").asText()).isEqualTo("epoch_required");
+        }
+        for (HttpResponse<String> response : sendPlacementCommands("/v1/customers/eu:missing", "")) {
+            parseBody(404, response);
+        }
+        // Jurisdiction us is down, and the refusal does not depend on it.
+        for (HttpResponse<String> response : sendPlacementCommands("/v1/customers/us:1", "")) {
+            parseBody(421, response);
+        }
+
+        parseBody(
+                202,
+                nodes.sendRequest("eu-admin", "DELETE", CUSTOMER + "?expected_epoch=1", "", "Idempotency-Key", "key"));
+        assertThat(nodes.readAuditLines("eu-1-0", "eu-2-0", "eu-3-0"))
+                .filteredOn(line -> line.contains("\"action\""))
+                .as("the orders of the last erasure, from the gateway and from the shard")
+                .hasSize(2);
+    }
+
+    @Test
+    void acceptsAnIdempotencyKeyOnAnAbortAndOnReadsWithoutStoringIt() throws IOException, InterruptedException {
+        String[] key = {"Idempotency-Key", "key"};
+        String read = "{\"operations\": [{\"op\": \"get\", \"key\": \"balance\"}]}";
+        // Jurisdiction us is down, so the move stays undecided.
+        String move = CUSTOMER + "/moves/"
+                + nodes.openClient("eu-admin")
+                        .startMove(CUSTOMER_ID, "us-1")
+                        .join()
+                        .moveId();
+        parseBody(202, nodes.sendRequest("eu-admin", "POST", move + "/abort", "", key));
+
+        for (String expectedBalance : List.of("1", "2")) {
+            parseBody(200, expectedBalance.equals("1") ? sendDeposit() : sendDeposit(key));
+            assertThat(sendRead(key).body()).isEqualTo(expectedBalance);
+            assertThat(parseBody(200, nodes.sendRequest("eu-app", "POST", CUSTOMER + "/transactions", read, key))
+                            .at("/results/0/value")
+                            .asText())
+                    .isEqualTo(expectedBalance);
+            for (String path : List.of(CUSTOMER, CUSTOMER + "/records", move)) {
+                parseBody(200, nodes.sendRequest("eu-admin", "GET", path, "", key));
+            }
+        }
     }
 
     @Test
@@ -176,6 +251,15 @@ class HttpInputTest extends ClusterFixture {
         return nodes.sendRequest(
                         "eu-admin", "GET", "/console/", "", "Sec-Fetch-Site", site, "Sec-Fetch-Dest", destination)
                 .statusCode();
+    }
+
+    /** Sends a re-home, a move and an erasure. */
+    private List<HttpResponse<String>> sendPlacementCommands(String customer, String query, String... headers)
+            throws IOException, InterruptedException {
+        return List.of(
+                nodes.sendRequest("eu-admin", "POST", customer + "/rehome" + query, "{\"home\": \"eu-2\"}", headers),
+                nodes.sendRequest("eu-admin", "POST", customer + "/moves" + query, "{\"home\": \"us-1\"}", headers),
+                nodes.sendRequest("eu-admin", "DELETE", customer + query, "", headers));
     }
 
     private HttpResponse<String> sendHome(String path, String home, String expectedEpoch)

@@ -42,7 +42,9 @@ class SlowNetworkTest extends ClusterFixture {
             parseBody(200, nodes.sendRequest("eu-app", "PUT", CUSTOMER + "/records/key", VALUE));
 
             String moveId = parseBody(
-                            202, nodes.sendRequest("eu-admin", "POST", CUSTOMER + "/moves", "{\"home\": \"us-1\"}"))
+                            202,
+                            nodes.sendRequest(
+                                    "eu-admin", "POST", CUSTOMER + "/moves?expected_epoch=1", "{\"home\": \"us-1\"}"))
                     .get("move_id")
                     .asText();
             nodes.pollUntil(

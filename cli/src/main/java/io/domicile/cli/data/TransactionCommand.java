@@ -62,7 +62,7 @@ public final class TransactionCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         TransactionJson transaction = StrictJson.parse(readJson(), TransactionJson.class);
         RequestOptions options = consistency.applyTo(idempotency.createRequestOptions());
-        List<Operation> operations = transaction.convertToOperations(options);
+        List<Operation> operations = transaction.convertToOperations();
         TransactionResult result = customer.sendRequest(client -> client.transact(customer.id, operations, options));
         console.printResult(TransactionResultJson.of(transaction, result), () -> formatResult(transaction, result));
         return ExitCode.OK;

@@ -45,9 +45,6 @@ public abstract class Call {
     /** The fields of a re-home or a move that only an attempt with a placement version carries; otherwise null. */
     private final Request.@Nullable Builder placementFields;
 
-    /** The time for which the request had waited when the call started. */
-    private long initialAgeMillis;
-
     /** The shard that an operator request addresses; null for a customer request. */
     final @Nullable ShardAddress target;
 
@@ -132,7 +129,6 @@ public abstract class Call {
         isQuorumRead = request.getQuorumRead();
         isWrite = Requests.isWrite(request);
         validationFailure = Requests.validate(request);
-        initialAgeMillis = request.getAgeMillis();
         placementFields = request.hasRehome() || request.hasStartMove() ? Request.newBuilder() : null;
         Request commonFields = request;
         if (placementFields != null && !request.getIdempotencyKeyDigest().isEmpty()) {
@@ -175,19 +171,6 @@ public abstract class Call {
     public final void reject(Failure failure) {
         isDone = true;
         complete(Response.newBuilder().setFailure(failure).build());
-    }
-
-    /** Returns the time since the caller created this re-home or move. */
-    protected long measureQueueMillis() {
-        return 0;
-    }
-
-    /** The age of a placement command includes its wait for the core, during which the process may have been paused. */
-    final void recordStart(long nowNanos) {
-        startNanos = nowNanos;
-        if (placementFields != null) {
-            initialAgeMillis += measureQueueMillis();
-        }
     }
 
     /** Returns whether nobody waits for the result any longer. */
@@ -273,7 +256,6 @@ public abstract class Call {
             // Without a version the attempt is refused, which gets the confirmation that a held key needs.
             boolean isComplete = placementFields.getExpectedPlacementVersion() != 0
                     && (placementFields.getIdempotencyKey().isEmpty() || isResidenceConfirmed(nowNanos));
-            placementFields.setAgeMillis(initialAgeMillis + getAgeMillis(nowNanos));
             encodedPlacementFields = isComplete ? placementFields.build().toByteArray() : NO_BYTES;
         }
     }

@@ -209,7 +209,7 @@ public final class ClientCore {
         if (failure != null) {
             call.reject(failure);
         } else if (calls.admitCall(call)) {
-            call.recordStart(nowNanos);
+            call.startNanos = nowNanos;
             boolean accessesRecords =
                     call.command == Request.CommandCase.TRANSACTION || call.command == Request.CommandCase.SCAN;
             if (accessesRecords && call.partition != topology.getCatalogPartition()) {

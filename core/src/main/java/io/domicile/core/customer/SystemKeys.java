@@ -5,7 +5,10 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.domicile.protocol.wire.RequestId;
 import java.nio.ByteBuffer;
 
-/** The keys of a customer's own bookkeeping. They start with 0xFF, so they sort after every UTF-8 key. */
+/**
+ * The keys of a customer's own bookkeeping. They start with 0xFF, so they sort after every UTF-8 key. Key {@code 0xFF 'p'}
+ * is reserved: stored data may have such a record, which nothing reads.
+ */
 public final class SystemKeys {
     private static final byte PREFIX = (byte) 0xFF;
 
@@ -13,9 +16,6 @@ public final class SystemKeys {
     public static final ByteString FIRST = ByteString.copyFrom(new byte[] {PREFIX});
 
     public static final ByteString CUSTOMER_ID = ByteString.copyFrom(new byte[] {PREFIX, 'c'});
-
-    /** The value is the wall time of the last re-home, move or abort that a caller asked for, as 8 bytes. */
-    public static final ByteString LAST_PLACEMENT_COMMAND = ByteString.copyFrom(new byte[] {PREFIX, 'p'});
 
     private SystemKeys() {}
 

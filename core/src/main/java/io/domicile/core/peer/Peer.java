@@ -27,7 +27,6 @@ import java.util.Set;
 public final class Peer {
     public static final long CONTACT_MILLIS = 3_000;
 
-    private static final long MAX_TIMELY_DELAY_MILLIS = 500;
     private static final int FRAME_BYTES = 1 << 20;
 
     private final LocalShard localShard;
@@ -59,9 +58,6 @@ public final class Peer {
     private int region = -1;
     private long contactUntilMillis;
     private long lastReplyMillis;
-    private long timelyReplyMillis = -MAX_TIMELY_DELAY_MILLIS;
-    private long heartbeatWallMillis;
-    private long heartbeatArrivalMillis;
     private long inboundBacklogMillis;
     private boolean healthy;
     private boolean hasCapacity;
@@ -207,19 +203,7 @@ public final class Peer {
         bulkMessages.clear();
     }
 
-    /** Extrapolates the peer's wall clock from its last timely heartbeat. Without one, returns the local wall clock. */
-    public long estimateWallMillis() {
-        return heartbeatWallMillis == 0
-                ? clock.getWallMillis()
-                : heartbeatWallMillis + clock.getNowMillis() - heartbeatArrivalMillis;
-    }
-
     public void recordHeartbeat(Heartbeat heartbeat) {
-        // The delay of a heartbeat would count as an offset of the peer's clock. A reply on the same link bounds it.
-        if (clock.getNowMillis() - timelyReplyMillis < MAX_TIMELY_DELAY_MILLIS) {
-            heartbeatWallMillis = heartbeat.getSentAtWallMillis();
-            heartbeatArrivalMillis = clock.getNowMillis();
-        }
         inboundBacklogMillis = heartbeat.getBacklogMillis();
     }
 
@@ -230,9 +214,6 @@ public final class Peer {
 
     public void recordReply(HeartbeatReply reply) {
         lastReplyMillis = clock.getNowMillis();
-        if (lastReplyMillis - reply.getSentAtMillis() < MAX_TIMELY_DELAY_MILLIS) {
-            timelyReplyMillis = lastReplyMillis;
-        }
         healthy = reply.getHealthy();
         hasCapacity = reply.getHasCapacity();
     }

@@ -34,7 +34,6 @@ final class PlacementCommands {
     private final Counters counters;
     private final Incarnations incarnations;
     private final MoveDriver driver;
-    private final PlacementFence fence;
 
     PlacementCommands(
             LocalShard localShard, LocalClock clock, Counters counters, Incarnations incarnations, MoveDriver driver) {
@@ -43,7 +42,6 @@ final class PlacementCommands {
         this.counters = counters;
         this.incarnations = incarnations;
         this.driver = driver;
-        fence = new PlacementFence(clock, counters);
     }
 
     Response.Builder describe(PlacementOrBuilder placement) {
@@ -66,7 +64,23 @@ final class PlacementCommands {
             return Failures.create(
                     FailureCode.FAILURE_CODE_OVERLOADED, "too many moves to " + destination + " are waiting");
         }
-        return fence.checkVersion(customer, request);
+        return checkVersion(customer.getPlacement(), request.getExpectedPlacementVersion());
+    }
+
+    /**
+     * Refuses an attempt that was sent for an earlier placement, or returns null. Only a call that is still open retries
+     * with the version in the refusal, so an abandoned attempt cannot undo a later command.
+     */
+    private Response.@Nullable Builder checkVersion(Placement placement, long expectedVersion) {
+        long version = placement.getEpoch() + placement.getAttempt();
+        if (expectedVersion == version) {
+            return null;
+        }
+        counters.count(Counter.PLACEMENT_REQUESTS_SUPERSEDED, expectedVersion == 0 ? 0 : 1);
+        Response.Builder refusal = Failures.create(
+                FailureCode.FAILURE_CODE_MOVING, "the request does not name the customer's current placement version");
+        refusal.getFailureBuilder().setPlacementVersion(version);
+        return refusal;
     }
 
     Response.Builder create(OwnedCustomer customer, CreateCustomer command, Change.Builder change) {
@@ -96,18 +110,8 @@ final class PlacementCommands {
             return refuseDuringMove();
         }
         boolean pinned = command.hasPinned() ? command.getPinned() : placement.getPinned();
-        if (command.getHome() == placement.getHome() && pinned == placement.getPinned()) {
-            change.getHeaderBuilder()
-                    .setPlacement(
-                            placement.toBuilder().setRedundantRehomeCount(placement.getRedundantRehomeCount() + 1));
-        } else {
-            Response.Builder refusal = fence.checkAge(customer, request);
-            if (refusal != null) {
-                return refusal;
-            }
-            release(customer, command.getHome(), pinned, change);
-        }
-        fence.recordCommand(customer, change);
+        // A re-home that changes nothing raises the epoch too, which outdates every earlier command.
+        release(customer, command.getHome(), pinned, change);
         return describe(change.getHeader().getPlacement());
     }
 
@@ -147,10 +151,6 @@ final class PlacementCommands {
                     FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS,
                     "the customer already has " + Limits.MAX_RETAINED_MOVES + " unfinished moves");
         }
-        Response.Builder refusal = fence.checkAge(customer, request);
-        if (refusal != null) {
-            return refusal;
-        }
         counters.count(Counter.MOVES_STARTED);
         Move.Builder move = Move.newBuilder()
                 .setAttempt(placement.getAttempt() + 1)
@@ -164,7 +164,6 @@ final class PlacementCommands {
             Moves.commit(change, placement, move.build());
         } else {
             Moves.putMove(change, placement.toBuilder().setAttempt(move.getAttempt()), move);
-            fence.recordCommand(customer, change);
         }
         return describeMove(
                 customer, change.getHeader().getPlacement().getMovesList().getLast());
@@ -208,7 +207,6 @@ final class PlacementCommands {
         Placement placement = customer.getPlacement();
         Moves.abort(
                 change, placement.toBuilder().setEpoch(placement.getEpoch() + 1).build(), move);
-        fence.recordCommand(customer, change);
         return describeMove(
                 customer, change.getHeader().getPlacement().getMovesList().getLast());
     }
@@ -223,9 +221,11 @@ final class PlacementCommands {
     }
 
     private static Response.Builder refuseEpoch(Placement placement, long expectedEpoch) {
-        return Failures.create(
+        Response.Builder refusal = Failures.create(
                 FailureCode.FAILURE_CODE_CONDITION_FAILED,
                 "the customer has epoch " + placement.getEpoch() + ", not " + Long.toUnsignedString(expectedEpoch));
+        refusal.getFailureBuilder().setHintEpoch(placement.getEpoch());
+        return refusal;
     }
 
     private static Response.Builder refuseDuringMove() {

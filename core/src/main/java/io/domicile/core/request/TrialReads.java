@@ -27,9 +27,6 @@ final class TrialReads {
         if (header != null && request.getRequestId().getCreatedAtMillis() <= header.getLatestRequestMillis()) {
             store.getRecord(digest, SystemKeys.forRequestId(request.getRequestId()));
         }
-        if (request.hasRehome() || request.hasStartMove()) {
-            store.getRecord(digest, SystemKeys.LAST_PLACEMENT_COMMAND);
-        }
         if (!request.getIdempotencyKey().isEmpty()) {
             store.getRecord(digest, SystemKeys.forIdempotencyKey(request.getIdempotencyKey()));
             ByteString otherSpelling = IdempotencyKeys.findOtherSpelling(request.getIdempotencyKey());

@@ -24,9 +24,14 @@ public record Order(
         @Nullable String diskNode,
         @Nullable String diskId,
         @Nullable List<String> disks) {
-    /** A move request without a placement version only asks for that version, and cannot take effect. */
+    /** No customer has this epoch, so a command that expects it only asks for the current one. */
+    public static final long QUERY_EPOCH = Long.MAX_VALUE;
+
+    /** A move request that only asks for the placement version or the epoch cannot take effect. */
     public static boolean isOrder(Request request) {
-        return (request.hasStartMove() && request.getExpectedPlacementVersion() != 0)
+        return (request.hasStartMove()
+                        && request.getExpectedPlacementVersion() != 0
+                        && request.getStartMove().getExpectedEpoch() != QUERY_EPOCH)
                 || request.hasAbortMove()
                 || request.hasRetireDisk()
                 || request.getForceRebuild().getIncarnation() != 0;

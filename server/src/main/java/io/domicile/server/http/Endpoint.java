@@ -62,20 +62,12 @@ enum Endpoint {
         return methodName.equals(GET.name());
     }
 
-    boolean changesPlacement() {
-        return this == REHOME || this == START_MOVE || this == ERASE_CUSTOMER;
-    }
-
     boolean hasBody() {
         return this == CREATE_CUSTOMER
                 || this == PUT_RECORD
                 || this == TRANSACT
                 || this == REHOME
                 || this == START_MOVE;
-    }
-
-    boolean acceptsIdempotencyKey() {
-        return !isRead() && this != ABORT_MOVE;
     }
 
     Matcher createMatcher(String rawPath) {

@@ -16,6 +16,8 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.GetResult;
 import io.domicile.client.Move;
+import io.domicile.client.Placement;
+import io.domicile.client.PlacementOptions;
 import io.domicile.client.ScanQuery;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Digester;
@@ -41,6 +43,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -82,10 +85,11 @@ final class Gateway implements RequestExecutor {
                 client.locate(customerId, head.getOptions())
                         .thenApply(placement -> createJsonResponse(OK, PlacementJson.of(placement)));
             case ERASE_CUSTOMER ->
-                runOrder(
+                runMove(
                         caller,
+                        head,
                         Order.describeErasure(computeDigest(head)),
-                        () -> client.eraseCustomer(customerId, head.createPlacementOptions()));
+                        options -> client.eraseCustomer(customerId, options));
             case PUT_RECORD -> putRecord(head, body);
             case GET_RECORD ->
                 client.get(customerId, head.getResourceName(), head.getOptions())
@@ -130,22 +134,55 @@ final class Gateway implements RequestExecutor {
 
     private CompletableFuture<FullHttpResponse> runTransaction(RequestHead head, byte[] body) {
         TransactionJson transaction = StrictJson.parse(body, TransactionJson.class);
-        return client.transact(
-                        head.getCustomerId(), transaction.convertToOperations(head.getOptions()), head.getOptions())
+        return client.transact(head.getCustomerId(), transaction.convertToOperations(), head.getOptions())
                 .thenApply(result -> createJsonResponse(OK, TransactionResultJson.of(transaction, result)));
     }
 
     private CompletableFuture<FullHttpResponse> rehomeCustomer(RequestHead head, byte[] body) {
         RehomeJson rehome = StrictJson.parse(body, RehomeJson.class);
-        return client.rehome(head.getCustomerId(), rehome.home(), rehome.pinned(), head.createPlacementOptions())
+        PlacementOptions options = head.getPlacementOptions();
+        Function<PlacementOptions, CompletableFuture<Placement>> command =
+                each -> client.rehome(head.getCustomerId(), rehome.home(), rehome.pinned(), each);
+        return (options.expectedEpoch().isEmpty() ? refuseWithCurrentEpoch(command) : command.apply(options))
                 .thenApply(placement -> createJsonResponse(OK, PlacementJson.of(placement)));
     }
 
     private CompletableFuture<FullHttpResponse> startMove(Identity caller, RequestHead head, String home) {
         Order order =
                 Order.describeMove(computeDigest(head), client.getTopology().findRegion(home));
-        return runOrder(
-                caller, order, () -> client.startMove(head.getCustomerId(), home, head.createPlacementOptions()));
+        return runMove(caller, head, order, options -> client.startMove(head.getCustomerId(), home, options));
+    }
+
+    private CompletableFuture<FullHttpResponse> runMove(
+            Identity caller,
+            RequestHead head,
+            Order order,
+            Function<PlacementOptions, CompletableFuture<Move>> command) {
+        PlacementOptions options = head.getPlacementOptions();
+        return options.expectedEpoch().isEmpty()
+                ? refuseWithCurrentEpoch(command).thenApply(Gateway::createMoveResponse)
+                : runOrder(caller, order, () -> command.apply(options));
+    }
+
+    /**
+     * Answers a command without an epoch, which the network may have delayed past a later one. The command is sent with
+     * an epoch that no customer has, so it changes nothing, and the refusal names the current epoch. It succeeds only if
+     * it repeats the move or erasure that took the customer away.
+     */
+    private static <T> CompletableFuture<T> refuseWithCurrentEpoch(
+            Function<PlacementOptions, CompletableFuture<T>> command) {
+        return command.apply(PlacementOptions.DEFAULT.withExpectedEpoch(Order.QUERY_EPOCH))
+                .exceptionally(error -> {
+                    throw switch (error) {
+                        case DomicileException refusal
+                        when refusal.getCode() == ErrorCode.CONDITION_FAILED ->
+                            new EpochRequiredException(refusal.getHintEpoch());
+                        case DomicileException timeout
+                        when timeout.getCode() == ErrorCode.OUTCOME_UNKNOWN ->
+                            new DomicileException(ErrorCode.UNAVAILABLE, "the customer's epoch could not be read");
+                        default -> new CompletionException(error);
+                    };
+                });
     }
 
     /** The shard sees only this node's certificate, so the caller is recorded here. */
@@ -163,7 +200,11 @@ final class Gateway implements RequestExecutor {
                         recorded.recordResult(getErrorCode(error).getCodeName(), null);
                     }
                 }))
-                .thenApply(move -> createJsonResponse(ACCEPTED, MoveJson.of(move)));
+                .thenApply(Gateway::createMoveResponse);
+    }
+
+    private static FullHttpResponse createMoveResponse(Move move) {
+        return createJsonResponse(ACCEPTED, MoveJson.of(move));
     }
 
     private static ErrorCode getErrorCode(Throwable error) {

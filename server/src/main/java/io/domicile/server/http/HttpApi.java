@@ -94,11 +94,8 @@ public final class HttpApi {
 
     private void acceptChannel(Channel channel) {
         connections.add(channel);
-        channel.pipeline()
-                .addLast(
-                        new ArrivalTracker(channel),
-                        tls.getServerContext().newHandler(channel.alloc()),
-                        new Authenticator());
+        channel.pipeline().addLast(tls.getServerContext().newHandler(channel.alloc()), new Authenticator());
+
         limits.handshakes().addAnonymousChannel(channel);
     }
 

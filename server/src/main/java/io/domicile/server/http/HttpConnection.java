@@ -205,14 +205,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             receiving = null;
             isExecuting = true;
             account.setEvictable(false);
-            executeRequest(context.channel(), exchange)
+            executeRequest(exchange)
                     .exceptionally(Responses::createErrorResponse)
                     .thenApply(response -> admitResponse(exchange, response))
                     .thenAcceptAsync(response -> finishExchange(context, exchange, response), context.executor());
         }
     }
 
-    private CompletableFuture<FullHttpResponse> executeRequest(Channel channel, Exchange exchange) {
+    private CompletableFuture<FullHttpResponse> executeRequest(Exchange exchange) {
         if (exchange.head == null || exchange.body == null) {
             return CompletableFuture.failedFuture(Objects.requireNonNull(exchange.refusal));
         }
@@ -220,21 +220,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             byte[] body = exchange.body.copyBytes();
             exchange.body = null;
             exchange.head.checkBody(body);
-            return exchange.head.getEndpoint().changesPlacement()
-                    ? executePlacementCommand(channel, exchange.head, body)
-                    : executor.executeRequest(caller, exchange.head, body);
+            return executor.executeRequest(caller, exchange.head, body);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }
-    }
-
-    /** Starts after the current read, so that {@link ArrivalTracker} sees the input that follows the command. */
-    private CompletableFuture<FullHttpResponse> executePlacementCommand(
-            Channel channel, RequestHead head, byte[] body) {
-        ArrivalTracker tracker = channel.pipeline().get(ArrivalTracker.class);
-        return CompletableFuture.runAsync(() -> head.setArrivalNanos(tracker.readArrivalNanos()), channel.eventLoop())
-                .thenCompose(_ -> executor.executeRequest(caller, head, body))
-                .whenCompleteAsync((_, _) -> tracker.advanceEarliestArrival(), channel.eventLoop());
     }
 
     /** Runs on the thread that produced {@code response}, so that no response waits in a queue without a charge. */

@@ -70,10 +70,6 @@ final class RequestDecoder extends HttpRequestDecoder {
         }
     }
 
-    boolean hasBufferedInput() {
-        return actualReadableBytes() > 0;
-    }
-
     /** Reads and drops all further input of {@code channel}. */
     void discardInput(Channel channel) {
         isDiscarding = true;

@@ -16,7 +16,6 @@ import io.domicile.server.json.ScanCursors;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +43,6 @@ final class RequestHead {
     private final RequestOptions options;
     private final Preconditions preconditions;
     private final OptionalLong expectedEpoch;
-    private long arrivalNanos = System.nanoTime();
 
     private RequestHead(Endpoint endpoint, Matcher path, QueryStringDecoder target, HttpHeaders headers) {
         RequestHeaders.checkOrigin(endpoint, headers);
@@ -53,7 +51,7 @@ final class RequestHead {
         this.customerId = path.groupCount() < 1 ? "" : decodePathComponent("customer id", path.group(1));
         this.resourceName = path.groupCount() < 2 ? "" : decodePathComponent("record key or move id", path.group(2));
         this.parameters = parseParameters(endpoint, target);
-        this.options = new RequestOptions(parseIdempotencyKey(endpoint, headers), parseQuorumRead());
+        this.options = new RequestOptions(parseIdempotencyKey(headers), parseQuorumRead());
         this.preconditions = Preconditions.parse(endpoint, headers);
         this.expectedEpoch = parseExpectedEpoch();
     }
@@ -95,14 +93,9 @@ final class RequestHead {
         return options;
     }
 
-    void setArrivalNanos(long arrivalNanos) {
-        this.arrivalNanos = arrivalNanos;
-    }
-
-    /** Returns the options of a re-home, a move or an erasure, with the time since its arrival. */
-    PlacementOptions createPlacementOptions() {
-        return new PlacementOptions(
-                options.idempotencyKey(), expectedEpoch, Duration.ofNanos(System.nanoTime() - arrivalNanos));
+    /** Returns the options of a re-home, a move or an erasure. */
+    PlacementOptions getPlacementOptions() {
+        return new PlacementOptions(options.idempotencyKey(), expectedEpoch);
     }
 
     Condition getCondition() {
@@ -193,13 +186,10 @@ final class RequestHead {
         return parameters;
     }
 
-    private static Contents parseIdempotencyKey(Endpoint endpoint, HttpHeaders headers) {
+    private static Contents parseIdempotencyKey(HttpHeaders headers) {
         String key = RequestHeaders.getHeader(headers, "Idempotency-Key");
         if (key == null) {
             return Contents.EMPTY;
-        }
-        if (!endpoint.acceptsIdempotencyKey()) {
-            throw reportInvalid(endpoint.getLabel() + " takes no Idempotency-Key; repeating it is always safe");
         }
         if (key.isEmpty() || key.equals("\"\"")) {
             throw reportInvalid("Idempotency-Key is empty");

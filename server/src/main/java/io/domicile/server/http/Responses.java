@@ -49,6 +49,16 @@ final class Responses {
                 createErrorResponse(new DomicileException(
                         invalid.isTooLarge() ? ErrorCode.TOO_LARGE : ErrorCode.INVALID_ARGUMENT,
                         "request body: " + invalid.getMessage()));
+            case EpochRequiredException refusal ->
+                createProblem(
+                        HttpResponseStatus.PRECONDITION_REQUIRED,
+                        new ProblemJson(
+                                "epoch_required",
+                                String.valueOf(refusal.getMessage()),
+                                false,
+                                null,
+                                null,
+                                refusal.getCurrentEpoch()));
             case RouteException route -> createRouteProblem(route.getAllowedMethods());
             default -> {
                 LOG.error("An HTTP request failed unexpectedly: {}", Logging.describeWithoutContents(error));

@@ -48,10 +48,6 @@ public record OperationJson(
                 ifPresent != null));
     }
 
-    boolean isRead() {
-        return op.equals("get") || op.equals("check");
-    }
-
     private Operation createAdd() {
         if (amount == null) {
             throw reportInvalid("add needs amount");

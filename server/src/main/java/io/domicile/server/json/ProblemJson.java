@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param operationIndex the operation of a transaction that caused the error
  * @param jurisdiction with {@code epoch}, a hint of where the customer resides
+ * @param epoch without {@code jurisdiction}, the current epoch of a customer whose expected epoch is missing or wrong
  */
 public record ProblemJson(
         String code,
@@ -25,6 +26,6 @@ public record ProblemJson(
                         ? error.getOperationIndex().getAsInt()
                         : null,
                 error.getHintJurisdiction().orElse(null),
-                error.getHintJurisdiction().isPresent() ? error.getHintEpoch() : null);
+                error.getHintJurisdiction().isPresent() || error.getHintEpoch() != 0 ? error.getHintEpoch() : null);
     }
 }

@@ -3,7 +3,6 @@ package io.domicile.server.json;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.Operation;
-import io.domicile.client.RequestOptions;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,12 +10,11 @@ import java.util.List;
 @RefusesNull
 public record TransactionJson(List<OperationJson> operations) {
     /**
-     * Returns the client's form of the operations, for a request with {@code options}.
+     * Returns the client's form of the operations.
      *
-     * @throws DomicileException {@code invalid_argument}, naming the index of the malformed operation, or if
-     *     {@code options} has an idempotency key and no operation writes
+     * @throws DomicileException {@code invalid_argument}, naming the index of the malformed operation
      */
-    public List<Operation> convertToOperations(RequestOptions options) {
+    public List<Operation> convertToOperations() {
         List<Operation> converted = new ArrayList<>();
         for (OperationJson operation : operations) {
             try {
@@ -25,13 +23,6 @@ public record TransactionJson(List<OperationJson> operations) {
                 throw new DomicileException(
                         ErrorCode.INVALID_ARGUMENT, "operation " + converted.size() + ": " + e.getDetail());
             }
-        }
-        if (options.idempotencyKey().size() > 0
-                && !operations.isEmpty()
-                && operations.stream().allMatch(OperationJson::isRead)) {
-            throw new DomicileException(
-                    ErrorCode.INVALID_ARGUMENT,
-                    "a transaction without put, delete or add takes no idempotency key; its result is not stored");
         }
         return converted;
     }

@@ -88,8 +88,8 @@ class OpenApiTest {
 
     @Test
     void describesEveryErrorCodeUnderItsStatus() throws IOException {
-        List<Exception> errors =
-                new ArrayList<>(List.of(new RouteException(List.of()), new RouteException(List.of("GET"))));
+        List<Exception> errors = new ArrayList<>(List.of(
+                new RouteException(List.of()), new RouteException(List.of("GET")), new EpochRequiredException(1)));
         Stream.of(ErrorCode.values()).forEach(code -> errors.add(new DomicileException(code, "detail")));
         Map<String, String> expected = new HashMap<>();
         for (Exception error : errors) {

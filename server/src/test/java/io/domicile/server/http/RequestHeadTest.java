@@ -118,8 +118,6 @@ class RequestHeadTest {
             GET  | /records/k                  | If-Match         | SECRET  | If-Match must be
             GET  | /records/k                  | If-None-Match    | ''      | If-None-Match must be
             GET  | /records                    | If-None-Match    | *       | apply only to
-            GET  | /records/k                  | Idempotency-Key  | SECRET  | takes no Idempotency-Key
-            POST | /moves/m/abort              | Idempotency-Key  | SECRET  | takes no Idempotency-Key
             GET  | /records?keys_only          |                  |         | needs '='
             GET  | /records?reverse&limit=1    |                  |         | needs '='
             POST | /transactions               | If-Match         | "7"     | apply only to

@@ -11,7 +11,6 @@ import io.domicile.client.Contents;
 import io.domicile.client.DomicileException;
 import io.domicile.client.Operation;
 import io.domicile.client.OperationResult;
-import io.domicile.client.RequestOptions;
 import io.domicile.client.TransactionResult;
 import java.util.List;
 import net.jqwik.api.ForAll;
@@ -34,7 +33,7 @@ class TransactionJsonTest {
 
     @Test
     void convertsEveryOperation() {
-        assertThat(parseTransaction(PAYMENT).convertToOperations(RequestOptions.DEFAULT))
+        assertThat(parseTransaction(PAYMENT).convertToOperations())
                 .usingRecursiveComparison()
                 .withEqualsForType(Object::equals, io.domicile.protocol.wire.Operation.class)
                 .isEqualTo(List.of(
@@ -101,8 +100,8 @@ class TransactionJsonTest {
             {"op":"put","key":"k","value":SECRET}                  | malformed JSON at line 1
             """)
     void namesTheFieldAndQuotesNoValue(String operation, String expectedMessage) {
-        assertThatThrownBy(() -> parseTransaction("{\"operations\":[" + operation + "]}")
-                        .convertToOperations(RequestOptions.DEFAULT))
+        assertThatThrownBy(() ->
+                        parseTransaction("{\"operations\":[" + operation + "]}").convertToOperations())
                 .hasMessageContaining(expectedMessage)
                 .hasMessageNotContaining("SECRET")
                 .hasNoCause();
@@ -140,7 +139,7 @@ class TransactionJsonTest {
         json[index] = replacement;
 
         Throwable error = catchThrowable(
-                () -> StrictJson.parse(json, TransactionJson.class).convertToOperations(RequestOptions.DEFAULT));
+                () -> StrictJson.parse(json, TransactionJson.class).convertToOperations());
 
         if (error != null) {
             assertThat(error)

@@ -55,14 +55,16 @@ record Curl(ClusterExtension cluster, String region, String role) {
         return new Response(Integer.parseInt(output.substring(statusOffset)), output.substring(0, statusOffset));
     }
 
-    /** Repeats the request while the error is retryable, as the API tells callers to. */
+    /** Repeats the request while the error is retryable, and adds an epoch that is required, as the API tells callers to. */
     Response sendRequest(String method, String path, String... options) {
         AtomicReference<Response> response = new AtomicReference<>();
         ClusterExtension.waitUntil(
                 method + " " + path + " gets a final answer",
                 () -> !response.updateAndGet(_ -> sendOnce(method, path, options))
                         .isRetryable());
-        return response.get();
+        return response.get().status() == 428
+                ? sendRequest(method, path + "?expected_epoch=" + response.get().getField("epoch"), options)
+                : response.get();
     }
 
     void createCustomer(String customerId) {

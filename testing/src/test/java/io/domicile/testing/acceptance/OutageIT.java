@@ -274,11 +274,9 @@ class OutageIT {
         try (StalledConnections connections = new StalledConnections(CLUSTER, "us-3", "admin")) {
             connections.openHttpConnection();
             CLUSTER.runLocal("pause", "us-3");
-            connections.sendToAll("POST /v1/customers/%s/%s HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s"
+            connections.sendToAll("POST /v1/customers/%s/%s?expected_epoch=1 HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s"
                     .formatted(customerId, path, body.length(), body)
                     .getBytes(StandardCharsets.US_ASCII));
-            // Commands that are less than 100 ms apart count as concurrent.
-            Thread.sleep(500);
             curl.sendRequest("POST", customerId + "/rehome", "--data", pin).requireStatus(200);
             Thread.sleep(500);
             switch (input) {

@@ -143,22 +143,17 @@ class RetryTest {
     @Test
     void commandThatWaitedBeforeItsCallDoesNotUndoALaterOne() {
         FaultScript.run(script -> {
-            long sentMillis = script.getNowMillis();
-            script.runForMillis(1_000);
+            long epoch = getPlacement(script).getEpoch();
             script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
             script.waitForMove(script.startMove(US, EU), MoveState.MOVE_STATE_DONE);
 
             for (Request late :
                     new Request[] {createMove(script, "us"), createMove(script, ""), script.createRehome(1)}) {
-                Response response = script.call(
-                        EU,
-                        late.toBuilder()
-                                .setAgeMillis(script.getNowMillis() - sentMillis)
-                                .build());
-                assertFailure(response, FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS);
+                assertFailure(
+                        script.call(EU, addExpectedEpoch(late, epoch)), FailureCode.FAILURE_CODE_CONDITION_FAILED);
             }
-            Request recent =
-                    script.createRehome(1).toBuilder().setAgeMillis(1_000).build();
+            Request recent = addExpectedEpoch(
+                    script.createRehome(1), getPlacement(script).getEpoch());
             assertThat(script.call(EU, recent).getPlacement().getHome()).isEqualTo(1);
         });
     }
@@ -168,15 +163,25 @@ class RetryTest {
         FaultScript.run(script -> {
             SimulatedClient cutOff = script.cluster.listClients(EU).getLast();
             script.cutLinks((from, to) -> from == cutOff.machine);
-            CompletableFuture<Response> earlier = script.startCall(cutOff, script.createRehome(1));
+            CompletableFuture<Response> earlier = script.startCall(cutOff, addExpectedEpoch(script.createRehome(1), 1));
             script.runForMillis(100);
             script.call(EU, script.createRehome(0));
             script.runForMillis(100);
             script.healLinks();
 
-            assertFailure(script.await(earlier), FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS);
+            assertFailure(script.await(earlier), FailureCode.FAILURE_CODE_CONDITION_FAILED);
             assertThat(getPlacement(script).getHome()).isZero();
         });
+    }
+
+    private static Request addExpectedEpoch(Request command, long epoch) {
+        Request.Builder request = command.toBuilder();
+        if (command.hasRehome()) {
+            request.getRehomeBuilder().setExpectedEpoch(epoch);
+        } else {
+            request.getStartMoveBuilder().setExpectedEpoch(epoch);
+        }
+        return request.build();
     }
 
     private static Request createMove(FaultScript script, String destination) {

@@ -70,24 +70,25 @@ class WrongClockTest {
     @CsvSource({"0,1,10000", "0,1,-10000", "1,0,10000", "1,0,-10000", "0,1,900"})
     void delayedMoveDoesNotFollowLaterRehome(int firstHome, int secondHome, long stepMillis) {
         FaultScript.run(script -> {
-            script.call(EU, script.createRehome(firstHome));
+            long epoch = script.call(EU, script.createRehome(firstHome))
+                    .getPlacement()
+                    .getEpoch();
             stepWallClocks(script, Scope.LEADER, stepMillis);
-            long sentMillis = script.getNowMillis();
             script.getNode(EU, 2).holdDown(true);
             script.runForMillis(1_500);
             assertThat(script.call(EU, script.createRehome(secondHome)).hasPlacement())
                     .isTrue();
             Request.Builder move = script.customer
                     .createRequest()
-                    .setStartMove(StartMove.newBuilder().setDestinationJurisdiction("us"));
+                    .setStartMove(StartMove.newBuilder()
+                            .setDestinationJurisdiction("us")
+                            .setExpectedEpoch(epoch));
 
-            Response response = script.call(
-                    EU, move.setAgeMillis(script.getNowMillis() - sentMillis).build());
+            Response response = script.call(EU, move.build());
 
-            assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS);
-            script.runForMillis(2_000);
-            assertThat(script.call(EU, move.setAgeMillis(500).build()).hasMove())
-                    .isTrue();
+            assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_CONDITION_FAILED);
+            move.getStartMoveBuilder().setExpectedEpoch(response.getFailure().getHintEpoch());
+            assertThat(script.call(EU, move.build()).hasMove()).isTrue();
         });
     }
 
