@@ -5,11 +5,11 @@ import io.domicile.protocol.Topology;
 import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.StrictJson;
 import io.domicile.storage.directory.DataDirectory;
+import io.domicile.storage.disk.PathChecks;
 import io.domicile.storage.disk.SpaceErrors;
 import io.domicile.transport.TopologySource;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -177,7 +177,7 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
     /** Returns the newest topology that the node of {@code dataDirectory} has adopted. It takes no lock. */
     public static Optional<Topology> readStoredTopology(Path dataDirectory) throws IOException {
         Path file = dataDirectory.resolve(FILE_NAME);
-        if (!Files.exists(file)) {
+        if (!PathChecks.isPresent(file)) {
             return Optional.empty();
         }
         try {

@@ -1,6 +1,7 @@
 package io.domicile.server;
 
 import io.domicile.protocol.wire.Volume;
+import io.domicile.storage.disk.PathChecks;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Finds out from the kernel's mount table whether a write to a directory's files replaces the previous bytes. */
 public final class VolumeInspector {
@@ -52,16 +52,11 @@ public final class VolumeInspector {
 
     /** Inspects the volumes of a data directory, or the one that would hold it. The worst one counts. */
     public static Inspection inspectVolume(Path dataDirectory) throws IOException {
-        Path existing = dataDirectory.toAbsolutePath();
-        while (!Files.exists(existing)) {
-            existing = existing.resolve("..").normalize();
-        }
-        List<Path> directories = new ArrayList<>(List.of(existing));
-        for (int index = 0; Files.isDirectory(dataDirectory.resolve("shard-" + index)); index++) {
-            Stream.of("log", "store")
-                    .map(dataDirectory.resolve("shard-" + index)::resolve)
-                    .filter(Files::exists)
-                    .forEach(directories::add);
+        List<Path> directories = new ArrayList<>(List.of(PathChecks.findExistingAncestor(dataDirectory)));
+        for (int index = 0; PathChecks.isPresent(dataDirectory.resolve("shard-" + index)); index++) {
+            for (String name : List.of("log", "store")) {
+                directories.add(PathChecks.findExistingAncestor(dataDirectory.resolve("shard-" + index, name)));
+            }
         }
         List<Inspection> inspections = new ArrayList<>();
         for (Path directory : directories) {

@@ -5,6 +5,7 @@ import io.domicile.cli.console.CommandFiles;
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig;
 import io.domicile.storage.directory.DataDirectory;
+import io.domicile.storage.disk.PathChecks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,7 +39,7 @@ public final class FirstStart {
      */
     public void prepareDataDirectory(boolean bootstrap, boolean restored) throws IOException {
         CommandException.requireArgument(!bootstrap || !restored, "--bootstrap contradicts --restored");
-        if (!Files.exists(markerFile)) {
+        if (!PathChecks.isPresent(markerFile)) {
             return;
         }
         NodeConfig config = NodeConfig.read(configFile);

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.domicile.storage.disk.FileDisk;
+import io.domicile.storage.disk.PathChecks;
 import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SegmentedLog;
 import java.io.IOException;
@@ -21,7 +22,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,6 +83,7 @@ public final class DataDirectory implements AutoCloseable {
     /** The exclusive right to change a directory, among processes and within this one. */
     private record DirectoryLock(Path directory, FileChannel channel) implements AutoCloseable {
         static DirectoryLock acquireLock(Path path) throws IOException {
+            FileDisk.checkBlockSize(path);
             Files.createDirectories(path);
             Path directory = path.toRealPath();
             if (LOCKED_DIRECTORIES.add(directory)) {
@@ -273,7 +274,7 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Creates whatever is missing. The label comes first, so an interrupted format leaves an untrusted disk. */
     private static void createLayout(Path directory, DiskLabel label) throws IOException {
-        if (!Files.exists(directory.resolve(LABEL_NAME))) {
+        if (!PathChecks.isPresent(directory.resolve(LABEL_NAME))) {
             replaceFile(directory.resolve(LABEL_NAME), label.encodeLabel());
             FileDisk.syncDirectory(directory.resolve(".."));
         }
@@ -287,15 +288,18 @@ public final class DataDirectory implements AutoCloseable {
         FileDisk.syncDirectory(directory);
     }
 
-    private static boolean hasAllStores(Path directory, Stamp stamp) {
-        return IntStream.range(0, stamp.shardCount())
-                .allMatch(index ->
-                        Files.exists(getStoreDirectory(directory, index).resolve(STORE_MARKER_NAME)));
+    private static boolean hasAllStores(Path directory, Stamp stamp) throws IOException {
+        for (int shardIndex = 0; shardIndex < stamp.shardCount(); shardIndex++) {
+            if (!PathChecks.isPresent(getStoreDirectory(directory, shardIndex).resolve(STORE_MARKER_NAME))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static Optional<DiskLabel> readLabel(Path path) throws IOException {
         Path file = path.resolve(LABEL_NAME);
-        return Files.exists(file) ? Optional.of(DiskLabel.readLabel(file)) : Optional.empty();
+        return PathChecks.isPresent(file) ? Optional.of(DiskLabel.readLabel(file)) : Optional.empty();
     }
 
     /** Returns the label if it has {@code stamp}, nothing if the directory is empty, and throws otherwise. */
@@ -324,7 +328,7 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     private static void requireEmpty(Path path, String problem) throws IOException {
-        if (!Files.exists(path)) {
+        if (!PathChecks.isPresent(path)) {
             return;
         }
         try (Stream<Path> entries = Files.list(path)) {

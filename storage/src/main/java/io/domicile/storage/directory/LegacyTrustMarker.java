@@ -2,6 +2,7 @@ package io.domicile.storage.directory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.domicile.storage.disk.PathChecks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,8 +19,8 @@ final class LegacyTrustMarker {
         this.directory = directory;
     }
 
-    boolean isPresent() {
-        return Files.exists(directory.resolve(MARKER_NAME));
+    boolean isPresent() throws IOException {
+        return PathChecks.isPresent(directory.resolve(MARKER_NAME));
     }
 
     boolean isValid() throws IOException {

@@ -2,9 +2,9 @@ package io.domicile.storage.directory;
 
 import static java.nio.file.StandardOpenOption.READ;
 
+import io.domicile.storage.disk.PathChecks;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -23,7 +23,7 @@ public final class ReadOnlyDataDirectory implements AutoCloseable {
     /** Throws {@link DataDirectoryException} if {@code path} has no valid label, or a node is using it. */
     public static ReadOnlyDataDirectory open(Path path) {
         return DataDirectory.runOperation(path, () -> {
-            if (!Files.exists(path.resolve(DataDirectory.LABEL_NAME))) {
+            if (!PathChecks.isPresent(path.resolve(DataDirectory.LABEL_NAME))) {
                 throw new DataDirectoryException(path + " is not a data directory: it has no label file");
             }
             Path directory = path.toRealPath();

@@ -3,6 +3,7 @@ package io.domicile.storage.directory;
 import static java.util.Objects.requireNonNull;
 
 import io.domicile.storage.disk.FileDisk;
+import io.domicile.storage.disk.PathChecks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -98,7 +99,9 @@ final class TrustMarker {
             return null;
         }
         Path anchor = records.getFirst().resolve(ANCHOR_NAME);
-        return Files.isDirectory(anchor)
+        return PathChecks.isPresent(anchor)
+                        && Files.readAttributes(anchor, BasicFileAttributes.class)
+                                .isDirectory()
                         && records.getFirst().getFileName().toString().startsWith(describeAnchor(anchor))
                 ? records.getFirst()
                 : null;

@@ -9,10 +9,12 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
 /** A real file. */
-final class ChannelFile implements DiskFile {
+final class ChannelFile extends RetryingReader implements DiskFile {
     /** A write past this amount also syncs, because log commits wait in the device queue behind a larger burst. */
     private static final int MAX_UNSYNCED_BYTES = 512 << 10;
 
@@ -36,6 +38,7 @@ final class ChannelFile implements DiskFile {
         this.blockBytes = blockBytes;
     }
 
+    @Override
     int getBlockBytes() {
         return blockBytes;
     }
@@ -54,35 +57,60 @@ final class ChannelFile implements DiskFile {
         readAtLeast(offset, target, target.remaining());
     }
 
-    /** Opens the file a second time, by its path, since direct I/O is a property of the descriptor. */
     @Override
     public void readFromDevice(long offset, ByteBuffer target) {
-        try (FileChannel directChannel = FileChannel.open(path, StandardOpenOption.READ, FileDisk.DIRECT)) {
+        try (FileChannel directChannel = openDirectChannel()) {
             new DirectFile(new ChannelFile(path, directChannel, blockBytes)).read(offset, target);
         } catch (IOException e) {
             throw describeFailure("open", e);
         }
     }
 
+    /** Opens the file a second time, by its path, since direct I/O is a property of the descriptor. */
+    private FileChannel openDirectChannel() throws IOException {
+        return FileChannel.open(path, StandardOpenOption.READ, FileDisk.DIRECT);
+    }
+
     void readAtLeast(long offset, ByteBuffer target, int requiredBytes) {
-        long nextOffset = offset;
+        int startPosition = target.position();
         try {
-            while (nextOffset - offset < requiredBytes) {
-                int byteCount = channel.read(sliceTransfer(target), nextOffset);
-                if (byteCount < 0
-                        || (nextOffset + byteCount < offset + requiredBytes
-                                && offset + requiredBytes > channel.size())) {
-                    throw new EOFException("offset " + (offset + requiredBytes - 1) + " is past the end of the file");
-                }
-                target.position(target.position() + byteCount);
-                nextOffset += byteCount;
-            }
+            readOnce(offset, target, requiredBytes);
         } catch (EOFException | ClosedChannelException e) {
             throw describeFailure("read", e);
-        } catch (IOException e) {
-            // Besides EIO, file systems report a lost block as EBADMSG, ENODATA, EILSEQ or EUCLEAN.
-            throw new UnreadableRangeException(path.toString(), offset, requiredBytes, e);
+        } catch (IOException _) {
+            retryRead(
+                    path.toString(),
+                    offset,
+                    requiredBytes,
+                    () -> readOnce(offset, target.position(startPosition), requiredBytes));
         }
+    }
+
+    private void readOnce(long offset, ByteBuffer target, int requiredBytes) throws IOException {
+        for (long nextOffset = offset; nextOffset - offset < requiredBytes; ) {
+            int byteCount = channel.read(sliceTransfer(target), nextOffset);
+            if (byteCount < 0
+                    || (nextOffset + byteCount < offset + requiredBytes && offset + requiredBytes > channel.size())) {
+                throw new EOFException("offset " + (offset + requiredBytes - 1) + " is past the end of the file");
+            }
+            target.position(target.position() + byteCount);
+            nextOffset += byteCount;
+        }
+    }
+
+    @Override
+    boolean probeBlock(long blockOffset) {
+        try (Arena arena = Arena.ofConfined();
+                FileChannel directChannel = openDirectChannel()) {
+            return directChannel.read(arena.allocate(blockBytes, blockBytes).asByteBuffer(), blockOffset) > 0;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    @Override
+    void delayRetry(long delayMillis) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(delayMillis));
     }
 
     @Override

@@ -10,11 +10,10 @@ import java.nio.ByteBuffer;
  */
 final class DirectFile implements DiskFile {
     private static final int STAGING_BYTES = 1 << 20;
-    private static final int MAX_BLOCK_BYTES = 64 << 10;
 
     /** Zero between calls, so that it keeps no contents in memory. */
     private static final ThreadLocal<MemorySegment> STAGING =
-            ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(STAGING_BYTES, MAX_BLOCK_BYTES));
+            ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(STAGING_BYTES, FileDisk.MAX_BLOCK_BYTES));
 
     private final ChannelFile file;
 

@@ -12,7 +12,7 @@ public interface DiskFile extends AutoCloseable {
     /**
      * Fills the remainder of {@code target}. Throws if the range passes the end of the file.
      *
-     * @throws UnreadableRangeException if the device fails; the position and contents of {@code target} are undefined
+     * @throws UnreadableRangeException after a media error; the position and contents of {@code target} are undefined
      */
     void read(long offset, ByteBuffer target);
 

@@ -21,6 +21,9 @@ import java.util.stream.Stream;
 public final class FileDisk implements Disk {
     static final OpenOption DIRECT = loadDirectOption();
 
+    /** The JDK requires direct I/O to be aligned to the file system's blocks, and the log aligns it to this size. */
+    static final int MAX_BLOCK_BYTES = 4096;
+
     private final Path directory;
     private final FileStore fileStore;
     private final int blockBytes;
@@ -45,6 +48,9 @@ public final class FileDisk implements Disk {
         this.completionExecutor = completionExecutor;
         this.fatalErrorHandler = fatalErrorHandler;
         try {
+            if (!readOnly) {
+                checkBlockSize(directory);
+            }
             this.fileStore = Files.getFileStore(directory);
             this.blockBytes = Math.toIntExact(fileStore.getBlockSize());
         } catch (IOException e) {
@@ -58,6 +64,20 @@ public final class FileDisk implements Disk {
      */
     public static Disk openReadOnly(Path directory) {
         return new FileDisk(directory, Runnable::run, _ -> {}, true);
+    }
+
+    /** Throws unless the file system that holds {@code path}, or would hold it, has a supported block size. */
+    public static void checkBlockSize(Path path) throws IOException {
+        long blockBytes =
+                Files.getFileStore(PathChecks.findExistingAncestor(path)).getBlockSize();
+        if (!isSupportedBlockSize(blockBytes)) {
+            throw new IOException("the file system reports a block size of " + blockBytes
+                    + " bytes, but direct I/O needs a power of two of at most " + MAX_BLOCK_BYTES);
+        }
+    }
+
+    private static boolean isSupportedBlockSize(long blockBytes) {
+        return Long.bitCount(blockBytes) == 1 && blockBytes <= MAX_BLOCK_BYTES;
     }
 
     /** Makes the entries of {@code directory} durable. */
@@ -89,7 +109,7 @@ public final class FileDisk implements Disk {
     @Override
     public boolean allocateFile(String name, long sizeBytes) {
         Path path = directory.resolve(name);
-        boolean existed = Files.exists(path);
+        boolean existed = isPresent(path);
         try {
             long oldSizeBytes = existed ? Files.size(path) : 0;
             if (sizeBytes - oldSizeBytes > getUsableBytes()) {
@@ -110,10 +130,18 @@ public final class FileDisk implements Disk {
             if (!SpaceErrors.isOutOfSpace(e)) {
                 throw describeFailure("allocate", path, e);
             }
-            if (!existed && Files.exists(path)) {
+            if (!existed && isPresent(path)) {
                 deleteFile(name);
             }
             return false;
+        }
+    }
+
+    private static boolean isPresent(Path path) {
+        try {
+            return PathChecks.isPresent(path);
+        } catch (IOException e) {
+            throw describeFailure("access", path, e);
         }
     }
 
@@ -123,6 +151,9 @@ public final class FileDisk implements Disk {
     }
 
     private DiskFile openFileForScan(String name) {
+        if (!isSupportedBlockSize(blockBytes)) {
+            return openChannel(name, READ);
+        }
         try {
             return new DirectFile(openChannel(name, READ, DIRECT));
         } catch (UncheckedIOException | UnsupportedOperationException e) {

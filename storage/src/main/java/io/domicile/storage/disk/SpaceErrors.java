@@ -1,49 +1,13 @@
 package io.domicile.storage.disk;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
-import java.nio.charset.Charset;
-import java.nio.file.FileSystemException;
-import java.util.List;
 
-/**
- * Recognizes a full volume. The JDK exposes an errno only as the C library's message in the process's locale, so this
- * class asks the same library for the messages to expect.
- */
+/** Recognizes a full volume. */
 public final class SpaceErrors {
-    private static final int ENOSPC = 28;
-    private static final int EDQUOT = 122;
-    private static final List<String> MESSAGES = List.of(describeErrno(ENOSPC), describeErrno(EDQUOT));
-
     private SpaceErrors() {}
 
     /** Returns whether the JDK threw {@code failure} for ENOSPC or EDQUOT. */
     public static boolean isOutOfSpace(IOException failure) {
-        String reason =
-                failure instanceof FileSystemException pathFailure ? pathFailure.getReason() : failure.getMessage();
-        return reason != null && MESSAGES.stream().anyMatch(reason::startsWith);
-    }
-
-    @SuppressWarnings("restricted") // The JDK has no API for strerror.
-    private static String describeErrno(int errno) {
-        Linker linker = Linker.nativeLinker();
-        MemorySegment text;
-        try {
-            text = (MemorySegment) linker.downcallHandle(
-                            linker.defaultLookup().findOrThrow("strerror"), FunctionDescriptor.of(ADDRESS, JAVA_INT))
-                    .invokeExact(errno);
-        } catch (Throwable e) {
-            throw new IllegalStateException("Cannot call strerror for errno " + errno, e);
-        }
-        // Latin-1 maps each byte to one character, and MemorySegment decodes only the standard character sets.
-        byte[] bytes =
-                text.reinterpret(Integer.MAX_VALUE).getString(0, ISO_8859_1).getBytes(ISO_8859_1);
-        return new String(bytes, Charset.forName(System.getProperty("native.encoding")));
+        return Errno.ENOSPC.isCauseOf(failure) || Errno.EDQUOT.isCauseOf(failure);
     }
 }

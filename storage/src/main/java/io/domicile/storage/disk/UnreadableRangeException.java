@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /**
- * The device failed a read, so at least one block of the requested range is lost. Unlike other I/O failures, this is
+ * A read has a persistent media error, so at least one block of the requested range is lost. Unlike other I/O failures, this is
  * damage that the caller can repair, since a {@link DiskFile#write} makes the block readable again.
  */
 public final class UnreadableRangeException extends UncheckedIOException {

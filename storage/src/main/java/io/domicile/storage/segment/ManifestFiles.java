@@ -2,13 +2,14 @@ package io.domicile.storage.segment;
 
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
-import io.domicile.storage.disk.UnreadableRangeException;
+import io.domicile.storage.disk.RedundantFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +38,11 @@ final class ManifestFiles {
     /** Returns the newest valid manifest, after making it durable in both copies. */
     @Nullable
     Manifest recoverManifest(List<String> fileNames) {
+        Map<String, Manifest> copies = readValidCopies(fileNames);
         Manifest newest = null;
         String newestName = null;
         for (String name : NAMES) {
-            Manifest manifest = fileNames.contains(name) ? readCopy(name) : null;
+            Manifest manifest = copies.get(name);
             if (manifest != null && (newest == null || manifest.commitNumber() > newest.commitNumber())) {
                 newest = manifest;
                 newestName = name;
@@ -99,12 +101,13 @@ final class ManifestFiles {
     /** Returns the newest valid manifest, and changes nothing. */
     @Nullable
     Manifest readManifest(List<String> fileNames) {
-        return NAMES.stream()
-                .filter(fileNames::contains)
-                .map(this::readCopy)
-                .filter(Objects::nonNull)
+        return readValidCopies(fileNames).values().stream()
                 .max(Comparator.comparingLong(Manifest::commitNumber))
                 .orElse(null);
+    }
+
+    private Map<String, Manifest> readValidCopies(List<String> fileNames) {
+        return RedundantFiles.readValidCopies(NAMES, name -> fileNames.contains(name) ? readCopy(name) : null);
     }
 
     private @Nullable Manifest readCopy(String name) {
@@ -115,8 +118,6 @@ final class ManifestFiles {
             // After a failed sync, the page cache can show a valid copy where the device has a torn one.
             file.readFromDevice(0, buffer);
             return Manifest.decode(buffer.array());
-        } catch (UnreadableRangeException e) {
-            return null;
         }
     }
 

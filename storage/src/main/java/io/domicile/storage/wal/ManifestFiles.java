@@ -2,11 +2,12 @@ package io.domicile.storage.wal;
 
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
-import io.domicile.storage.disk.UnreadableRangeException;
+import io.domicile.storage.disk.RedundantFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -40,12 +41,15 @@ final class ManifestFiles {
         this.settings = settings;
     }
 
-    /** Returns the newest valid manifest, or null if there is none. Throws if its format is not the expected one. */
+    /** Returns the newest valid manifest, or null if there is none. Throws if it is unreadable or has another format. */
     @Nullable
     Manifest readManifest() {
+        List<String> fileNames = disk.listFiles();
+        Map<String, Copy> copies =
+                RedundantFiles.readValidCopies(FILE_NAMES, name -> fileNames.contains(name) ? readCopy(name) : null);
         Manifest newestManifest = null;
-        for (String name : disk.listFiles()) {
-            Copy copy = FILE_NAMES.contains(name) ? readCopy(name) : null;
+        for (String name : FILE_NAMES) {
+            Copy copy = copies.get(name);
             if (copy != null && copy.revision > revision) {
                 revision = copy.revision;
                 newestManifest = copy.manifest;
@@ -103,8 +107,6 @@ final class ManifestFiles {
             buffer = ByteBuffer.allocate((int) Math.min(file.getSizeBytes(), MAX_FILE_BYTES));
             // After a failed sync, the page cache can show a copy that the device lacks.
             file.readFromDevice(0, buffer);
-        } catch (UnreadableRangeException e) {
-            return null;
         }
         if (buffer.flip().limit() < FILE_BYTES
                 || buffer.getInt() != MAGIC

@@ -110,7 +110,7 @@ final class SimulatedDirectory implements Disk {
         }
     }
 
-    private final class FileHandle implements DiskFile {
+    private final class FileHandle extends RetryingReader implements DiskFile {
         private final String path;
         private final SimulatedFile file;
         private final boolean direct;
@@ -184,10 +184,38 @@ final class SimulatedDirectory implements Disk {
             if (offset + lengthBytes > file.getSizeBytes()) {
                 throw new UncheckedIOException(new EOFException("Read at offset " + offset + " passes the file's end"));
             }
-            if (!file.isReadable((int) offset, (int) offset + lengthBytes)) {
-                throw new UnreadableRangeException(path, offset, lengthBytes, new IOException("Simulated read error"));
+            try {
+                attemptRead(offset, lengthBytes);
+            } catch (IOException _) {
+                retryRead(path, offset, lengthBytes, () -> attemptRead(offset, lengthBytes));
             }
         }
+
+        private void attemptRead(long offset, int lengthBytes) throws IOException {
+            device.beginRead();
+            if (!file.isReadable((int) offset, (int) offset + lengthBytes)) {
+                throw new IOException(Errno.EIO.getMessage());
+            }
+        }
+
+        @Override
+        int getBlockBytes() {
+            return device.getSectorBytes();
+        }
+
+        @Override
+        boolean probeBlock(long blockOffset) {
+            try {
+                attemptRead(blockOffset, getBlockBytes());
+                return true;
+            } catch (IOException _) {
+                return false;
+            }
+        }
+
+        /** A simulated file operation takes no time. */
+        @Override
+        void delayRetry(long delayMillis) {}
 
         private void checkOpen() {
             checkProcessAlive();

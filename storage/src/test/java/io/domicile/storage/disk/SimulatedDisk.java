@@ -77,6 +77,9 @@ public final class SimulatedDisk {
     private boolean stalled;
     private long syncsUntilFailure = -1;
     private @Nullable Overwrite failingOverwrite;
+    private long readsUntilOutage;
+    private long failingReadCount;
+    private boolean outageReportsEio;
     private boolean inBackgroundTask;
     private @Nullable CrashPoint crashPoint;
     private long mutationsUntilCrash;
@@ -163,6 +166,21 @@ public final class SimulatedDisk {
 
     public boolean hasPendingSyncFailure() {
         return syncsUntilFailure >= 0 || failingOverwrite != null;
+    }
+
+    /**
+     * Lets {@code allowedReadCount} reads succeed, and makes the next {@code readCount} fail although no data is lost.
+     *
+     * @param reportsEio the errno is that of a media error, as with every failed read through the page cache
+     */
+    public void failReadsAfter(long allowedReadCount, long readCount, boolean reportsEio) {
+        readsUntilOutage = allowedReadCount;
+        failingReadCount = readCount;
+        outageReportsEio = reportsEio;
+    }
+
+    public void cancelReadFailures() {
+        failingReadCount = 0;
     }
 
     public void evictCleanPages() {
@@ -297,6 +315,13 @@ public final class SimulatedDisk {
             return task.get();
         } finally {
             inBackgroundTask = false;
+        }
+    }
+
+    void beginRead() throws IOException {
+        if (failingReadCount > 0 && readsUntilOutage-- <= 0) {
+            failingReadCount--;
+            throw new IOException(outageReportsEio ? Errno.EIO.getMessage() : "Simulated transport error");
         }
     }
 

@@ -46,6 +46,34 @@ class SegmentStoreDeviceErrorTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void transientReadErrorsDuringOpenLoseNothing(boolean reportsEio) {
+        SimulatedStore simulation = new SimulatedStore(1, SimulatedStore.TINY_SETTINGS);
+        new RecordedWorkload(simulation, 1).run(simulation.openStore());
+        List<RecordedWorkload.State> expected = readStates(simulation.reopenAfterCrash());
+        for (int allowedCount = 0; allowedCount < 30; allowedCount++) {
+            for (int failureCount = 1; failureCount < 60; failureCount++) {
+                simulation.disk.failReadsAfter(allowedCount, failureCount, reportsEio);
+                try {
+                    assertThat(readStates(simulation.reopenAfterCrash())).isEqualTo(expected);
+                } catch (UncheckedIOException e) {
+                    assertThat(failureCount).as(e.getMessage()).isGreaterThan(8);
+                }
+                simulation.disk.cancelReadFailures();
+
+                assertThat(readStates(simulation.reopenAfterCrash())).isEqualTo(expected);
+            }
+        }
+    }
+
+    private static List<RecordedWorkload.State> readStates(RecordStore store) {
+        assertThat(store.isDamaged()).isFalse();
+        return RecordedWorkload.DIGESTS.stream()
+                .map(digest -> RecordedWorkload.State.read(store, digest))
+                .toList();
+    }
+
     /** Returns false if the workload ends before the failure. */
     private static boolean failSyncAndCheck(long seed, int syncCount) {
         SimulatedStore simulation = new SimulatedStore(seed + 1000L * syncCount, SimulatedStore.TINY_SETTINGS);

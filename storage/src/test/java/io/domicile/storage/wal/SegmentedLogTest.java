@@ -13,6 +13,7 @@ import io.domicile.storage.disk.DiskFile;
 import io.domicile.storage.disk.ManualScheduler;
 import io.domicile.storage.disk.ShardThread;
 import io.domicile.storage.disk.SimulatedDisk;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +24,8 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentedLogTest {
     private static final LogSettings SETTINGS = new LogSettings(64, 128, 1024, 1024, 1024, 4096);
@@ -103,14 +106,34 @@ class SegmentedLogTest {
     }
 
     @Test
-    void twoUnreadableManifestsAreDamageAndEraseTheSegments() {
-        List<ByteString> records = commitRecords(3);
+    void twoUnreadableManifestsStopTheOpenWithoutChanges() {
+        commitRecords(3);
         device.makeSectorUnreadable("log/manifest-0", 0);
         device.makeSectorUnreadable("log/manifest-1", 0);
+        long mutationCount = device.getMutationCount();
 
-        assertThat(reopenLog()).isEmpty();
-        assertThat(log.isDamaged()).isTrue();
-        assertThat(device.containsBytes(records.getFirst().toByteArray())).isFalse();
+        assertThatThrownBy(this::reopenLog).hasMessageContaining("log/manifest-1");
+        assertThat(device.getMutationCount()).isEqualTo(mutationCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void transientReadErrorsDuringOpenLoseNothing(boolean reportsEio) {
+        List<ByteString> records = commitRecords(12);
+        for (int allowedCount = 0; allowedCount < 12; allowedCount++) {
+            for (int failureCount = 1; failureCount < 100; failureCount++) {
+                device.failReadsAfter(allowedCount, failureCount, reportsEio);
+                try {
+                    assertThat(reopenLog()).isEqualTo(records);
+                } catch (UncheckedIOException e) {
+                    assertThat(failureCount).as(e.getMessage()).isGreaterThan(8);
+                }
+                device.cancelReadFailures();
+
+                assertThat(reopenLog()).isEqualTo(records);
+                assertThat(log.isDamaged()).isFalse();
+            }
+        }
     }
 
     @Test

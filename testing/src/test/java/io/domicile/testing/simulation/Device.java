@@ -44,6 +44,7 @@ final class Device {
     boolean corrupted;
     boolean syncFailurePending;
     boolean hasFailedSync;
+    boolean hasTransientReadErrors;
 
     Device(Machine machine, long diskId, SimulatedDisk disk, Topology topology) {
         this.topology = topology;

@@ -20,6 +20,12 @@ final class DeviceChecker {
     /** Compares a shard that has just been opened with a recovery from what is certain to survive a power loss. */
     static void checkRecoveredState(
             Cluster cluster, Device device, int shardIndex, WriteAheadLog recoveredLog, RecordStore recoveredStore) {
+        require(
+                !device.hasTransientReadErrors
+                        || device.corrupted
+                        || !(recoveredLog.isDamaged() || recoveredStore.isDamaged()),
+                Invariant.DURABILITY,
+                () -> "shard " + shardIndex + " reports damage after transient read errors on " + device);
         // A store may notice more latent damage at a second recovery.
         if (!device.hasFailedSync || device.corrupted) {
             return;

@@ -177,6 +177,7 @@ final class FaultInjector implements PlacementTracker.MoveListener {
                         jurisdiction, "full " + device, millis, () -> device.disk.setCapacityBytes(Long.MAX_VALUE));
             }
             case SYNC_FAILURE -> syncFailures.failSync(device);
+            case TRANSIENT_READ_ERRORS -> failReads(node, millis);
             case DISK_CORRUPTION, READ_ERRORS -> diskLosses.corruptDisk(node, millis, kind == FaultKind.READ_ERRORS);
             case RECORD_CORRUPTION -> diskLosses.corruptRecords(node, millis);
             case TWO_DAMAGED_DISKS -> diskLosses.corruptTwoFooters(node, millis);
@@ -229,6 +230,20 @@ final class FaultInjector implements PlacementTracker.MoveListener {
                 machine.clock.rewindMonotonicClock(monotonicNanos);
             }
             machine.resume();
+        });
+    }
+
+    private void failReads(SimulatedNode node, int millis) {
+        Device device = node.getDevice();
+        if (random.nextBoolean()) {
+            holdNodeDown(node, random.nextInt(millis), random.nextBoolean());
+        }
+        device.hasTransientReadErrors = true;
+        device.disk.failReadsAfter(
+                drawLogUniform(random, 1, 100) - 1, drawLogUniform(random, 1, 300), random.nextBoolean());
+        active.addFault(node.machine.jurisdiction, "read errors on " + device, millis, () -> {
+            device.disk.cancelReadFailures();
+            device.hasTransientReadErrors = false;
         });
     }
 

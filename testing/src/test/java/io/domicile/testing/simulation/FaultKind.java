@@ -40,6 +40,8 @@ enum FaultKind {
     DISK_STALL,
     DISK_FULL,
     SYNC_FAILURE,
+    /** Consecutive reads fail, in a running node or during a start, although the disk has lost nothing. */
+    TRANSIENT_READ_ERRORS,
     DISK_CORRUPTION,
     /** Bits flip in the stored records of a running node. */
     RECORD_CORRUPTION,

@@ -154,12 +154,20 @@ final class SimulatedNode implements DiskListener {
 
     /** Stops the process if an injected fault explains {@code error}, and otherwise fails the run. */
     void handleFatalError(Throwable error) {
-
-        if (error instanceof UncheckedIOException && device.syncFailurePending) {
+        boolean isReadError =
+                error instanceof UncheckedIOException && error.getMessage().startsWith("Cannot read");
+        if (isReadError && device.hasTransientReadErrors) {
+            environment.addCount("stops_after_read_errors", 1);
+        } else if (isReadError && device.corrupted && error.getMessage().contains("/manifest-")) {
+            // The node keeps data whose manifest it cannot read, so the operator replaces the disk.
+            holdDown(false);
+            replaceDevice(true);
+            environment.events.scheduleMillis(random.nextInt(MAX_SUPERVISOR_DELAY_MILLIS), this::release);
+            return;
+        } else if (error instanceof UncheckedIOException && device.syncFailurePending) {
             device.syncFailurePending = device.disk.hasPendingSyncFailure();
             device.hasFailedSync = true;
             environment.addCount("stops_after_sync_failure", 1);
-
         } else {
             throw new AssertionError(machine + " fails with " + error, error);
         }

@@ -1,0 +1,171 @@
+package io.domicile.storage.directory;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.storage.disk.ShardThread;
+import io.domicile.storage.segment.SegmentStore;
+import io.domicile.storage.segment.SegmentStoreSettings;
+import io.domicile.storage.wal.LogSettings;
+import io.domicile.storage.wal.SegmentedLog;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Opens a real data directory in a child process, in which strace changes the results of system calls. */
+class SystemCallFailureTest {
+    private static final Path STRACE = Path.of("/usr/bin/strace");
+    private static final DataDirectory.Stamp STAMP = new DataDirectory.Stamp("cluster", "eu", "eu-1a", 1);
+    private static final ByteString RECORD = ByteString.copyFromUtf8("record");
+    private static final String SUCCESS_OUTPUT = "intact";
+
+    /** The offset of {@code f_frsize} in {@code struct statfs}. */
+    private static final int BLOCK_SIZE_OFFSET = 72;
+
+    private interface ShardTask {
+        void run(ShardThread thread, SegmentedLog log, SegmentStore store);
+    }
+
+    @TempDir
+    Path temporaryDirectory;
+
+    private Path dataDirectory;
+
+    /** The child process. */
+    static void main(String[] arguments) {
+        checkShard(Path.of(arguments[0]));
+        System.out.print(SUCCESS_OUTPUT);
+    }
+
+    @BeforeEach
+    void writeShard() {
+        assumeTrue(Files.isExecutable(STRACE), "strace is not installed");
+        dataDirectory = temporaryDirectory.resolve("data");
+        DataDirectory.format(dataDirectory, STAMP);
+        openShard(dataDirectory, (thread, log, store) -> {
+            log.append(RECORD);
+            store.apply(
+                    new Digest(1, 1), CustomerHeader.newBuilder().setSequence(1).build(), false, List.of());
+            AtomicBoolean saved = new AtomicBoolean();
+            store.checkpoint(() -> saved.set(true));
+            thread.runUntil(() -> {
+                log.flush();
+                return saved.get() && log.getDurablePosition() == 1;
+            });
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"log/manifest, ENOLINK", "store/manifest, ENOLINK", "log/segment, EIO", "store/segment, EIO"})
+    void twoFailedReadsAreRetried(String pathPart, String errno) throws Exception {
+        assertThat(runChild(pathPart, "pread64", "error=" + errno + ":when=1..2"))
+                .endsWith(SUCCESS_OUTPUT);
+        checkShard(dataDirectory);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "log/manifest, pread64",
+        "store/manifest, pread64",
+        "log/segment, pread64",
+        "store/segment, pread64",
+        "log/segment, access",
+        "store/present, access",
+        "anchor, statx"
+    })
+    void persistentErrorStopsTheOpenAndKeepsTheData(String pathPart, String systemCall) throws Exception {
+        String output = runChild(pathPart, systemCall, "error=EIO");
+
+        checkShard(dataDirectory);
+        assertThat(output).contains(pathPart, "Input/output error");
+    }
+
+    @Test
+    void unsupportedBlockSizeIsRefusedBeforeAnyWrite() throws Exception {
+        ByteBuffer statistics =
+                ByteBuffer.allocate(BLOCK_SIZE_OFFSET + Long.BYTES).order(ByteOrder.nativeOrder());
+        while (statistics.hasRemaining()) {
+            statistics.putLong(128 << 10);
+        }
+        List<Path> paths = listPaths();
+
+        String output =
+                runChild("", "statfs", "poke_exit=@arg2=" + HexFormat.of().formatHex(statistics.array()));
+
+        assertThat(output).contains("block size of 131072 bytes");
+        // An open renames the trust marker before any other change.
+        assertThat(listPaths()).isEqualTo(paths);
+        checkShard(dataDirectory);
+    }
+
+    /** Applies {@code injection} to the calls on the files whose path contains {@code pathPart}. Returns the output. */
+    private String runChild(String pathPart, String systemCall, String injection) throws Exception {
+        List<String> command = new ArrayList<>(List.of(
+                STRACE.toString(),
+                "--follow-forks",
+                "--seccomp-bpf",
+                "--output=" + temporaryDirectory.resolve("trace"),
+                "--trace=" + systemCall,
+                "--inject=" + systemCall + ":" + injection));
+        listPaths().stream()
+                .filter(path -> path.toString().contains(pathPart))
+                .forEach(path -> command.add("--trace-path=" + path));
+        command.addAll(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "--class-path=" + System.getProperty("java.class.path"),
+                SystemCallFailureTest.class.getName(),
+                dataDirectory.toString()));
+        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+        builder.environment().put("LC_ALL", "C");
+        Process process = builder.start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        process.waitFor();
+        return output;
+    }
+
+    private List<Path> listPaths() throws IOException {
+        try (Stream<Path> paths = Files.walk(dataDirectory)) {
+            return paths.sorted().toList();
+        }
+    }
+
+    private static void checkShard(Path path) {
+        openShard(path, (_, log, store) -> {
+            List<ByteString> records = new ArrayList<>();
+            log.replay(records::add);
+            assertThat(records).containsExactly(RECORD);
+            assertThat(store.listCustomers(Digest.MIN, Digest.MAX, 2)).hasSize(1);
+            assertThat(log.isDamaged() || store.isDamaged()).as("damaged").isFalse();
+        });
+    }
+
+    private static void openShard(Path path, ShardTask task) {
+        ShardThread thread = new ShardThread();
+        try (DataDirectory directory = DataDirectory.open(path, STAMP, false);
+                SegmentedLog log =
+                        SegmentedLog.open(thread.openDisk(directory.getLogDirectory(0)), LogSettings.DEFAULT);
+                SegmentStore store = SegmentStore.open(
+                        thread.openDisk(directory.getStoreDirectory(0)), SegmentStoreSettings.DEFAULT)) {
+            assertThat(directory.isUntrusted()).as("untrusted").isFalse();
+            task.run(thread, log, store);
+        }
+    }
+}
