@@ -28,7 +28,8 @@ public final class CommandFiles {
 
     /** Replaces {@code file} atomically, so that a crash or a concurrent reader never sees a part of it. */
     public static void writeJson(Path file, Object value) {
-        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        // The name is overwritten, so it must not be one that a user would give to another file.
+        Path temporaryFile = file.resolveSibling("." + file.getFileName() + ".domicile-tmp");
         try {
             Files.writeString(
                     temporaryFile,

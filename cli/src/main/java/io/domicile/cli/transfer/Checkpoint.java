@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputChecksum of those lines
  * @param rejectedCount the finished lines that were reported as errors
  * @param outputBytes the size of an export's output after those lines
+ * @param outputChecksum the CRC32C of that output; null in version 1, from which only an import can resume
  */
 record Checkpoint(
         int formatVersion,
@@ -24,23 +25,28 @@ record Checkpoint(
         long inputChecksum,
         long recordCount,
         long rejectedCount,
-        long outputBytes) {
-    private static final int FORMAT_VERSION = 1;
+        long outputBytes,
+        @Nullable Long outputChecksum) {
+    private static final int FORMAT_VERSION = 2;
 
     /** Returns the checkpoint in {@code file}, or an empty one, and advances {@code input} to it. */
     static Checkpoint resume(@Nullable Path file, String clusterId, LineReader input) throws IOException {
         if (file == null || !Files.exists(file)) {
-            return new Checkpoint(FORMAT_VERSION, clusterId, null, 0, 0, 0, 0, 0);
+            return new Checkpoint(FORMAT_VERSION, clusterId, null, 0, 0, 0, 0, 0, 0L);
         }
         Checkpoint saved = CommandFiles.readJson(file, Checkpoint.class);
         input.skipLines(saved.lineCount);
         CommandException.requireArgument(
-                saved.formatVersion == FORMAT_VERSION
+                (saved.formatVersion == 1 || saved.formatVersion == FORMAT_VERSION)
                         && saved.clusterId.equals(clusterId)
                         && saved.lineCount == input.getLineCount()
                         && saved.inputChecksum == input.getChecksum(),
                 "checkpoint " + file + " belongs to another cluster or input; delete it to start from the beginning");
         return saved;
+    }
+
+    boolean hasOutputChecksum(long checksum) {
+        return outputChecksum != null && outputChecksum == checksum;
     }
 
     /** Returns this checkpoint at a later input position, with the counts of the lines between added. */
@@ -50,15 +56,17 @@ record Checkpoint(
             long newChecksum,
             long records,
             long rejections,
-            long bytes) {
+            long bytes,
+            long newOutputChecksum) {
         return new Checkpoint(
-                formatVersion,
+                FORMAT_VERSION,
                 clusterId,
                 newJurisdiction,
                 newLineCount,
                 newChecksum,
                 recordCount + records,
                 rejectedCount + rejections,
-                outputBytes + bytes);
+                outputBytes + bytes,
+                newOutputChecksum);
     }
 }

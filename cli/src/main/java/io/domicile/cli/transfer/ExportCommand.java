@@ -9,20 +9,16 @@ import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -50,7 +46,10 @@ public final class ExportCommand implements Callable<Integer> {
             description = "Read the customer ids from a file, one per line; - for stdin.")
     private @Nullable Path customersFile;
 
-    @Option(names = "--file", paramLabel = "FILE", description = "Write to this new file instead of stdout.")
+    @Option(
+            names = "--file",
+            paramLabel = "FILE",
+            description = "Write to this new file instead of stdout. It is named FILE.partial until it is complete.")
     private @Nullable Path outputFile;
 
     @Option(
@@ -74,17 +73,22 @@ public final class ExportCommand implements Callable<Integer> {
                 customerIds.stream().noneMatch(id -> id.isBlank() || id.contains("\n") || id.endsWith("\r")),
                 "a customer id is blank or has a line break; give each id as an argument of its own");
         requireArgument(checkpointFile == null || outputFile != null, "--checkpoint needs --file");
-        boolean resuming = checkpointFile != null && Files.exists(checkpointFile);
-        requireArgument(
-                outputFile == null || resuming || !Files.exists(outputFile),
-                outputFile + " already exists and is never overwritten");
-        try (InputStream stream = openCustomerIds();
+        try (ExportFile file = outputFile == null ? null : new ExportFile(outputFile, checkpointFile);
+                InputStream stream = openCustomerIds();
                 Router router = connection.connectForContents(TransferProgress::configureClient);
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             LineReader input = new LineReader(stream, MAX_LINE_BYTES);
             TransferProgress progress = new TransferProgress(console, "exported", checkpointFile, router, input);
-            try (OutputStream output = new BufferedOutputStream(openOutput(progress), BUFFER_BYTES)) {
+            Checksum checksum = new CRC32C();
+            if (file != null) {
+                file.openAt(progress.getCheckpoint(), checksum);
+            }
+            try (CheckedOutputStream output = new CheckedOutputStream(
+                    new BufferedOutputStream(file != null ? file : console.getOutput(), BUFFER_BYTES), checksum)) {
                 new Exporter(router, executor, output, progress).exportCustomers(input);
+                if (file != null) {
+                    file.publishFile();
+                }
             }
             if (outputFile == null) {
                 console.printProgress(progress.formatSummary());
@@ -100,21 +104,5 @@ public final class ExportCommand implements Callable<Integer> {
         return customersFile != null
                 ? console.openInput(customersFile)
                 : new ByteArrayInputStream(String.join("\n", customerIds).getBytes(StandardCharsets.UTF_8));
-    }
-
-    private OutputStream openOutput(TransferProgress progress) throws IOException {
-        if (outputFile == null) {
-            return console.getOutput();
-        }
-        long savedBytes = progress.getCheckpoint().outputBytes();
-        requireArgument(
-                savedBytes == 0 || Files.size(outputFile) >= savedBytes,
-                "%s is shorter than the %d bytes that its checkpoint records".formatted(outputFile, savedBytes));
-        // A checkpoint must not be durable before the bytes that it counts.
-        FileChannel channel = FileChannel.open(
-                outputFile,
-                Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.DSYNC),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        return Channels.newOutputStream(channel.truncate(savedBytes).position(savedBytes));
     }
 }

@@ -11,7 +11,6 @@ import io.domicile.protocol.Limits;
 import io.domicile.server.json.StrictJson;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.zip.CheckedOutputStream;
 
 /** Writes customers' records as {@link RecordLine}s, in the order of the customer ids and then of the keys. */
 final class Exporter {
@@ -33,7 +33,7 @@ final class Exporter {
 
     private final Router router;
     private final Executor executor;
-    private final OutputStream output;
+    private final CheckedOutputStream output;
     private final TransferProgress progress;
     private long windowRecordCount;
     private long windowByteCount;
@@ -53,14 +53,14 @@ final class Exporter {
     private record Window(List<PendingCustomer> customers, long lineCount, long inputChecksum) {}
 
     /** A flush of {@code output} must make it as durable as the checkpoint. */
-    Exporter(Router router, Executor executor, OutputStream output, TransferProgress progress) {
+    Exporter(Router router, Executor executor, CheckedOutputStream output, TransferProgress progress) {
         this.router = router;
         this.executor = executor;
         this.output = output;
         this.progress = progress;
     }
 
-    /** Exports the customer of each remaining line of {@code customerIds}. */
+    /** Exports the customer of each remaining line of {@code customerIds}, and flushes the output. */
     void exportCustomers(LineReader customerIds) throws IOException {
         Queue<Window> pendingWindows = new ArrayDeque<>();
         for (Window window = startWindow(customerIds);
@@ -112,7 +112,12 @@ final class Exporter {
         }
         output.flush();
         progress.finishLines(
-                window.lineCount(), window.inputChecksum(), windowRecordCount, rejections, windowByteCount);
+                window.lineCount(),
+                window.inputChecksum(),
+                windowRecordCount,
+                rejections,
+                windowByteCount,
+                output.getChecksum().getValue());
     }
 
     private void writeCustomer(EncodedPage firstPage) throws IOException {

@@ -122,6 +122,6 @@ final class Importer {
             throw progress.createInterruption(error);
         }
         rejections.sort(Comparator.comparingLong(Rejection::lineNumber));
-        progress.finishLines(window.lineCount(), window.inputChecksum(), recordCount, rejections, 0);
+        progress.finishLines(window.lineCount(), window.inputChecksum(), recordCount, rejections, 0, 0);
     }
 }

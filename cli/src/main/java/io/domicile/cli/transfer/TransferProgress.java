@@ -58,7 +58,13 @@ final class TransferProgress {
     }
 
     /** Records that all lines up to {@code lineCount} are finished. The other counts are those since the last call. */
-    void finishLines(long lineCount, long checksum, long recordCount, List<Rejection> rejections, long outputBytes) {
+    void finishLines(
+            long lineCount,
+            long checksum,
+            long recordCount,
+            List<Rejection> rejections,
+            long outputBytes,
+            long outputChecksum) {
         rejections.forEach(rejection -> rejection.print(console));
         checkpoint = checkpoint.advance(
                 router.findOnlyJurisdiction().orElse(null),
@@ -66,7 +72,8 @@ final class TransferProgress {
                 checksum,
                 recordCount,
                 rejections.size(),
-                outputBytes);
+                outputBytes,
+                outputChecksum);
         saveCheckpoint();
         reportProgress(0);
     }

@@ -1,6 +1,7 @@
 package io.domicile.testing.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.domicile.testing.harness.Marker;
 import java.io.IOException;
@@ -9,11 +10,15 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code import} and {@code export} against a cluster. */
 class ImportExportIT {
@@ -159,6 +164,82 @@ class ImportExportIT {
                             .getRecord("us:arguments", URLEncoder.encode(text, StandardCharsets.UTF_8)))
                     .isEqualTo(text);
         }
+    }
+
+    @Test
+    void exportModifiesOnlyTheFileThatItsCheckpointDescribes() throws IOException {
+        CLUSTER.runCommand("customer", "create", "us:export").requireSuccess();
+        Path checkpoint = directory.resolve("checkpoint");
+        Path output = directory.resolve("output");
+        runExport(output, checkpoint).requireSuccess();
+        String exported = Files.readString(output);
+
+        for (String text : List.of("x".repeat(exported.length()), exported + "appended", "")) {
+            Path other = Files.writeString(directory.resolve("other"), text);
+            assertThat(runExport(other, checkpoint).stderr()).contains("invalid_argument", "is not the output");
+            assertThat(other).hasContent(text);
+        }
+        Path missing = directory.resolve("missing");
+        assertThat(runExport(missing, checkpoint).stderr()).contains("invalid_argument", "does not exist");
+        Path alias = Files.createSymbolicLink(directory.resolve("alias"), directory);
+        for (Path sameFile : List.of(missing, alias.resolve("missing"), directory.resolve("missing.partial"))) {
+            assertThat(runExport(missing, sameFile).stderr()).contains("invalid_argument", "--checkpoint must differ");
+        }
+        assertThat(directory).isDirectoryNotContaining("glob:**/missing*");
+
+        runExport(output, checkpoint).requireSuccess();
+        assertThat(output).hasContent(exported);
+        runExport(directory.resolve("second.tmp"), directory.resolve("second")).requireSuccess();
+        assertThat(directory.resolve("second.tmp")).hasContent(exported);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void terminatedExportLeavesNoFileUnderTheFinalName(boolean resumable) throws Exception {
+        String customerId = "us:terminated-" + resumable;
+        CLUSTER.runCommand("customer", "create", customerId).requireSuccess();
+        Path customerIds = Files.write(directory.resolve("ids"), Collections.nCopies(1000, customerId));
+        Path output = directory.resolve("output");
+        Path partial = directory.resolve("output.partial");
+        List<String> arguments = new ArrayList<>(List.of("export", "--file", output.toString()));
+        if (resumable) {
+            arguments.addAll(List.of("--checkpoint", directory + "/checkpoint"));
+        }
+        arguments.add("--customers-from");
+
+        List<String> command = new ArrayList<>(arguments);
+        command.addFirst(System.getProperty("domicile.home") + "/bin/domicile");
+        command.addAll(List.of("-", "--dir", CLUSTER.getDirectory().toString()));
+        Process process = new ProcessBuilder(command).start();
+        try {
+            // The input stays open, so the export cannot finish.
+            Files.copy(customerIds, process.getOutputStream());
+            process.getOutputStream().flush();
+            assertTimeoutPreemptively(Duration.ofMinutes(5), () -> {
+                while (partial.toFile().length() + output.toFile().length() == 0) {
+                    assertThat(process.waitFor(Duration.ofMillis(20)))
+                            .as("exited")
+                            .isFalse();
+                }
+                // Unlike Process.destroy, this sends SIGTERM without closing the input.
+                process.toHandle().destroy();
+                assertThat(process.waitFor()).isNotZero();
+            });
+        } finally {
+            process.destroyForcibly();
+        }
+        assertThat(output).doesNotExist();
+        assertThat(Files.exists(partial)).isEqualTo(resumable);
+
+        arguments.add(customerIds.toString());
+        CLUSTER.runCommand(arguments.toArray(String[]::new)).requireSuccess();
+        assertThat(Files.readAllLines(output)).hasSize(1000).allMatch(line -> line.contains(customerId));
+        assertThat(partial).doesNotExist();
+    }
+
+    private static CommandResult runExport(Path output, Path checkpoint) {
+        return CLUSTER.runCommand(
+                "export", "us:export", "--file", output.toString(), "--checkpoint", checkpoint.toString());
     }
 
     private CommandResult runWithInitDirectory(String... arguments) {
