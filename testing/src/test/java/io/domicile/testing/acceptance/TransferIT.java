@@ -4,19 +4,27 @@ import static io.domicile.examples.transfer.TransferService.BALANCE_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.domicile.client.BlockingClient;
 import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
 import io.domicile.client.RequestOptions;
+import io.domicile.client.RequestTrace;
 import io.domicile.examples.transfer.CustomerRouter;
 import io.domicile.examples.transfer.Transfer;
 import io.domicile.examples.transfer.TransferService;
+import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.FailureCode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Runs {@code examples/transfer} against a cluster without faults. The fault harness runs it with them. */
 class TransferIT {
@@ -59,6 +67,31 @@ class TransferIT {
 
         assertThat(readBalance("eu:sender")).isEqualTo(INITIAL_BALANCE + 500);
         assertThat(readBalance("us:payee")).isEqualTo(INITIAL_BALANCE - 500);
+    }
+
+    @Test
+    void followsTheHintOfARetryableErrorOnlyToAJurisdictionWithAClient() throws InterruptedException {
+        assertThat(listAttemptsAfterHint(router)).hasSize(2).doesNotHaveDuplicates();
+        List<BlockingClient> attempts =
+                listAttemptsAfterHint(new CustomerRouter(clients.subList(0, 1), Duration.ofMinutes(1)));
+        assertThat(attempts).hasSize(2).containsOnly(attempts.getFirst());
+    }
+
+    /** Returns the client of each attempt, if the first fails like an isolated replica with the hint us. */
+    private static List<BlockingClient> listAttemptsAfterHint(CustomerRouter router) throws InterruptedException {
+        Failure failure = Failure.newBuilder()
+                .setCode(FailureCode.FAILURE_CODE_UNAVAILABLE)
+                .setHintJurisdiction("us")
+                .build();
+        RequestTrace trace = new DomicileException(ErrorCode.UNAVAILABLE, "").getTrace();
+        List<BlockingClient> attempts = new ArrayList<>();
+        return router.sendRequest("eu:hinted", client -> {
+            attempts.add(client);
+            if (attempts.size() == 1) {
+                throw ReflectionSupport.newInstance(DomicileException.class, failure, trace);
+            }
+            return attempts;
+        });
     }
 
     private void openAccount(String customerId) throws InterruptedException {

@@ -48,7 +48,12 @@ public final class CustomerRouter {
                 if (!(isRedirect || e.isRetryable()) || System.nanoTime() - deadlineNanos >= 0) {
                     throw e;
                 }
-                jurisdiction = e.getHintJurisdiction().orElse(isRedirect ? issuer : jurisdiction);
+                // The hint of a retryable error may be stale, so without a client there the request is retried here.
+                jurisdiction = isRedirect
+                        ? e.getHintJurisdiction().orElse(issuer)
+                        : e.getHintJurisdiction()
+                                .filter(clientsByJurisdiction::containsKey)
+                                .orElse(jurisdiction);
                 Thread.sleep(RETRY_INTERVAL.toMillis());
             }
         }
