@@ -102,7 +102,8 @@ public final class DomicileClient implements AutoCloseable {
     public CompletableFuture<Placement> createCustomer(String customerId, String home, RequestOptions options) {
         return sender.sendRequest(
                 () -> {
-                    Request.Builder request = sender.createRequest(customerId, options);
+                    Request.Builder request =
+                            sender.addKeyDigest(customerId, sender.createRequest(customerId, options));
                     // The core refuses another issuer as wrong_jurisdiction, which says more than an invalid home.
                     boolean isIssuer = request.getIssuer().equals(getJurisdiction());
                     return request.setCreateCustomer(CreateCustomer.newBuilder()

@@ -49,7 +49,11 @@ final class RequestSender {
 
     Request.Builder createMoveRequest(String customerId, StartMove.Builder move, PlacementOptions options) {
         options.expectedEpoch().ifPresent(move::setExpectedEpoch);
-        Request.Builder request = createRequest(customerId, options).setStartMove(move);
+        return addKeyDigest(customerId, createRequest(customerId, options).setStartMove(move));
+    }
+
+    /** Lets a jurisdiction recognize the request's idempotency key after the customer has left it. */
+    Request.Builder addKeyDigest(String customerId, Request.Builder request) {
         if (!request.getIdempotencyKey().isEmpty()) {
             request.setIdempotencyKeyDigest(digester.get().computeKeyDigest(customerId, request.getIdempotencyKey()));
         }

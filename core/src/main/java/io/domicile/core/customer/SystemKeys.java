@@ -17,6 +17,9 @@ public final class SystemKeys {
 
     public static final ByteString CUSTOMER_ID = ByteString.copyFrom(new byte[] {PREFIX, 'c'});
 
+    /** The value is an encoded {@code Creation}. It expires with the creation's stored result. */
+    public static final ByteString CREATION = ByteString.copyFrom(new byte[] {PREFIX, 'k'});
+
     private SystemKeys() {}
 
     /** The key under which the destination of a move stages one fragment of a large value. */

@@ -107,7 +107,10 @@ public final class CommandExecutor {
     private void answerAbsent(OwnedCustomer customer, Request request, Consumer<Response.Builder> responder) {
         Response.Builder response = null;
         if (request.hasCreateCustomer()) {
-            response = placements.create(customer, request.getCreateCustomer(), customer.createChange());
+            response = CreationResults.findAnswer(customer.getPlacement(), request);
+            if (response == null) {
+                response = placements.create(customer, request.getCreateCustomer(), customer.createChange());
+            }
         } else if (request.hasStartMove()) {
             response = deduplicator.findMoveAnswer(customer, request);
             response = response != null ? response : placements.findDeparture(customer, request);
@@ -176,6 +179,8 @@ public final class CommandExecutor {
             return;
         }
         deduplicator.recordAnswer(change, request, response.build());
+        CreationResults.recordSummary(
+                customer, request, localShard.getJurisdiction().name(), change);
         propose(customer, change, response.setClockReading(clockReading), responder);
     }
 

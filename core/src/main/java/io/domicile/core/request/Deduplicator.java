@@ -168,9 +168,7 @@ final class Deduplicator {
     private Response.Builder replay(StoredResult result, Request request) {
         try {
             if (!result.getFingerprint().isEmpty() && !result.getFingerprint().equals(computeFingerprint(request))) {
-                return Failures.create(
-                        FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH,
-                        "the idempotency key was already used with a different request");
+                return Failures.createMismatch();
             }
             counters.count(Counter.RESULTS_REPLAYED);
             return Response.newBuilder().mergeFrom(result.getResponse());

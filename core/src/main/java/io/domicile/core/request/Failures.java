@@ -21,6 +21,12 @@ final class Failures {
         return create(FailureCode.FAILURE_CODE_INVALID_ARGUMENT, detail);
     }
 
+    static Response.Builder createMismatch() {
+        return create(
+                FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH,
+                "the idempotency key was already used with a different request");
+    }
+
     static Response.Builder createUnavailable(String detail) {
         return create(FailureCode.FAILURE_CODE_UNAVAILABLE, detail);
     }

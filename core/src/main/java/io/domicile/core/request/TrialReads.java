@@ -27,6 +27,9 @@ final class TrialReads {
         if (header != null && request.getRequestId().getCreatedAtMillis() <= header.getLatestRequestMillis()) {
             store.getRecord(digest, SystemKeys.forRequestId(request.getRequestId()));
         }
+        if (request.hasStartMove()) {
+            store.getRecord(digest, SystemKeys.CREATION);
+        }
         if (!request.getIdempotencyKey().isEmpty()) {
             store.getRecord(digest, SystemKeys.forIdempotencyKey(request.getIdempotencyKey()));
             ByteString otherSpelling = IdempotencyKeys.findOtherSpelling(request.getIdempotencyKey());

@@ -26,7 +26,7 @@ final class KeyedRequests {
     Request addKey(Request request) {
         int keyNumber = firstUsesByKey.size();
         Request.Builder keyed = request.toBuilder().setIdempotencyKey(ByteString.copyFromUtf8(marker + keyNumber));
-        if (request.hasStartMove()) {
+        if (request.hasStartMove() || request.hasCreateCustomer()) {
             keyed.setIdempotencyKeyDigest(ByteString.copyFromUtf8("digest " + keyNumber));
         }
         firstUsesByKey.put(keyed.getIdempotencyKey(), new FirstUse(keyed.build(), trueMillis.getAsLong()));

@@ -5,6 +5,7 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.MoveReference;
 import io.domicile.protocol.wire.MoveState;
@@ -93,6 +94,30 @@ class RetryTest {
             assertThat(script.call(EU, move).getMove()).isEqualTo(first);
             assertFailure(script.call(EU, other), FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH);
             assertThat(getPlacement(script).getAttempt()).isEqualTo(3);
+        });
+    }
+
+    @Test
+    void repeatedCreationReturnsTheFirstResultWhereverTheCustomerIs() {
+        FaultScript.runWithoutCustomer(script -> {
+            // A creation goes to the issuer without a residence check, so its id and key have no markers here.
+            KeyedRequests creationKeys = new KeyedRequests("creation", () -> 0);
+            CreateCustomer.Builder command =
+                    CreateCustomer.newBuilder().setCustomerId("eu:id").setHome(1);
+            Request creation = creationKeys.addKey(
+                    script.customer.createRequest().setCreateCustomer(command).build());
+            Request other =
+                    creation.toBuilder().setCreateCustomer(command.setHome(2)).build();
+            Response first = script.call(EU, creation);
+            assertThat(first.getPlacement().getHome()).isEqualTo(1);
+            script.call(EU, script.createRehome(2));
+
+            for (int[] route : new int[][] {{EU, US}, {US, EU}, {EU, BR}}) {
+                script.waitForMove(script.startMove(route[0], route[1]), MoveState.MOVE_STATE_DONE);
+                assertThat(script.call(EU, creation).getPlacement()).isEqualTo(first.getPlacement());
+                assertFailure(script.call(EU, other), FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH);
+                assertFailure(script.call(EU, creationKeys.addKey(creation)), FailureCode.FAILURE_CODE_CUSTOMER_EXISTS);
+            }
         });
     }
 

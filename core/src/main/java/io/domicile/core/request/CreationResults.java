@@ -1,0 +1,71 @@
+package io.domicile.core.request;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.Creation;
+import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.PlacementResult;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.StoredRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays a creation with an idempotency key after the customer has moved. Its stored result has left with the customer,
+ * but only the issuer accepts the request. So a move from the issuer copies a summary without contents to the tombstone.
+ * Until then the summary is a record, which keeps the headers of resident customers small.
+ */
+final class CreationResults {
+    private CreationResults() {}
+
+    /** Adds the summary to the {@code change} of a successful request, whose last mutation is the stored result. */
+    static void recordSummary(OwnedCustomer customer, Request request, String jurisdiction, Change.Builder change) {
+        if (!change.getHeaderOrBuilder().hasPlacement()) {
+            return;
+        }
+        Placement.Builder placement = change.getHeaderBuilder().getPlacementBuilder();
+        if (request.hasCreateCustomer() && !request.getIdempotencyKeyDigest().isEmpty()) {
+            Creation creation = Creation.newBuilder()
+                    .setIdempotencyKeyDigest(request.getIdempotencyKeyDigest())
+                    .setHome(placement.getHome())
+                    .setEpoch(placement.getEpoch())
+                    .build();
+            change.addMutations(StoredRecord.newBuilder()
+                    .setKey(SystemKeys.CREATION)
+                    .setValue(creation.toByteString())
+                    .setExpiresAtMillis(change.getMutationsList().getLast().getExpiresAtMillis()));
+        } else if (request.hasStartMove() && request.getIssuer().equals(jurisdiction)) {
+            StoredRecord record = placement.getErased() ? null : customer.getLatestRecord(SystemKeys.CREATION);
+            placement.clearCreation();
+            if (record != null) {
+                placement.setCreation(decodeCreation(record));
+            }
+        }
+    }
+
+    /** Returns the answer that the tombstone's {@code placement} keeps for the key of a creation, or null. */
+    static Response.@Nullable Builder findAnswer(Placement placement, Request request) {
+        Creation creation = placement.getCreation();
+        if (!placement.hasCreation() || !creation.getIdempotencyKeyDigest().equals(request.getIdempotencyKeyDigest())) {
+            return null;
+        }
+        if (creation.getHome() != request.getCreateCustomer().getHome()) {
+            return Failures.createMismatch();
+        }
+        return Response.newBuilder()
+                .setPlacement(PlacementResult.newBuilder()
+                        .setJurisdiction(request.getIssuer())
+                        .setHome(creation.getHome())
+                        .setEpoch(creation.getEpoch()));
+    }
+
+    private static Creation decodeCreation(StoredRecord record) {
+        try {
+            return Creation.parseFrom(record.getValue().toByteArray());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a stored creation does not decode", e);
+        }
+    }
+}
