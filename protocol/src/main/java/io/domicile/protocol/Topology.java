@@ -4,8 +4,11 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.domicile.protocol.wire.RevokedUser;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -58,10 +61,31 @@ public record Topology(
         public Jurisdiction(String name, List<Region> regions) {
             this(name, regions, 0, List.of());
         }
+
+        /** Returns the same version of this map, which also revokes {@code users}. */
+        public Jurisdiction withRevokedUsers(Collection<User> users) {
+            Set<User> union = new LinkedHashSet<>(revokedUsers);
+            return union.addAll(users) ? new Jurisdiction(name, regions, version, replicas, List.copyOf(union)) : this;
+        }
     }
 
     /** The subject of a client certificate. A renewed certificate has the same one. */
-    public record User(String region, String name) {}
+    public record User(String region, String name) {
+        public static List<User> decodeAll(List<RevokedUser> users) {
+            return users.stream()
+                    .map(user -> new User(user.getRegion(), user.getName()))
+                    .toList();
+        }
+
+        public static List<RevokedUser> encodeAll(Collection<User> users) {
+            return users.stream()
+                    .map(user -> RevokedUser.newBuilder()
+                            .setRegion(user.region)
+                            .setName(user.name)
+                            .build())
+                    .toList();
+        }
+    }
 
     /** A failure domain with at least one node. Removed nodes stay listed, so that their names are never reused. */
     public record Region(String name, List<Node> nodes) {}
@@ -132,10 +156,13 @@ public record Topology(
         }
     }
 
-    /** Returns this topology with a newer map of one jurisdiction, or unchanged if it already has that version. */
+    /**
+     * Returns this topology with the newer of its own map and {@code update}. The result has the revocations of both,
+     * because a map that follows a loss of data can lack some.
+     */
     public Topology withJurisdiction(Jurisdiction update) {
         List<Jurisdiction> merged = jurisdictions.stream()
-                .map(known -> known.name().equals(update.name()) && update.version() > known.version() ? update : known)
+                .map(known -> known.name().equals(update.name()) ? mergeMaps(known, update) : known)
                 .toList();
         return new Topology(clusterId, partitionCount, shardCount, merged, emulatedDelays);
     }
@@ -270,6 +297,12 @@ public record Topology(
             }
         }
         return 0;
+    }
+
+    private static Jurisdiction mergeMaps(Jurisdiction known, Jurisdiction update) {
+        return update.version() > known.version()
+                ? update.withRevokedUsers(known.revokedUsers())
+                : known.withRevokedUsers(update.revokedUsers());
     }
 
     private long getFirstPrefix(int partition) {

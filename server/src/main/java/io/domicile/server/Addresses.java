@@ -39,9 +39,12 @@ final class Addresses {
                         node.state());
     }
 
-    static boolean isEqualExceptForAddresses(Topology.Jurisdiction first, Topology.Jurisdiction second) {
+    static boolean hasSameNodesAndReplicas(Topology.Jurisdiction first, Topology.Jurisdiction second) {
         UnaryOperator<Topology.Node> clearAddress = node -> applyOverride(node, BLANK);
-        return replaceNodes(first, clearAddress).equals(replaceNodes(second, clearAddress));
+        return first.replicas().equals(second.replicas())
+                && replaceNodes(first, clearAddress)
+                        .regions()
+                        .equals(replaceNodes(second, clearAddress).regions());
     }
 
     private static Topology.Jurisdiction replaceNodes(Topology.Jurisdiction map, UnaryOperator<Topology.Node> replace) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.domicile.client.DomicileClient;
 import io.domicile.core.host.DiskListener;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.server.audit.AuditLog;
 import io.domicile.server.audit.RequestAuditor;
@@ -196,7 +197,7 @@ public final class DomicileServer implements AutoCloseable {
                     "File system {} may keep erased contents, so receipts say that the bytes were not overwritten",
                     setup.volume.getFileSystem());
         }
-        RequestAuditor auditor = new RequestAuditor(auditLog, holder);
+        RequestAuditor auditor = new RequestAuditor(auditLog, holder, this::restoreRevocations);
         List<CompletableFuture<ShardRunner>> opening = new ArrayList<>();
         for (int index = 0; index < setup.topology.shardCount(); index++) {
             LinkContext links = new LinkContext(shardLoops.next(), index, tls, gossip::requestExchange);
@@ -268,6 +269,13 @@ public final class DomicileServer implements AutoCloseable {
         gossip.start();
         timers.start(
                 new ClientCatalogStore(client), new NodeCatalogHost(holder, monitor, setup.config.dataDirectory()));
+    }
+
+    /** Every shard stores an order before any starts it, so every node refuses these users before one serves. */
+    private CompletableFuture<Void> restoreRevocations(ForcedRebuild order) {
+        return CompletableFuture.allOf(
+                holder.revokeUsers(Topology.User.decodeAll(order.getRevokedUsersList())),
+                gossip.fetchForeignRevocations(holder::revokeUsers));
     }
 
     private void handleTopologyChange(Topology topology) {

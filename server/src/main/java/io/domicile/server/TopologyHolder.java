@@ -125,6 +125,11 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
         }
     }
 
+    /** Completes once this node durably refuses {@code users}. The map keeps its version. */
+    CompletableFuture<Void> revokeUsers(List<Topology.User> users) {
+        return installMap(current.locateNode(nodeId).jurisdiction().withRevokedUsers(users));
+    }
+
     /** Waits for a running write, so that none follows the release of the data directory. */
     @Override
     public void close() {
@@ -146,7 +151,11 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
             LOG.error("Cannot adopt version {} of a map: {}", map.version(), e.toString());
             throw new CompletionException(e);
         }
-        LOG.info("Adopted version {} of the map of {}", map.version(), map.name());
+        LOG.info(
+                "Adopted version {} of the map of {}, with {} revoked users",
+                map.version(),
+                map.name(),
+                map.revokedUsers().size());
         preparers.forEach(preparer -> preparer.accept(merged));
         current = merged;
         listeners.forEach(listener -> listener.accept(merged));
@@ -164,7 +173,7 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
                     .findJurisdiction(map.name())
                     .orElseThrow(() -> new IllegalArgumentException(
                             "topology_file lacks jurisdiction " + map.name() + ", which is in " + file));
-            if (configuredMap.version() == map.version() && !Addresses.isEqualExceptForAddresses(configuredMap, map)) {
+            if (configuredMap.version() == map.version() && !Addresses.hasSameNodesAndReplicas(configuredMap, map)) {
                 throw new IllegalArgumentException("topology_file and " + file + " list different nodes or replicas"
                         + " in version " + map.version() + " of jurisdiction " + map.name()
                         + "; restore topology_file, and change the cluster with 'domicile node'");

@@ -179,8 +179,7 @@ public final class Acceptor {
             topologySource.offerMaps(MapOffers.parseMaps(hello.getMaps(), peer, tls.getIdentity()));
         }
         return WELCOME.toBuilder()
-                .setMaps(MapOffers.createOffer(
-                        topology, tls.getIdentity(), peer, hello.getMaps().getVersionsMap()))
+                .setMaps(MapOffers.createReply(topology, tls.getIdentity(), peer, hello.getMaps()))
                 .build();
     }
 

@@ -50,7 +50,8 @@ public final class Connector {
 
     private final TlsContexts tls;
 
-    private record MapReply(Map<String, Long> versions, List<Topology.Jurisdiction> maps) {}
+    private record MapReply(
+            Map<String, Long> versions, List<Topology.Jurisdiction> maps, List<Topology.User> revokedUsers) {}
 
     /** What a client needs to route requests. */
     public static final class ClusterDescription {
@@ -127,6 +128,13 @@ public final class Connector {
         });
     }
 
+    /** Returns the revocations in the copy that {@code node} has of this jurisdiction's map. */
+    public CompletableFuture<List<Topology.User>> fetchRevokedUsers(
+            EventLoop loop, Topology topology, Topology.Node node) {
+        MapOffer request = MapOffer.newBuilder().setRequestsRevokedUsers(true).build();
+        return sendOffer(loop, topology, node, request).thenApply(MapReply::revokedUsers);
+    }
+
     /** Asks any node of the own jurisdiction for the topology and the cluster secret. */
     public Future<ClusterDescription> describeCluster(EventLoop loop, String host, int port) {
         Handshake<ClusterDescription> handshake =
@@ -154,7 +162,8 @@ public final class Connector {
                         loop.execute(connection.getChannel()::close);
                         return new MapReply(
                                 welcome.getMaps().getVersionsMap(),
-                                MapOffers.parseMaps(welcome.getMaps(), expected, tls.getIdentity()));
+                                MapOffers.parseMaps(welcome.getMaps(), expected, tls.getIdentity()),
+                                Topology.User.decodeAll(welcome.getMaps().getRevokedUsersList()));
                     }
                 };
         CompletableFuture<MapReply> result = new CompletableFuture<>();

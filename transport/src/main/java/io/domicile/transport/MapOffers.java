@@ -29,6 +29,15 @@ final class MapOffers {
         return offer.build();
     }
 
+    static MapOffer createReply(Topology topology, Identity sender, Identity receiver, MapOffer request) {
+        MapOffer.Builder reply = createOffer(topology, sender, receiver, request.getVersionsMap()).toBuilder();
+        if (request.getRequestsRevokedUsers()) {
+            topology.findJurisdiction(receiver.jurisdiction())
+                    .ifPresent(map -> reply.addAllRevokedUsers(Topology.User.encodeAll(map.revokedUsers())));
+        }
+        return reply.build();
+    }
+
     /** Returns the maps of {@code offer}, unless one is malformed or {@code sender} may not supply it. */
     static List<Topology.Jurisdiction> parseMaps(MapOffer offer, Identity sender, Identity receiver)
             throws HandshakeException {

@@ -85,7 +85,7 @@ public final class RegionCommand {
             throws IOException {
         try (Router router = connection.connect(Role.ADMIN)) {
             Topology.Location location = MapEdits.locateRegion(router.getTopology(), survivor);
-            ErasureEvidence evidence = new ErasureEvidence(
+            RecoveryEvidence evidence = new RecoveryEvidence(
                     console, router.getTopology(), location.jurisdiction().name());
             for (Path path : requireNonNullElse(receipts, List.<Path>of())) {
                 evidence.readReceipts(path, connection::getAuthorityFile);

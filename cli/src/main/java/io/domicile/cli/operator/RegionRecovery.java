@@ -38,6 +38,7 @@ final class RegionRecovery {
      * @param lostCustomers each by its digest, or by the id of the move that brought it
      * @param uncertainErasures the digests of customers whose erasure was ordered with an unknown outcome
      * @param unrepeatedErasures the digests of erased customers whom another jurisdiction has restored
+     * @param customersWithGaps the digests of customers who have lost earlier changes, and may have kept later ones
      */
     record Result(
             String jurisdiction,
@@ -47,7 +48,8 @@ final class RegionRecovery {
             int repeatedErasures,
             List<String> lostCustomers,
             List<String> uncertainErasures,
-            List<String> unrepeatedErasures) {
+            List<String> unrepeatedErasures,
+            List<String> customersWithGaps) {
         String formatText() {
             if (incarnation == 0) {
                 return "Jurisdiction " + jurisdiction + " is serving, so nothing was changed.";
@@ -65,6 +67,8 @@ final class RegionRecovery {
                     + " is in the restored data of another jurisdiction. Erase it again."));
             lostCustomers.forEach(customer ->
                     lines.add("Lost: " + customer + " lives here, but its records are gone. It can only be erased."));
+            customersWithGaps.forEach(digest -> lines.add("Gap: customer " + digest
+                    + " has lost earlier changes and may have kept later ones. Check its records."));
             return String.join("\n", lines);
         }
     }
@@ -77,10 +81,10 @@ final class RegionRecovery {
     }
 
     /** Returns once every group serves, which can take as long as copying one region. */
-    Result recoverRegions(boolean acceptsDataLoss, ErasureEvidence evidence) {
+    Result recoverRegions(boolean acceptsDataLoss, RecoveryEvidence evidence) {
         JurisdictionReports current = JurisdictionReports.fetch(router, jurisdiction);
         if (isServing(current.health())) {
-            return new Result(jurisdiction, List.of(), "", 0, 0, List.of(), List.of(), List.of());
+            return new Result(jurisdiction, List.of(), "", 0, 0, List.of(), List.of(), List.of(), List.of());
         }
         List<RecoveryProcedure.Report> reports = requireAllNodes(current.reports());
         requireRecoveryNeeded(reports);
@@ -106,6 +110,7 @@ final class RegionRecovery {
                         .toList(),
                 erased);
         procedure.addForeignErasures(erasedAbroad);
+        procedure.addRevokedUsers(evidence.listRevokedUsers());
         try {
             runProcedure(procedure, current.reports());
         } catch (RecoveryProcedure.BlockedException e) {
@@ -119,7 +124,8 @@ final class RegionRecovery {
                 erased.size() - procedure.listUnrepeatedErasures().size(),
                 procedure.listLostCustomers(),
                 evidence.listUncertain().stream().map(Digest::toString).toList(),
-                procedure.listUnrepeatedErasures());
+                procedure.listUnrepeatedErasures(),
+                procedure.listCustomersWithGaps());
     }
 
     private void runProcedure(RecoveryProcedure procedure, List<ShardReport> firstReports) {
@@ -183,7 +189,8 @@ final class RegionRecovery {
         return ("Recovering %s, where %s may have lost state, loses every acknowledged change that %s and the other"
                         + " regions' present disks all lack: those of the last round trip before the failure if one"
                         + " was caught up, and otherwise all since the newest one fell behind or was copied. This"
-                        + " includes idempotency keys, re-homes, revocations and changes of nodes. Moves are reconciled"
+                        + " includes idempotency keys, re-homes and changes of nodes. A revocation holds if any node,"
+                        + " cluster.json or --audit-logs has it. Moves are reconciled"
                         + " with the other jurisdictions, and a customer who arrived in that time is reported as lost."
                         + " %d erasures from --receipts and --audit-logs are repeated; any other customer who was"
                         + " erased in that time can reappear.")

@@ -65,6 +65,7 @@ final class Reconciliation {
     private final Border border;
     private final Consumer<String> lossListener;
     private final Consumer<Digest> unrepeatedErasureListener;
+    private final Consumer<Digest> gapListener;
     private final Partition partition;
     private final RaftGroup group;
     private final Leader leader;
@@ -97,6 +98,7 @@ final class Reconciliation {
             Border border,
             Consumer<String> lossListener,
             Consumer<Digest> unrepeatedErasureListener,
+            Consumer<Digest> gapListener,
             Partition partition,
             RaftGroup group,
             Leader leader) {
@@ -112,6 +114,7 @@ final class Reconciliation {
         this.border = border;
         this.lossListener = lossListener;
         this.unrepeatedErasureListener = unrepeatedErasureListener;
+        this.gapListener = gapListener;
         this.partition = partition;
         this.group = group;
         this.leader = leader;
@@ -161,7 +164,7 @@ final class Reconciliation {
             }
         }
         partition.listGapRepairs(group).forEach(repair -> {
-            counters.count(Counter.GAPS_REPAIRED);
+            gapListener.accept(new Digest(repair.getDigestHigh(), repair.getDigestLow()));
             proposeChange(repair);
         });
         // A repair in another group's log can release a customer to this group.

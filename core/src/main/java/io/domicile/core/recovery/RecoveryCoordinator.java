@@ -52,6 +52,7 @@ public final class RecoveryCoordinator {
     private final Map<Leader, Reconciliation> reconciliations = new LinkedHashMap<>();
     private final Set<String> lostCustomers = new LinkedHashSet<>();
     private final Set<String> unrepeatedErasures = new LinkedHashSet<>();
+    private final Set<String> customersWithGaps = new LinkedHashSet<>();
 
     /** The jurisdictions that have told this process the highest incarnation that they know. */
     private final Set<String> surveyedJurisdictions = new TreeSet<>();
@@ -98,6 +99,7 @@ public final class RecoveryCoordinator {
                 border,
                 this::reportLoss,
                 this::reportUnrepeatedErasure,
+                this::reportGap,
                 partition,
                 group,
                 leader);
@@ -143,6 +145,7 @@ public final class RecoveryCoordinator {
         erasures = null;
         lostCustomers.clear();
         unrepeatedErasures.clear();
+        customersWithGaps.clear();
         surveyedJurisdictions.clear();
         reconciliations.clear();
         for (RaftGroup group : partitions.getGroups()) {
@@ -206,6 +209,7 @@ public final class RecoveryCoordinator {
                 .addAllWaitingFor(awaited)
                 .addAllLostCustomers(lostCustomers)
                 .addAllUnrepeatedErasures(unrepeatedErasures)
+                .addAllCustomersWithGaps(customersWithGaps)
                 .build();
     }
 
@@ -247,6 +251,14 @@ public final class RecoveryCoordinator {
     private void reportUnrepeatedErasure(Digest digest) {
         if (unrepeatedErasures.size() < Limits.MAX_LISTED_MOVES) {
             unrepeatedErasures.add(digest.toString());
+        }
+    }
+
+    private void reportGap(Digest digest) {
+        counters.count(Counter.GAPS_REPAIRED);
+        LOG.warn("{}: the history of customer {} has a gap; check its records", localShard, digest);
+        if (customersWithGaps.size() < Limits.MAX_LISTED_MOVES) {
+            customersWithGaps.add(digest.toString());
         }
     }
 

@@ -2,6 +2,7 @@ package io.domicile.core.recovery;
 
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Holder;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,6 +56,8 @@ public final class RecoveryProcedure {
     private final List<Digest> foreignErasedDigests = new ArrayList<>();
     private final Set<String> lostCustomers = new TreeSet<>();
     private final Set<String> unrepeatedErasures = new TreeSet<>();
+    private final Set<String> customersWithGaps = new TreeSet<>();
+    private final Set<Topology.User> revokedUsers = new LinkedHashSet<>();
     private int incarnation;
     private boolean isStored;
 
@@ -94,6 +98,11 @@ public final class RecoveryProcedure {
         foreignErasedDigests.addAll(digests);
     }
 
+    /** Adds revocations that the surviving disks may lack. */
+    public void addRevokedUsers(Collection<Topology.User> users) {
+        revokedUsers.addAll(users);
+    }
+
     /** Returns the order that every shard must get next, or null if none is due. */
     public @Nullable ForcedRebuild planOrder(List<Report> reports) {
         List<RecoveryStatus> statuses =
@@ -113,6 +122,7 @@ public final class RecoveryProcedure {
         requireOrderCoversLosses(reports);
         statuses.forEach(status -> lostCustomers.addAll(status.getLostCustomersList()));
         statuses.forEach(status -> unrepeatedErasures.addAll(status.getUnrepeatedErasuresList()));
+        statuses.forEach(status -> customersWithGaps.addAll(status.getCustomersWithGapsList()));
         return statuses.stream().allMatch(status -> status.getIncarnation() == incarnation && status.getStarted())
                 ? null
                 : createOrder(reports);
@@ -133,6 +143,11 @@ public final class RecoveryProcedure {
     /** Lists the digests of erased customers whom another jurisdiction has restored. They must be erased there. */
     public List<String> listUnrepeatedErasures() {
         return List.copyOf(unrepeatedErasures);
+    }
+
+    /** Lists the digests of the customers who have lost earlier changes, and may have kept later ones. */
+    public List<String> listCustomersWithGaps() {
+        return List.copyOf(customersWithGaps);
     }
 
     /** Returns the incarnation that the run starts, or 0 if it has not chosen one yet. */
@@ -156,6 +171,8 @@ public final class RecoveryProcedure {
                     digest -> order.addErasedDigests(digest.high()).addErasedDigests(digest.low()));
             foreignErasedDigests.forEach(
                     digest -> order.addForeignErasedDigests(digest.high()).addForeignErasedDigests(digest.low()));
+        } else {
+            order.addAllRevokedUsers(Topology.User.encodeAll(revokedUsers));
         }
         return order.build();
     }

@@ -1,20 +1,23 @@
 package io.domicile.server.audit;
 
+import io.domicile.core.catalog.Catalog;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Transaction;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An operation that is audited. No field repeats text from the request, which could be contents.
+ * An operation that is audited. No field repeats text from a customer's request, which could be contents.
  *
  * @param destination null unless the topology has the region
  * @param disks the targets of a forced rebuild, each as {@code <node>/<disk id>}
+ * @param revokedUsers the revocations in the request that the node's map does not have yet
  */
 public record Order(
         String action,
@@ -23,7 +26,8 @@ public record Order(
         @Nullable String destination,
         @Nullable String diskNode,
         @Nullable String diskId,
-        @Nullable List<String> disks) {
+        @Nullable List<String> disks,
+        @Nullable List<Topology.User> revokedUsers) {
     /** No customer has this epoch, so a command that expects it only asks for the current one. */
     public static final long QUERY_EPOCH = Long.MAX_VALUE;
 
@@ -49,6 +53,7 @@ public record Order(
                     null,
                     getNodeName(topology, request.getRetireDisk().getNodeId()),
                     diskId,
+                    null,
                     null);
         } else if (request.hasForceRebuild()) {
             List<String> disks = request.getForceRebuild().getDisksList().stream()
@@ -57,7 +62,9 @@ public record Order(
                     .map(disk -> getNodeName(topology, disk.getNodeId()) + "/"
                             + HexFormat.of().toHexDigits(disk.getDiskId()))
                     .toList();
-            return new Order("force_rebuild", null, null, null, null, null, disks);
+            List<Topology.User> users = selectUnrevoked(
+                    Topology.User.decodeAll(request.getForceRebuild().getRevokedUsersList()), topology);
+            return new Order("force_rebuild", null, null, null, null, null, disks, users.isEmpty() ? null : users);
         } else if (request.hasAbortMove()) {
             return describeAbort(new MoveId(digest, request.getAbortMove().getAttempt()));
         } else if (request.getStartMove().getDestinationJurisdiction().isEmpty()) {
@@ -76,15 +83,30 @@ public record Order(
 
     public static Order describeMove(Digest digest, Optional<Topology.Location> destination) {
         String region = destination.map(location -> location.getRegion().name()).orElse(null);
-        return new Order("move", digest.toString(), null, region, null, null, null);
+        return new Order("move", digest.toString(), null, region, null, null, null, null);
     }
 
     public static Order describeErasure(Digest digest) {
-        return new Order("erase", digest.toString(), null, null, null, null, null);
+        return new Order("erase", digest.toString(), null, null, null, null, null, null);
     }
 
     public static Order describeAbort(MoveId moveId) {
-        return new Order("abort", moveId.digest().toString(), moveId.toString(), null, null, null, null);
+        return new Order("abort", moveId.digest().toString(), moveId.toString(), null, null, null, null, null);
+    }
+
+    /** Describes a transaction on the catalog, unless it revokes no further user. */
+    static Optional<Order> describeRevocation(Transaction transaction, Topology topology) {
+        List<Topology.User> users = selectUnrevoked(Catalog.listRevokedUsers(transaction), topology);
+        return users.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Order("revoke", null, null, null, null, null, null, users));
+    }
+
+    private static List<Topology.User> selectUnrevoked(List<Topology.User> users, Topology topology) {
+        return users.stream()
+                .filter(user -> topology.jurisdictions().stream()
+                        .noneMatch(map -> map.revokedUsers().contains(user)))
+                .toList();
     }
 
     /** Returns the id as text if the topology has no such node. */

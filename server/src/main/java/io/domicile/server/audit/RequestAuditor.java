@@ -3,20 +3,36 @@ package io.domicile.server.audit;
 import io.domicile.core.host.Responder;
 import io.domicile.protocol.Permission;
 import io.domicile.protocol.Requests;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.transport.Identity;
 import io.domicile.transport.TopologySource;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
-/** Audits the orders that arrive over the client protocol. */
-public record RequestAuditor(AuditLog log, TopologySource topologySource) {
+/**
+ * Audits the orders that arrive over the client protocol.
+ *
+ * @param recoveryPreparer must succeed before a shard stores the order of a recovery
+ */
+public record RequestAuditor(
+        AuditLog log,
+        TopologySource topologySource,
+        Function<ForcedRebuild, CompletableFuture<Void>> recoveryPreparer) {
     /** The shard refuses the orders of any other role, which therefore cannot fill the log. */
     public static boolean needsAudit(Request request, Identity user) {
-        return user.role().hasPermission(Permission.OPERATE) && Order.isOrder(request);
+        return user.role().hasPermission(Permission.OPERATE)
+                && (Order.isOrder(request)
+                        || (user.role() != Role.NODE
+                                && Requests.getDigest(request).isCatalog()));
     }
 
     /**
@@ -26,23 +42,50 @@ public record RequestAuditor(AuditLog log, TopologySource topologySource) {
     @SuppressWarnings("FutureReturnValueIgnored") // Only a stopped executor can fail it.
     public void auditRequest(
             Request request, Identity user, Responder responder, Executor executor, Consumer<Responder> submitter) {
-        log.recordOrder(user, AuditLog.Protocol.CLIENT, Order.describeRequest(request, topologySource.getTopology()))
+        Topology topology = topologySource.getTopology();
+        Optional<Order> order = Order.isOrder(request)
+                ? Optional.of(Order.describeRequest(request, topology))
+                : Order.describeRevocation(request.getTransaction(), topology);
+        if (order.isEmpty()) {
+            submitter.accept(responder);
+            return;
+        }
+        log.recordOrder(user, AuditLog.Protocol.CLIENT, order.get())
                 .whenComplete((recorded, error) -> executor.execute(() -> {
                     if (error != null) {
-                        responder.respond(Response.newBuilder()
-                                .setCallId(request.getCallId())
-                                .setFailure(Requests.createFailure(
-                                        FailureCode.FAILURE_CODE_UNAVAILABLE, AuditLog.FAILURE_DETAIL))
-                                .build());
+                        responder.respond(createRefusal(request, AuditLog.FAILURE_DETAIL));
                         return;
                     }
-                    submitter.accept(response -> {
+                    Responder audited = response -> {
                         recorded.recordResult(
                                 describeOutcome(response),
                                 response.hasMove() ? response.getMove().getMoveId() : null);
                         responder.respond(response);
-                    });
+                    };
+                    if (!request.hasForceRebuild() || request.getForceRebuild().getStart()) {
+                        submitter.accept(audited);
+                        return;
+                    }
+                    recoveryPreparer
+                            .apply(request.getForceRebuild())
+                            .whenCompleteAsync(
+                                    (_, failure) -> {
+                                        if (failure == null) {
+                                            submitter.accept(audited);
+                                        } else {
+                                            audited.respond(createRefusal(
+                                                    request, "the node cannot fetch or store the revocations"));
+                                        }
+                                    },
+                                    executor);
                 }));
+    }
+
+    private static Response createRefusal(Request request, String detail) {
+        return Response.newBuilder()
+                .setCallId(request.getCallId())
+                .setFailure(Requests.createFailure(FailureCode.FAILURE_CODE_UNAVAILABLE, detail))
+                .build();
     }
 
     private static String describeOutcome(Response response) {

@@ -10,9 +10,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +27,8 @@ import org.slf4j.LoggerFactory;
 public final class MapGossip {
     private static final long ROUND_INTERVAL_SECONDS = 5;
     private static final int FANOUT_AFTER_CHANGE = 2;
+    private static final int REVOCATION_SOURCES_PER_REGION = 2;
+    private static final long REVOCATION_TIMEOUT_SECONDS = 10;
     private static final long NODE_COOLDOWN_MILLIS = 250;
     private static final Logger LOG = LoggerFactory.getLogger(MapGossip.class);
 
@@ -59,6 +63,38 @@ public final class MapGossip {
         if (busyNodeIds.add(nodeId)) {
             runOnLoop(() -> exchangeMaps(nodeId));
         }
+    }
+
+    /**
+     * Asks a few nodes of each foreign region which users of this jurisdiction they know as revoked, and passes every
+     * answer to {@code revoker}. Completes once that has succeeded for one answer of each other jurisdiction. Only a
+     * recovery calls this, so that a foreign node cannot revoke a user by itself.
+     */
+    public CompletableFuture<Void> fetchForeignRevocations(
+            Function<List<Topology.User>, CompletableFuture<Void>> revoker) {
+        Topology topology = dialOverrides.apply(source.getTopology());
+        List<CompletableFuture<Void>> firstAnswers = new ArrayList<>();
+        for (Topology.Jurisdiction map : topology.jurisdictions()) {
+            if (map.name().equals(tls.local().getIdentity().jurisdiction())) {
+                continue;
+            }
+            CompletableFuture<Void> firstAnswer = new CompletableFuture<>();
+            firstAnswers.add(firstAnswer);
+            Connector connector = new Connector(Objects.requireNonNull(tls.border()));
+            for (Topology.Region region : map.regions()) {
+                List<Topology.Node> nodes = new ArrayList<>(region.nodes());
+                nodes.removeIf(node -> node.state() == Topology.NodeState.REMOVED);
+                Collections.shuffle(nodes);
+                nodes.stream()
+                        .limit(REVOCATION_SOURCES_PER_REGION)
+                        .forEach(node -> connector
+                                .fetchRevokedUsers(loop, topology, node)
+                                .thenCompose(revoker)
+                                .thenAccept(firstAnswer::complete));
+            }
+        }
+        return CompletableFuture.allOf(firstAnswers.toArray(CompletableFuture<?>[]::new))
+                .orTimeout(REVOCATION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
     private void runRound(int fanout) {

@@ -1,10 +1,19 @@
 package io.domicile.testing.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.domicile.cli.console.CommandFiles;
+import io.domicile.cli.directory.ClusterDirectory;
+import io.domicile.cli.directory.CredentialFiles;
+import io.domicile.core.catalog.MapEdits;
+import io.domicile.protocol.Topology;
+import io.domicile.server.TopologyHolder;
 import io.domicile.testing.harness.DataFiles;
 import io.domicile.testing.harness.Marker;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +56,71 @@ class RepairIT {
         try (Stream<Path> files = Files.list(Path.of(CLUSTER.getNodeField("eu-3", "data_directory"), "audit"))) {
             assertThat(files).anySatisfy(file -> assertThat(file).content().contains("\"action\":\"force_rebuild\""));
         }
+    }
+
+    @Test
+    void keepsRevocationsThatOnlyAnotherCopyKnows(@TempDir Path files) throws IOException {
+        Path topologyFile = CLUSTER.getDirectory().resolve(ClusterDirectory.TOPOLOGY_FILE);
+        Topology original = ClusterDirectory.open(CLUSTER.getDirectory()).topology();
+        for (String name : List.of("abroad", "listed", "audited", "valid")) {
+            CLUSTER.runCommand(
+                            "cert",
+                            "issue",
+                            "--role",
+                            "app",
+                            "--region",
+                            "us-3",
+                            "--name",
+                            name,
+                            "--out",
+                            files.toString())
+                    .requireSuccess();
+        }
+        CLUSTER.runLocal("kill", "us-3");
+        CLUSTER.runCommand("cert", "revoke", "us-3", "abroad").requireSuccess();
+        List<String> auditLines = new ArrayList<>();
+        for (String region : List.of("us-1", "us-2")) {
+            try (Stream<Path> logs = Files.list(getDataDirectory(region).resolve("audit"))) {
+                for (Path log : logs.toList()) {
+                    auditLines.addAll(Files.readAllLines(log));
+                }
+            }
+        }
+        for (String region : List.of("eu-1", "eu-2", "eu-3")) {
+            File storedMap =
+                    getDataDirectory(region).resolve(TopologyHolder.FILE_NAME).toFile();
+            ClusterExtension.waitUntil(
+                    "the map in " + region, () -> contentOf(storedMap).contains("abroad"));
+        }
+        // Each of the three revocations remains in exactly one kind of copy.
+        Path auditLog = Files.writeString(
+                files.resolve("audit.jsonl"), String.join("\n", auditLines).replace("abroad", "audited"));
+        CommandFiles.writeJson(
+                topologyFile,
+                original.withJurisdiction(MapEdits.revokeUser(original, new Topology.User("us-3", "listed"))));
+        List.of("us-1", "us-2").forEach(region -> CLUSTER.runLocal("wipe", region));
+        List.of("us-1", "us-2", "us-3").forEach(region -> CLUSTER.runLocal("restart", region));
+
+        runRecover("us-3", "--accept-data-loss", "--audit-logs", auditLog.toString())
+                .requireSuccess();
+
+        for (String region : List.of("us-1", "us-2", "us-3")) {
+            List<String> endpoints = List.of(CLUSTER.getNodeField(region, "endpoint"));
+            CredentialFiles.resolve(files, "valid")
+                    .createClientBuilder(endpoints)
+                    .build()
+                    .close();
+            for (String name : List.of("abroad", "listed", "audited")) {
+                assertThatThrownBy(() -> CredentialFiles.resolve(files, name)
+                                .createClientBuilder(endpoints)
+                                .build()
+                                .close())
+                        .hasMessageContaining(name + " of region us-3 was revoked");
+            }
+        }
+        assertThat(auditLines)
+                .anySatisfy(line -> assertThat(line)
+                        .contains("\"user\":\"admin-us-1\"", "\"action\":\"revoke\"", "\"name\":\"abroad\""));
     }
 
     @Test

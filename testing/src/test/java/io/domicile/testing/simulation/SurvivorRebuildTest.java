@@ -176,6 +176,12 @@ class SurvivorRebuildTest {
 
             assertThat(script.getCounter(script.getNode(EU, 2), "gaps_repaired"))
                     .isOne();
+            assertThat(script.getNode(EU, 2)
+                            .findShard(0)
+                            .getStatus()
+                            .getRecovery()
+                            .getCustomersWithGapsList())
+                    .containsExactly(script.customer.digest().toString());
             assertThat(script.read(EU, "key")).isEqualTo("after re-home");
             script.write(EU, "key", "new");
             script.getNode(EU, 2).holdDown(true);

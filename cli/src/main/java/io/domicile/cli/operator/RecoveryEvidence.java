@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,8 +26,8 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** The erasures that receipts and audit logs prove. Only the jurisdiction of an erasure knows of it. */
-final class ErasureEvidence {
+/** The erasures and revocations that receipts and audit logs show. Only the jurisdiction of an erasure knows of it. */
+final class RecoveryEvidence {
     private static final ObjectMapper MAPPER = Json.createMapper();
 
     private final Console console;
@@ -39,9 +40,10 @@ final class ErasureEvidence {
     /** By the id of an order. Its result can be in another file. */
     private final Map<String, Digest> orderedDigests = new HashMap<>();
 
+    private final Map<String, List<Topology.User>> revocationsByOrderId = new HashMap<>();
     private final Map<String, String> outcomes = new HashMap<>();
 
-    ErasureEvidence(Console console, Topology topology, String jurisdiction) {
+    RecoveryEvidence(Console console, Topology topology, String jurisdiction) {
         this.console = console;
         this.topology = topology;
         this.jurisdiction = jurisdiction;
@@ -96,6 +98,19 @@ final class ErasureEvidence {
         return digests;
     }
 
+    /** Lists this jurisdiction's revocations in the topology, and in every order that may have taken effect. */
+    List<Topology.User> listRevokedUsers() {
+        Topology.Jurisdiction map = topology.findJurisdiction(jurisdiction).orElseThrow();
+        return map.withRevokedUsers(revocationsByOrderId.entrySet().stream()
+                        .filter(order -> Set.of("accepted", "outcome_unknown", "")
+                                .contains(outcomes.getOrDefault(order.getKey(), "")))
+                        .flatMap(order -> order.getValue().stream())
+                        .filter(user -> map.regions().stream()
+                                .anyMatch(region -> region.name().equals(user.region())))
+                        .toList())
+                .revokedUsers();
+    }
+
     private Set<Digest> selectOrders(Set<String> expectedOutcomes, boolean isForeign) {
         Set<Digest> digests = new TreeSet<>();
         orderedDigests.forEach((id, digest) -> {
@@ -122,6 +137,12 @@ final class ErasureEvidence {
                 entry.path("format_version").asInt() == 1 && entry.hasNonNull("id"),
                 position + " is not a line of an audit log of format version 1");
         String id = entry.path("id").asText();
+        for (JsonNode user : entry.at("/order/revoked_users")) {
+            revocationsByOrderId
+                    .computeIfAbsent(id, _ -> new ArrayList<>())
+                    .add(new Topology.User(
+                            user.path("region").asText(), user.path("name").asText()));
+        }
         if (entry.has("outcome")) {
             outcomes.put(id, entry.path("outcome").asText());
         } else if (entry.at("/order/action").asText().equals("erase")) {
