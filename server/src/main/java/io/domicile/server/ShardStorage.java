@@ -7,7 +7,7 @@ import io.domicile.storage.disk.FileDisk;
 import io.domicile.storage.disk.WorkQueue;
 import io.domicile.storage.schedule.Scheduler;
 import io.domicile.storage.segment.SegmentStore;
-import io.domicile.storage.segment.SegmentStoreSettings;
+import io.domicile.storage.segment.format.SegmentStoreSettings;
 import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SegmentedLog;
 import java.util.concurrent.Executor;

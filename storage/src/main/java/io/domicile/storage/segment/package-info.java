@@ -1,5 +1,5 @@
 /**
- * Owns the customer-clustered record store: its file formats, index, background jobs and physical erasure.
+ * Opens and assembles the customer-clustered record store, whose parts are the subpackages.
  *
  * <p>All background work is a sequence of steps, one at a time (see {@code Pipeline}). State that reads depend on
  * changes only on the shard's thread. All other state belongs to the running step, or to the shard's thread between

@@ -9,7 +9,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.storage.disk.ShardThread;
 import io.domicile.storage.segment.SegmentStore;
-import io.domicile.storage.segment.SegmentStoreSettings;
+import io.domicile.storage.segment.format.SegmentStoreSettings;
 import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SegmentedLog;
 import java.io.IOException;

@@ -2,6 +2,7 @@ package io.domicile.storage.segment;
 
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.FileDisk;
+import io.domicile.storage.segment.format.SegmentStoreSettings;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;

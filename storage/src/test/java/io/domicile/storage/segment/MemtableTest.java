@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.segment.format.EncodedRecord;
+import io.domicile.storage.segment.format.RecordCursor;
+import io.domicile.storage.segment.memtable.Memtable;
+import io.domicile.storage.segment.memtable.Page;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;

@@ -12,6 +12,7 @@ import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
 import io.domicile.storage.segment.SegmentScanner.Finding;
 import io.domicile.storage.segment.SegmentScanner.UnattributedRange;
+import io.domicile.storage.segment.format.Segment;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -4,6 +4,7 @@ import io.domicile.storage.ByteSearch;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.RecordStoreContract;
 import io.domicile.storage.disk.ShardThread;
+import io.domicile.storage.segment.format.SegmentStoreSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

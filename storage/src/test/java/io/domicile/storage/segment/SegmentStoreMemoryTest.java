@@ -12,6 +12,7 @@ import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.ByteSearch;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.ShardThread;
+import io.domicile.storage.segment.format.SegmentStoreSettings;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

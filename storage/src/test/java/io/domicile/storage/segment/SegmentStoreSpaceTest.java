@@ -15,6 +15,8 @@ import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.storage.segment.format.FooterParity;
+import io.domicile.storage.segment.format.SegmentStoreSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

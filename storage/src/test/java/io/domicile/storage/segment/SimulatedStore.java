@@ -4,6 +4,7 @@ import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.ManualScheduler;
 import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.storage.segment.format.SegmentStoreSettings;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;

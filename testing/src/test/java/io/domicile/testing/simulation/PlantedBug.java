@@ -94,7 +94,7 @@ enum PlantedBug {
             "((java.util.concurrent.Executor) Runnable::run).execute(",
             Invariant.ERASURE),
     OVERWRITE_SKIPPED_FOR_CACHED_ZEROS(
-            "storage.segment.SegmentFiles",
+            "storage.segment.file.SegmentFiles",
             "!isZero(file::readFromDevice, offset, buffer, lengthBytes)",
             "false",
             Invariant.ERASURE),

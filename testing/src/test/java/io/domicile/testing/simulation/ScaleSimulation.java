@@ -7,7 +7,7 @@ import io.domicile.core.catalog.CatalogAgent;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Topology;
 import io.domicile.storage.disk.SimulatedDisk;
-import io.domicile.storage.segment.SegmentStoreSettings;
+import io.domicile.storage.segment.format.SegmentStoreSettings;
 import io.domicile.testing.history.HistoryChecker;
 import io.domicile.testing.history.Violation;
 import io.domicile.testing.simulation.Environment.TraceLevel;

@@ -7,7 +7,7 @@ import static io.domicile.testing.simulation.Draws.drawLogUniform;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Topology;
 import io.domicile.storage.disk.SimulatedDisk;
-import io.domicile.storage.segment.SegmentStoreSettings;
+import io.domicile.storage.segment.format.SegmentStoreSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;

@@ -1,0 +1,167 @@
+package io.domicile.storage.segment;
+
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.RecordStore;
+import io.domicile.storage.RecordStore.Import;
+import io.domicile.storage.segment.format.EncodedRecord;
+import io.domicile.storage.segment.index.ChangeBuffer;
+import io.domicile.storage.segment.index.Changes;
+import io.domicile.storage.segment.index.Customer;
+import io.domicile.storage.segment.index.CustomerIndex;
+import io.domicile.storage.segment.index.DamageTracker;
+import io.domicile.storage.segment.index.HeaderCache;
+import io.domicile.storage.segment.job.Pipeline;
+import io.domicile.storage.segment.job.Spiller;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Applies changes, imports and removals on the shard's thread. {@link RecordStore} specifies the methods. */
+final class RecordWriter {
+    private final CustomerIndex index;
+    private final HeaderCache headerCache;
+    private final ChangeBuffer buffer;
+    private final DamageTracker damage;
+    private final NavigableSet<Digest> unfinishedMoves;
+    private final Set<Changes> openImports = new LinkedHashSet<>();
+    private final Spiller spiller;
+    private final Pipeline pipeline;
+    private final int spillBytes;
+
+    RecordWriter(StoreRecovery.Result recovered, Spiller spiller, Pipeline pipeline) {
+        index = recovered.index();
+        headerCache = recovered.headerCache();
+        buffer = recovered.buffer();
+        damage = recovered.damage();
+        unfinishedMoves = recovered.unfinishedMoves();
+        spillBytes = recovered.storage().settings().stepBytes();
+        this.spiller = spiller;
+        this.pipeline = pipeline;
+    }
+
+    void apply(Digest digest, CustomerHeader header, boolean clear, List<StoredRecord> mutations) {
+        mutations.forEach(EncodedRecord::checkSize);
+        Customer customer = index.findOrAdd(digest);
+        if (clear) {
+            replacePending(buffer.createChanges(customer, header.getGeneration(), true));
+        }
+        buffer.applyMutations(customer, mutations);
+        setHeader(customer, header);
+    }
+
+    Import beginImport(Digest digest, int generation) {
+        Changes changes = buffer.createChanges(index.findOrAdd(digest), generation, true);
+        openImports.add(changes);
+        return new OpenImport(changes);
+    }
+
+    void removeCustomers(Digest first, Digest last) {
+        index.visitFrom(first, customer -> {
+            if (customer.getDigest().compareTo(last) > 0) {
+                return false;
+            }
+            if (customer.present) {
+                customer.present = false;
+                unfinishedMoves.remove(customer.getDigest());
+                replacePending(buffer.createChanges(customer, 0, true));
+            }
+            customer.everRemoved = true;
+            buffer.queueErasure(customer);
+            return true;
+        });
+    }
+
+    List<Digest> listCustomersWithUnfinishedMoves() {
+        return List.copyOf(unfinishedMoves);
+    }
+
+    /** Queues the records that open imports hold in memory to be written out. */
+    void spillOpenImports() {
+        openImports.stream().filter(changes -> !changes.memtable.isEmpty()).forEach(spiller::queueSpill);
+    }
+
+    /** Sets changes that hide all earlier records, damaged ones included. */
+    private void replacePending(Changes changes) {
+        if (changes.customer.damaged) {
+            damage.setDamaged(changes.customer, false);
+        }
+        Changes replaced = changes.customer.pending;
+        if (replaced != null) {
+            spiller.abandonChanges(replaced);
+        }
+        buffer.setPending(changes);
+    }
+
+    private void setHeader(Customer customer, CustomerHeader header) {
+        // A new customer is included if its generation is above 0, because the caller relies on that fence being
+        // durable.
+        boolean erases = Integer.compareUnsigned(header.getGeneration(), customer.generation) > 0
+                || (!customer.present && customer.everRemoved);
+        if (erases) {
+            buffer.queueErasure(customer);
+        }
+
+        headerCache.putHeader(customer, header);
+
+        if (header.getHasUnfinishedMoves()) {
+            unfinishedMoves.add(customer.getDigest());
+        } else if (!unfinishedMoves.isEmpty()) {
+            unfinishedMoves.remove(customer.getDigest());
+        }
+    }
+
+    private final class OpenImport implements Import {
+        /** Null once the import has ended, so that a caller's reference retains no contents. */
+        private @Nullable Changes changes;
+
+        OpenImport(Changes changes) {
+            this.changes = changes;
+        }
+
+        @Override
+        public void add(List<StoredRecord> mutations) {
+            Changes open = getOpenChanges();
+            mutations.forEach(EncodedRecord::checkSize);
+            buffer.addMutations(open, mutations);
+            if (open.memtable.getMemoryBytes() >= spillBytes) {
+                spiller.queueSpill(open);
+                pipeline.startNextStep();
+            }
+        }
+
+        @Override
+        public void install(CustomerHeader header) {
+            Changes installed = endImport();
+            replacePending(installed);
+            installed.installed = true;
+            setHeader(installed.customer, header);
+        }
+
+        @Override
+        public void discard() {
+            if (changes != null) {
+                Changes discarded = endImport();
+                spiller.abandonChanges(discarded);
+                buffer.queueErasure(discarded.customer);
+            }
+        }
+
+        private Changes endImport() {
+            Changes open = getOpenChanges();
+            openImports.remove(open);
+            changes = null;
+            return open;
+        }
+
+        private Changes getOpenChanges() {
+            if (changes == null) {
+                throw new IllegalStateException("The import has been installed or discarded");
+            }
+            return changes;
+        }
+    }
+}

@@ -1,0 +1,241 @@
+package io.domicile.storage.segment;
+
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.storage.disk.Disk;
+import io.domicile.storage.disk.DiskFile;
+import io.domicile.storage.segment.file.DamageMarker;
+import io.domicile.storage.segment.file.DiskSpace;
+import io.domicile.storage.segment.file.ManifestFiles;
+import io.domicile.storage.segment.file.SalvageReader;
+import io.domicile.storage.segment.file.SegmentFiles;
+import io.domicile.storage.segment.file.SegmentLog;
+import io.domicile.storage.segment.format.Address;
+import io.domicile.storage.segment.format.Descriptor;
+import io.domicile.storage.segment.format.Extent;
+import io.domicile.storage.segment.format.FooterEntry;
+import io.domicile.storage.segment.format.FooterParity;
+import io.domicile.storage.segment.format.Manifest;
+import io.domicile.storage.segment.format.Runs;
+import io.domicile.storage.segment.format.Segment;
+import io.domicile.storage.segment.format.SegmentStoreSettings;
+import io.domicile.storage.segment.index.ChangeBuffer;
+import io.domicile.storage.segment.index.Customer;
+import io.domicile.storage.segment.index.CustomerIndex;
+import io.domicile.storage.segment.index.DamageTracker;
+import io.domicile.storage.segment.index.HeaderCache;
+import io.domicile.storage.segment.job.Storage;
+import io.domicile.storage.segment.run.ExtentReader;
+import io.domicile.storage.segment.run.ExtentSource;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Rebuilds the index from the committed footers, and overwrites whatever was written after the last commit. */
+final class StoreRecovery {
+    /** The state of an opened store. */
+    record Result(
+            Storage storage,
+            CustomerIndex index,
+            HeaderCache headerCache,
+            ChangeBuffer buffer,
+            NavigableSet<Digest> unfinishedMoves,
+            DamageTracker damage) {}
+
+    private final Storage storage;
+    private final SegmentFiles files;
+    private final SegmentLog log;
+    private final DamageMarker damageMarker;
+    private final long purgedSegmentId;
+    private final CustomerIndex index = new CustomerIndex();
+    private final HeaderCache headerCache;
+    private final ChangeBuffer buffer;
+    private final NavigableSet<Digest> unfinishedMoves = new TreeSet<>();
+    private final DamageTracker damage;
+    private @Nullable Customer lastCustomer;
+
+    private StoreRecovery(Storage storage, DamageMarker damageMarker, long purgedSegmentId) {
+        this.storage = storage;
+        this.files = storage.files();
+        this.log = storage.log();
+        this.headerCache = new HeaderCache(storage.settings());
+        this.buffer = new ChangeBuffer(storage.settings());
+        this.damage = new DamageTracker(storage.salvageReader(), headerCache, buffer);
+        this.damageMarker = damageMarker;
+        this.purgedSegmentId = purgedSegmentId;
+    }
+
+    static Result recoverStore(
+            Disk disk, SegmentStoreSettings settings, SegmentFiles files, DamageMarker damageMarker) {
+        List<String> fileNames = disk.listFiles();
+        NavigableSet<Integer> slots = new TreeSet<>();
+        fileNames.forEach(name -> slots.add(SegmentFiles.parseSlot(name)));
+        slots.remove(-1);
+        ManifestFiles manifestFiles = new ManifestFiles(disk);
+        Manifest manifest = manifestFiles.recoverManifest(fileNames);
+        if (manifest == null) {
+            manifest = Manifest.EMPTY;
+            if (!slots.isEmpty()) {
+                damageMarker.create();
+            }
+        }
+        SegmentLog log = new SegmentLog(files, manifestFiles, manifest, settings.segmentBytes());
+        DiskSpace space = new DiskSpace(disk, files, settings.segmentBytes());
+        Storage storage = new Storage(
+                settings,
+                files,
+                new SalvageReader(files, disk.getBlockBytes()),
+                log,
+                space,
+                new ExtentReader(new ExtentSource(files), settings),
+                new ExtentSource(files));
+        StoreRecovery recovery = new StoreRecovery(storage, damageMarker, manifest.purgedSegmentId());
+        recovery.openSegments(disk, slots);
+        recovery.rebuildIndex();
+        space.measureSpace();
+
+        return new Result(
+                storage,
+                recovery.index,
+                recovery.headerCache,
+                recovery.buffer,
+                recovery.unfinishedMoves,
+                recovery.damage);
+    }
+
+    private void openSegments(Disk disk, NavigableSet<Integer> unlistedSlots) {
+        for (Segment segment : List.copyOf(log.getSegments())) {
+            if (unlistedSlots.contains(segment.slot) && getFileSize(disk, segment.slot) >= segment.sizeBytes) {
+                files.openFile(segment.slot, segment);
+                unlistedSlots.remove(segment.slot);
+            } else {
+                damageMarker.create();
+                log.removeSegment(segment);
+            }
+        }
+        log.commit();
+        for (int slot : unlistedSlots) {
+            files.clearRange(slot, 0, files.openFile(slot, null).getSizeBytes());
+            files.releaseFile(slot);
+        }
+    }
+
+    private static long getFileSize(Disk disk, int slot) {
+        try (DiskFile file = disk.openFile(SegmentFiles.getFileName(slot))) {
+            return file.getSizeBytes();
+        }
+    }
+
+    private void rebuildIndex() {
+        for (Segment segment : List.copyOf(log.getSegments()).reversed()) {
+            FooterEntry.Integrity integrity = storage.salvageReader()
+                    .readFooter(segment, SalvageReader.Source.PAGE_CACHE, entry -> loadEntry(segment, entry));
+            if (integrity == FooterEntry.Integrity.ENTRIES_LOST) {
+                damageMarker.create();
+            }
+            if (integrity != FooterEntry.Integrity.INTACT) {
+                damage.markSegment(segment);
+            } else if (segment.id == log.getHeadId()) {
+                files.clearRange(segment.slot, segment.dataEnd, segment.footerStart);
+                FooterParity parity = storage.salvageReader().readParity(segment, SalvageReader.Source.PAGE_CACHE);
+                if (parity != null) {
+                    log.resumeHead(segment, parity);
+                }
+            }
+        }
+        if (damageMarker.isPresent()) {
+
+            index.visitFrom(Digest.MIN, customer -> {
+                inspectCustomer(customer);
+                return true;
+            });
+        }
+    }
+
+    /** Entries arrive newest first, so the first descriptor of a customer is its state and precedes its extents. */
+    private void loadEntry(Segment segment, FooterEntry entry) {
+        segment.entryCount++;
+        Digest digest = entry.getDigest();
+        Customer customer = lastCustomer;
+        if (customer == null || !customer.getDigest().equals(digest)) {
+            customer = index.findOrAdd(digest);
+            lastCustomer = customer;
+        }
+        if (entry.getKind() == FooterEntry.KIND_DESCRIPTOR) {
+            if (customer.descriptor == Address.NONE) {
+                loadDescriptor(customer, segment, entry);
+            }
+        } else if (!Runs.containsAddress(customer.extents, entry.getExtentAddress())) {
+            customer.deadExtents = Runs.concatenate(customer.deadExtents, new long[] {entry.getExtentAddress()});
+            if (mayAwaitErasure(customer)) {
+                buffer.queueErasure(customer);
+            }
+        }
+    }
+
+    private boolean mayAwaitErasure(Customer customer) {
+        if (customer.descriptor == Address.NONE) {
+            // The extent is newer than any descriptor, so it is of an import or merge that never finished.
+            return true;
+        }
+        // A purge zeroes dead extents of the present generation too, and a crash may have left those torn.
+        boolean fenced = customer.everRemoved || customer.generation != 0;
+        return fenced && log.getSegment(customer.descriptor).id >= purgedSegmentId;
+    }
+
+    private void loadDescriptor(Customer customer, Segment segment, FooterEntry entry) {
+        customer.descriptor =
+                Address.pack(false, segment.slot, segment.footerStart + entry.getOffset(), entry.getLengthBytes());
+        segment.countDescriptor(customer.descriptor, 1);
+        Descriptor descriptor = Descriptor.decode(entry);
+        customer.everRemoved = descriptor.everRemoved();
+        CustomerHeader header = descriptor.header();
+        if (header == null) {
+            return;
+        }
+        if (Arrays.stream(descriptor.extents()).allMatch(extent -> existsBefore(extent, segment))) {
+            customer.extents = descriptor.extents();
+            customer.shadowedBytes = descriptor.shadowedBytes();
+            for (long extent : customer.extents) {
+                log.getSegment(extent).countExtent(extent, 1);
+            }
+            if (descriptor.damaged()) {
+                damage.setDamaged(customer, true);
+            }
+        } else {
+            damageMarker.create();
+            buffer.setPending(buffer.createChanges(customer, header.getGeneration(), true));
+            buffer.queueErasure(customer);
+            damage.setDamaged(customer, true);
+        }
+        headerCache.putHeader(customer, header);
+        if (header.getHasUnfinishedMoves()) {
+            unfinishedMoves.add(descriptor.digest());
+        }
+    }
+
+    /** A segment that is newer than the descriptor's has reused the slot of the one that the descriptor names. */
+    private boolean existsBefore(long extent, Segment descriptorSegment) {
+        Segment extentSegment = log.findSegment(extent);
+        return extentSegment != null && extentSegment.id <= descriptorSegment.id;
+    }
+
+    /** A customer whose newest descriptor is lost has an older one, whose extents an erasure may have overwritten. */
+    private void inspectCustomer(Customer customer) {
+        if (customer.pending != null) {
+            // The cleaner must not copy a descriptor that names a missing segment.
+            log.getSegment(customer.descriptor).countDescriptor(customer.descriptor, -1);
+            customer.descriptor = Address.NONE;
+        } else if (!Arrays.stream(customer.extents).allMatch(address -> isIntact(address, customer))) {
+            damage.markCustomer(customer);
+        }
+    }
+
+    private boolean isIntact(long address, Customer customer) {
+        byte[] bytes = storage.salvageReader().readAddress(address).bytes();
+        return Extent.isIntact(bytes, 0, bytes.length, true)
+                && new Extent(bytes).getDigest().equals(customer.getDigest());
+    }
+}

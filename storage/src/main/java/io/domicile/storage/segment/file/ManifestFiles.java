@@ -1,0 +1,130 @@
+package io.domicile.storage.segment.file;
+
+import io.domicile.storage.disk.Disk;
+import io.domicile.storage.disk.DiskFile;
+import io.domicile.storage.disk.RedundantFiles;
+import io.domicile.storage.segment.format.Manifest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The two copies of the manifest. A commit writes and syncs one after the other, so a torn or corrupt copy never loses
+ * a completed commit.
+ */
+public final class ManifestFiles {
+    public static final List<String> NAMES = List.of("manifest-a", "manifest-b");
+
+    private static final int GROWTH_FACTOR = 2;
+
+    private final Disk disk;
+    /** The size of both files; 0 until they hold a valid manifest. */
+    private int capacityBytes;
+
+    public ManifestFiles(Disk disk) {
+        this.disk = disk;
+    }
+
+    /** Returns an upper bound of the space that {@link #reserveSpace} takes. */
+    static long computeReservedBytes(int segmentCount) {
+        return (long) NAMES.size() * GROWTH_FACTOR * Manifest.computeSizeBytes(segmentCount);
+    }
+
+    /** Returns the newest valid manifest, after making it durable in both copies. */
+    public @Nullable Manifest recoverManifest(List<String> fileNames) {
+        Map<String, Manifest> copies = readValidCopies(fileNames);
+        Manifest newest = null;
+        String newestName = null;
+        for (String name : NAMES) {
+            Manifest manifest = copies.get(name);
+            if (manifest != null && (newest == null || manifest.commitNumber() > newest.commitNumber())) {
+                newest = manifest;
+                newestName = name;
+            }
+        }
+        if (newest == null) {
+            return null;
+        }
+        byte[] bytes = newest.encode();
+        if (!allocateCopies(bytes.length)) {
+            throw new UncheckedIOException(new IOException("No space left to restore a copy of the manifest"));
+        }
+        capacityBytes = bytes.length;
+        writeCopy(NAMES.get(1 - NAMES.indexOf(newestName)), bytes);
+        // A torn write may have left rows of a longer manifest after this one.
+        writeCopy(Objects.requireNonNull(newestName), bytes);
+        return newest;
+    }
+
+    /**
+     * Makes room for a manifest of {@code segmentCount} segments, so that a commit needs no free space. The first call
+     * writes an empty manifest, so that segment files without a manifest always mean damage.
+     *
+     * @return false if the disk is full
+     */
+    boolean reserveSpace(int segmentCount) {
+        int requiredBytes = Manifest.computeSizeBytes(segmentCount);
+        if (requiredBytes <= capacityBytes) {
+            return true;
+        }
+        if (!allocateCopies(GROWTH_FACTOR * requiredBytes)) {
+            return false;
+        }
+        if (capacityBytes == 0) {
+            writeManifest(Manifest.EMPTY);
+        }
+        capacityBytes = GROWTH_FACTOR * requiredBytes;
+        return true;
+    }
+
+    void writeManifest(Manifest manifest) {
+        byte[] bytes = manifest.encode();
+        NAMES.forEach(name -> writeCopy(name, bytes));
+    }
+
+    private boolean allocateCopies(int sizeBytes) {
+        for (String name : NAMES) {
+            if (!disk.allocateFile(name, sizeBytes)) {
+                return false;
+            }
+        }
+        disk.syncDirectory();
+        return true;
+    }
+
+    /** Returns the newest valid manifest, and changes nothing. */
+    public @Nullable Manifest readManifest(List<String> fileNames) {
+        return readValidCopies(fileNames).values().stream()
+                .max(Comparator.comparingLong(Manifest::commitNumber))
+                .orElse(null);
+    }
+
+    private Map<String, Manifest> readValidCopies(List<String> fileNames) {
+        return RedundantFiles.readValidCopies(NAMES, name -> fileNames.contains(name) ? readCopy(name) : null);
+    }
+
+    private @Nullable Manifest readCopy(String name) {
+        try (DiskFile file = disk.openFile(name)) {
+            // A killed process may have left the copy in the page cache only.
+            file.sync();
+            ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));
+            // After a failed sync, the page cache can show a valid copy where the device has a torn one.
+            file.readFromDevice(0, buffer);
+            return Manifest.decode(buffer.array());
+        }
+    }
+
+    private void writeCopy(String name, byte[] bytes) {
+        try (DiskFile file = disk.openFile(name)) {
+            // The padding overwrites the rows of a longer manifest, which an audit could not attribute.
+            file.write(0, ByteBuffer.wrap(Arrays.copyOf(bytes, Math.toIntExact(file.getSizeBytes()))));
+            file.sync();
+        }
+    }
+}

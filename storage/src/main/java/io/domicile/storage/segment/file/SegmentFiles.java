@@ -1,0 +1,217 @@
+package io.domicile.storage.segment.file;
+
+import io.domicile.storage.disk.Disk;
+import io.domicile.storage.disk.DiskFile;
+import io.domicile.storage.disk.UnreadableRangeException;
+import io.domicile.storage.segment.format.Address;
+import io.domicile.storage.segment.format.Bytes;
+import io.domicile.storage.segment.format.Segment;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segment files by slot: reading, allocation, overwriting and reuse. A file is deleted or reused only after it is
+ * durably zero. Any thread may read; only steps call the other methods.
+ */
+public final class SegmentFiles implements AutoCloseable {
+    private static final String PREFIX = "segment-";
+    private static final Pattern NAME_PATTERN = Pattern.compile(PREFIX + "(0|[1-9][0-9]{0,4})");
+    private static final int MAX_SPARE_COUNT = 2;
+    private static final int TRANSFER_BYTES = 256 << 10;
+
+    /** An open file and the segment in it, unless the manifest lists none. */
+    private record Handle(DiskFile file, @Nullable Segment segment, long sizeBytes) {}
+
+    private interface RangeReader {
+        void read(long offset, ByteBuffer target);
+    }
+
+    private final Disk disk;
+
+    private final Map<Integer, Handle> handles = new ConcurrentHashMap<>();
+
+    /** Keeps a file open during {@link #loadRange}. */
+    private final ReadWriteLock releaseLock = new ReentrantReadWriteLock();
+    /** Slots that have a segment or a spare file. */
+    private final BitSet occupiedSlots = new BitSet();
+    /** Slots whose file is all zeros. */
+    private final BitSet spareSlots = new BitSet();
+
+    public SegmentFiles(Disk disk) {
+        this.disk = disk;
+    }
+
+    public static String getFileName(int slot) {
+        return PREFIX + slot;
+    }
+
+    /** Returns -1 if {@code fileName} is not the name of a segment file. */
+    public static int parseSlot(String fileName) {
+        int slot =
+                NAME_PATTERN.matcher(fileName).matches() ? Integer.parseInt(fileName.substring(PREFIX.length())) : -1;
+        return slot < Address.SLOT_COUNT ? slot : -1;
+    }
+
+    public DiskFile getFile(int slot) {
+        return getHandle(slot).file;
+    }
+
+    public Segment getSegment(int slot) {
+        return Objects.requireNonNull(getHandle(slot).segment, "segment");
+    }
+
+    /** Brings a range into the page cache. Its segment may have been released, or its slot reused, since it was live. */
+    public void loadRange(long address, int offset, int lengthBytes) {
+        releaseLock.readLock().lock();
+        try {
+            Handle handle = handles.get(Address.getSlot(address));
+            long fileOffset = Address.getOffset(address) + (long) offset;
+            if (handle != null && fileOffset + lengthBytes <= handle.sizeBytes) {
+                handle.file.read(fileOffset, ByteBuffer.allocate(lengthBytes));
+            }
+        } catch (UnreadableRangeException _) {
+            // The read that needs the range fails too, and identifies the customer.
+        } finally {
+            releaseLock.readLock().unlock();
+        }
+    }
+
+    public DiskFile openFile(int slot, @Nullable Segment segment) {
+        DiskFile file = disk.openFileForRandomReads(getFileName(slot));
+        handles.put(slot, new Handle(file, segment, file.getSizeBytes()));
+        occupiedSlots.set(slot);
+        return file;
+    }
+
+    /** Reserves a slot, preferably one with a spare file. It needs no free space. */
+    int reserveSlot() {
+        int slot = spareSlots.isEmpty() ? findFreeSlot() : spareSlots.nextSetBit(0);
+        spareSlots.clear(slot);
+        occupiedSlots.set(slot);
+        return slot;
+    }
+
+    /** Opens the zero-filled file of a new segment unless it is open. Returns false if the disk is full. */
+    public boolean allocateFile(Segment segment) {
+        if (!handles.containsKey(segment.slot)) {
+            if (!allocateDurably(segment.slot, segment.sizeBytes)) {
+                return false;
+            }
+            openFile(segment.slot, segment);
+        }
+        return true;
+    }
+
+    /** Adds a spare file if the disk has room. */
+    public void allocateSpare(int sizeBytes) {
+        int slot = findFreeSlot();
+        if (allocateDurably(slot, sizeBytes)) {
+            occupiedSlots.set(slot);
+            spareSlots.set(slot);
+        }
+    }
+
+    /** Returns the number of segment files, without spares. Any thread may call it. */
+    public int getOpenCount() {
+        return handles.size();
+    }
+
+    public int getSpareCount() {
+        return spareSlots.cardinality();
+    }
+
+    /** Closes a file that is durably zero, and keeps it as a spare or deletes it. */
+    public void releaseFile(int slot) {
+        releaseLock.writeLock().lock();
+        try {
+            getFile(slot).close();
+            handles.remove(slot);
+        } finally {
+            releaseLock.writeLock().unlock();
+        }
+        if (getSpareCount() < MAX_SPARE_COUNT) {
+            spareSlots.set(slot);
+        } else {
+            disk.deleteFile(getFileName(slot));
+            occupiedSlots.clear(slot);
+        }
+    }
+
+    /**
+     * Makes a range durably zero. It skips a chunk only if that is zero both on the device and in the page cache. After
+     * a failed sync either can hold contents that the other lacks, and a later write would flush those of the cache.
+     */
+    public void clearRange(int slot, long fromOffset, long toOffset) {
+        DiskFile file = getFile(slot);
+        byte[] buffer = new byte[(int) Math.min(TRANSFER_BYTES, toOffset - fromOffset)];
+        boolean overwritten = false;
+        for (long offset = fromOffset; offset < toOffset; offset += buffer.length) {
+            int lengthBytes = (int) Math.min(buffer.length, toOffset - offset);
+            if (!isZero(file::readFromDevice, offset, buffer, lengthBytes)
+                    || !isZero(file::read, offset, buffer, lengthBytes)) {
+                file.writeZeros(offset, lengthBytes);
+                overwritten = true;
+            }
+        }
+        // Zeros that a killed process wrote may not be durable yet.
+        file.sync();
+        if (overwritten) {
+            verifyZeros(slot, fromOffset, toOffset);
+        }
+    }
+
+    /** Throws unless the range is zero on the device. */
+    public void verifyZeros(int slot, long fromOffset, long toOffset) {
+        byte[] buffer = new byte[(int) Math.min(TRANSFER_BYTES, toOffset - fromOffset)];
+        for (long offset = fromOffset; offset < toOffset; offset += buffer.length) {
+            if (!isZero(
+                    getFile(slot)::readFromDevice, offset, buffer, (int) Math.min(buffer.length, toOffset - offset))) {
+                throw new IllegalStateException(getFileName(slot) + " is not zero on the device near offset " + offset
+                        + " after it was overwritten");
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        handles.values().forEach(handle -> handle.file.close());
+        handles.clear();
+    }
+
+    /** An unreadable range is not zero, since the device may still hold its bytes. */
+    private static boolean isZero(RangeReader reader, long offset, byte[] buffer, int lengthBytes) {
+        try {
+            reader.read(offset, ByteBuffer.wrap(buffer, 0, lengthBytes));
+            return Bytes.isZero(buffer, 0, lengthBytes);
+        } catch (UnreadableRangeException e) {
+            return false;
+        }
+    }
+
+    private boolean allocateDurably(int slot, int sizeBytes) {
+        if (!disk.allocateFile(getFileName(slot), sizeBytes)) {
+            return false;
+        }
+        disk.syncDirectory();
+        return true;
+    }
+
+    private int findFreeSlot() {
+        int slot = occupiedSlots.nextClearBit(0);
+        if (slot == Address.SLOT_COUNT) {
+            throw new IllegalStateException("The record store has reached its limit of " + slot + " segments");
+        }
+        return slot;
+    }
+
+    private Handle getHandle(int slot) {
+        return Objects.requireNonNull(handles.get(slot), "segment file");
+    }
+}

@@ -1,0 +1,269 @@
+package io.domicile.storage.segment.file;
+
+import io.domicile.protocol.Digest;
+import io.domicile.storage.disk.DiskFile;
+import io.domicile.storage.segment.format.Address;
+import io.domicile.storage.segment.format.Descriptor;
+import io.domicile.storage.segment.format.FooterEntry;
+import io.domicile.storage.segment.format.FooterParity;
+import io.domicile.storage.segment.format.Manifest;
+import io.domicile.storage.segment.format.Segment;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sequence of segments: appends extents and descriptors to the newest, and commits them. Only steps modify it.
+ *
+ * <p>An append never fails. It assigns an address and buffers the bytes, which wait there while the disk is full.
+ */
+public final class SegmentLog {
+    private static final int BATCH_BYTES = 256 << 10;
+
+    /** Consecutive appends to one segment that have not been written. */
+    private static final class Batch {
+        final Segment segment;
+        final FooterParity parity;
+        final int dataOffset;
+        final int footerEnd;
+        final List<byte[]> data = new ArrayList<>();
+        final List<byte[]> entries = new ArrayList<>();
+        int dataBytes;
+        int footerBytes;
+
+        Batch(Segment segment, FooterParity parity) {
+            this.segment = segment;
+            this.parity = parity;
+            this.dataOffset = segment.dataEnd;
+            this.footerEnd = segment.footerStart;
+        }
+
+        void addData(byte[] bytes) {
+            data.add(bytes);
+            dataBytes += Address.alignUp(bytes.length);
+            segment.dataEnd = dataOffset + dataBytes;
+        }
+
+        void addEntry(byte[] entry) {
+            FooterEntry.setChecksum(entry, segment.id);
+            entries.add(entry);
+            footerBytes += entry.length;
+            segment.footerStart = footerEnd - footerBytes;
+            segment.entryCount++;
+            parity.xorBytes(entry, segment.footerStart);
+        }
+    }
+
+    private final SegmentFiles files;
+    private final ManifestFiles manifestFiles;
+    private final int segmentBytes;
+    /** By slot, in ascending order of id. */
+    private final Int2ObjectLinkedOpenHashMap<Segment> segments = new Int2ObjectLinkedOpenHashMap<>();
+
+    private final Deque<Batch> batches = new ArrayDeque<>();
+    private final BitSet unsyncedSlots = new BitSet();
+    /** Of the head, and of the other segments with uncommitted appends. */
+    private final Map<Segment, FooterParity> parities = new LinkedHashMap<>();
+
+    private @Nullable Segment head;
+    private volatile long nextSegmentId;
+    private long commitNumber;
+    private long purgedSegmentId;
+    private boolean changed;
+
+    public SegmentLog(SegmentFiles files, ManifestFiles manifestFiles, Manifest manifest, int segmentBytes) {
+        this.files = files;
+        this.manifestFiles = manifestFiles;
+        this.segmentBytes = segmentBytes;
+        this.nextSegmentId = manifest.nextSegmentId();
+        this.commitNumber = manifest.commitNumber();
+        this.purgedSegmentId = manifest.purgedSegmentId();
+        manifest.segments().forEach(segment -> segments.put(segment.slot, segment));
+    }
+
+    public Collection<Segment> getSegments() {
+        return segments.values();
+    }
+
+    public @Nullable Segment findSegment(long address) {
+        return segments.get(Address.getSlot(address));
+    }
+
+    public boolean containsSegment(Segment segment) {
+        return segment.equals(segments.get(segment.slot));
+    }
+
+    /** Appends nothing more to {@code segment}. */
+    public void sealSegment(Segment segment) {
+        if (segment.equals(head)) {
+            head = null;
+        }
+    }
+
+    public Segment getSegment(long address) {
+        return Objects.requireNonNull(findSegment(address), "segment");
+    }
+
+    /** Returns a lower bound of the segment id of every later append. Any thread may call it. */
+    public long getHeadId() {
+        return nextSegmentId - 1;
+    }
+
+    /** Continues to append to the newest segment, whose unused range must be zero. */
+    public void resumeHead(Segment segment, FooterParity parity) {
+        head = segment;
+        parities.put(segment, parity);
+    }
+
+    /** Sets {@link Manifest#purgedSegmentId} for the next commit that has other changes. */
+    public void setPurgedSegmentId(long segmentId) {
+        purgedSegmentId = segmentId;
+    }
+
+    public long appendExtent(Digest digest, int generation, byte[] extent, boolean startsRun) {
+        Batch batch = prepareBatch(Address.alignUp(extent.length) + FooterEntry.EXTENT_ENTRY_BYTES);
+        long address = Address.pack(startsRun, batch.segment.slot, batch.segment.dataEnd, extent.length);
+        batch.addData(extent);
+        batch.addEntry(FooterEntry.allocateEntry(FooterEntry.KIND_EXTENT, digest, generation, Long.BYTES)
+                .putLong(address)
+                .array());
+        batch.segment.countExtent(address, 1);
+        return address;
+    }
+
+    /** Appends the descriptor that supersedes the one at {@code previousAddress}, and returns its address. */
+    public long appendDescriptor(Descriptor descriptor, long previousAddress) {
+        byte[] entry = descriptor.encode();
+        Batch batch = prepareBatch(entry.length);
+        batch.addEntry(entry);
+        long address = Address.pack(false, batch.segment.slot, batch.segment.footerStart, entry.length);
+        batch.segment.countDescriptor(address, 1);
+        if (previousAddress != Address.NONE) {
+            getSegment(previousAddress).countDescriptor(previousAddress, -1);
+        }
+        return address;
+    }
+
+    /** Pins the segments of {@code extents} if {@code delta} is 1, and unpins them if it is -1. */
+    public void changePins(long[] extents, int delta) {
+        for (long extent : extents) {
+            getSegment(extent).pinCount += delta;
+        }
+    }
+
+    /** Omits a segment from the next commit. */
+    public void removeSegment(Segment segment) {
+        segments.remove(segment.slot);
+        parities.remove(segment);
+        changed = true;
+    }
+
+    /** Writes the buffered appends. Returns false if some remain because the disk is full. */
+    public boolean writeBatches() {
+        for (Batch batch = batches.peekFirst(); batch != null; batch = batches.peekFirst()) {
+            if (!manifestFiles.reserveSpace(segments.size()) || !files.allocateFile(batch.segment)) {
+                return false;
+            }
+            if (!unsyncedSlots.get(batch.segment.slot)) {
+                // Syncing each full segment at once keeps the final sync of a checkpoint short.
+                syncSegments();
+                unsyncedSlots.set(batch.segment.slot);
+            }
+            DiskFile file = files.getFile(batch.segment.slot);
+            writeItems(file, batch.dataOffset, batch.data, batch.dataBytes);
+            writeItems(file, batch.footerEnd - batch.footerBytes, batch.entries.reversed(), batch.footerBytes);
+            batches.removeFirst();
+        }
+        return true;
+    }
+
+    /** Returns the free space with which {@link #writeBatches} makes progress after it has returned false. */
+    public long getRequiredSpaceBytes() {
+        return batches.getFirst().segment.sizeBytes + ManifestFiles.computeReservedBytes(segments.size());
+    }
+
+    /** Makes all appends of earlier steps durable. It needs no free space. */
+    public void commit() {
+        if (!batches.isEmpty()) {
+            throw new IllegalStateException(batches.size() + " batches are unwritten at a commit");
+        }
+        if (changed) {
+            parities.forEach(this::writeParity);
+            parities.keySet().removeIf(segment -> !segment.equals(head));
+            syncSegments();
+            manifestFiles.writeManifest(
+                    new Manifest(++commitNumber, nextSegmentId, purgedSegmentId, List.copyOf(segments.values())));
+            changed = false;
+        }
+    }
+
+    /** An earlier parity is never overwritten, because the last commit needs it until this one is durable. */
+    private void writeParity(Segment segment, FooterParity parity) {
+        if (segment.footerStart != segment.committedBounds.footerStart()) {
+            byte[] entry = parity.encode();
+            files.getFile(segment.slot).write(segment.dataEnd, ByteBuffer.wrap(entry));
+            unsyncedSlots.set(segment.slot);
+            segment.dataEnd += entry.length;
+            segment.committedBounds = new Segment.Bounds(segment.dataEnd, segment.footerStart);
+        }
+    }
+
+    private void syncSegments() {
+        unsyncedSlots.stream().forEach(slot -> files.getFile(slot).sync());
+        unsyncedSlots.clear();
+    }
+
+    private Batch prepareBatch(int requiredBytes) {
+        changed = true;
+        Batch batch = batches.peekLast();
+        Segment segment = head;
+        boolean fitsHead = segment != null && segment.getFreeBytes() >= requiredBytes;
+        if (fitsHead && batch != null && batch.dataBytes + batch.footerBytes + requiredBytes <= BATCH_BYTES) {
+            return batch;
+        }
+        writeBatches();
+        batch = segment != null && fitsHead ? createBatch(segment) : startSegment(requiredBytes);
+        batches.addLast(batch);
+        return batch;
+    }
+
+    private Batch createBatch(Segment segment) {
+        return new Batch(segment, Objects.requireNonNull(parities.get(segment)));
+    }
+
+    private Batch startSegment(int requiredBytes) {
+        int usedBytes = Segment.HEADER_BYTES + requiredBytes;
+        // The reserved bytes grow only with large segments, whose size they less than double.
+        int sizeBytes = Math.max(segmentBytes, usedBytes + FooterParity.getReservedBytes(2 * usedBytes));
+        Segment segment = new Segment(files.reserveSlot(), nextSegmentId, sizeBytes, 0, sizeBytes);
+        nextSegmentId = segment.id + 1;
+        segments.put(segment.slot, segment);
+        head = segment;
+        parities.put(segment, new FooterParity(segment));
+        Batch batch = createBatch(segment);
+        batch.addData(segment.encodeHeader());
+        return batch;
+    }
+
+    /** Writes aligned items with one call. The buffer is not reused, so no contents outlive the step. */
+    private static void writeItems(DiskFile file, int offset, List<byte[]> items, int totalBytes) {
+        if (items.size() == 1) {
+            file.write(offset, ByteBuffer.wrap(items.getFirst()));
+        } else if (!items.isEmpty()) {
+            ByteBuffer buffer = ByteBuffer.allocate(totalBytes);
+            for (byte[] item : items) {
+                buffer.put(item).position(Address.alignUp(buffer.position()));
+            }
+            file.write(offset, buffer.flip());
+        }
+    }
+}

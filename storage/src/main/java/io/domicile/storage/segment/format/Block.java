@@ -1,0 +1,56 @@
+package io.domicile.storage.segment.format;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** Sorted records, followed by the end offset of each (4 bytes) and their count (4 bytes). */
+public final class Block {
+    private final byte[] bytes;
+    private final int startOffset;
+    private final int tableOffset;
+    private final int recordCount;
+
+    public Block(byte[] bytes, int startOffset, int endOffset) {
+        this.bytes = bytes;
+        this.startOffset = startOffset;
+        this.recordCount = Bytes.getInt(bytes, endOffset - Integer.BYTES);
+        this.tableOffset = endOffset - Integer.BYTES * (recordCount + 1);
+    }
+
+    public static void encode(List<EncodedRecord> records, ByteBuffer target) {
+        for (EncodedRecord record : records) {
+            record.writeTo(target);
+        }
+        int endOffset = 0;
+        for (EncodedRecord record : records) {
+            endOffset += record.getLengthBytes();
+            target.putInt(endOffset);
+        }
+        target.putInt(records.size());
+    }
+
+    public int getRecordCount() {
+        return recordCount;
+    }
+
+    public EncodedRecord getRecord(int index) {
+        int fromOffset = index == 0 ? 0 : Bytes.getInt(bytes, tableOffset + Integer.BYTES * (index - 1));
+        int toOffset = Bytes.getInt(bytes, tableOffset + Integer.BYTES * index);
+        return new EncodedRecord(bytes, startOffset + fromOffset, toOffset - fromOffset);
+    }
+
+    /** Returns the index of the first record whose key is at least {@code key}, or the record count. */
+    public int findLowerBound(byte[] key) {
+        int low = 0;
+        int high = recordCount;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (getRecord(middle).compareKey(key) < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

@@ -1,0 +1,195 @@
+package io.domicile.storage.segment.format;
+
+import io.domicile.protocol.Digest;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A contiguous, self-describing key range of one run: the unit that is located, copied and erased.
+ *
+ * <p>Its metadata comes first: a fixed header, a table with each block's end offset, checksum and key end offset, a
+ * Bloom filter, and each block's first key. The blocks follow. An instance holds the metadata, and maybe the blocks.
+ */
+public final class Extent {
+    private static final int MAGIC = 0xD0E87E01;
+    private static final int HEADER_BYTES = 44;
+    private static final int CHECKSUM_OFFSET = 4;
+    private static final int DIGEST_OFFSET = 8;
+    private static final int GENERATION_OFFSET = 24;
+    private static final int LENGTH_OFFSET = 28;
+    private static final int METADATA_LENGTH_OFFSET = 32;
+    private static final int BLOCK_COUNT_OFFSET = 36;
+    private static final int FILTER_LENGTH_OFFSET = 40;
+    private static final int ROW_BYTES = 12;
+    private static final int ROW_CHECKSUM_OFFSET = 4;
+    private static final int ROW_KEY_END_OFFSET = 8;
+
+    private final byte[] bytes;
+    private final int startOffset;
+    private final int loadedBytes;
+
+    /** Wraps a prefix of an extent for which {@link #hasValidMetadata} is true. */
+    public Extent(byte[] bytes, int startOffset, int loadedBytes) {
+        this.bytes = bytes;
+        this.startOffset = startOffset;
+        this.loadedBytes = loadedBytes;
+    }
+
+    public Extent(byte[] bytes) {
+        this(bytes, 0, bytes.length);
+    }
+
+    public static byte[] encode(Digest digest, int generation, List<List<EncodedRecord>> blocks) {
+        int recordCount = 0;
+        int keyBytes = 0;
+        int blockBytes = 0;
+        for (List<EncodedRecord> block : blocks) {
+            recordCount += block.size();
+            keyBytes += block.getFirst().getKeyLength();
+            blockBytes += Integer.BYTES * (block.size() + 1);
+            for (EncodedRecord record : block) {
+                blockBytes += record.getLengthBytes();
+            }
+        }
+        int filterOffset = getRowOffset(blocks.size());
+        int filterBytes = BloomFilter.computeSizeBytes(recordCount);
+        int keyOffset = filterOffset + filterBytes;
+        int metadataBytes = keyOffset + keyBytes;
+        byte[] bytes = new byte[metadataBytes + blockBytes];
+        ByteBuffer metadata = ByteBuffer.wrap(bytes);
+        metadata.putInt(MAGIC).putInt(0).putLong(digest.high()).putLong(digest.low());
+        metadata.putInt(generation).putInt(bytes.length).putInt(metadataBytes);
+        metadata.putInt(blocks.size()).putInt(filterBytes);
+        ByteBuffer data = ByteBuffer.wrap(bytes).position(metadataBytes);
+        for (List<EncodedRecord> block : blocks) {
+            int blockOffset = data.position();
+            Block.encode(block, data);
+            byte[] firstKey = block.getFirst().copyKey();
+            metadata.put(keyOffset, firstKey);
+            keyOffset += firstKey.length;
+            metadata.putInt(data.position());
+            metadata.putInt(Bytes.computeChecksum(bytes, blockOffset, data.position()));
+            metadata.putInt(keyOffset);
+            for (EncodedRecord record : block) {
+                BloomFilter.addKey(bytes, filterOffset, filterBytes, record.hashKey());
+            }
+        }
+        metadata.putInt(CHECKSUM_OFFSET, Bytes.computeChecksum(bytes, DIGEST_OFFSET, metadataBytes));
+        return bytes;
+    }
+
+    /** Returns the unverified metadata length of the extent at {@code offset}. */
+    public static int peekMetadataLength(byte[] bytes, int offset) {
+        return Bytes.getInt(bytes, offset + METADATA_LENGTH_OFFSET);
+    }
+
+    public static boolean hasValidMetadata(byte[] bytes, int offset) {
+        if (bytes.length - offset < HEADER_BYTES || Bytes.getInt(bytes, offset) != MAGIC) {
+            return false;
+        }
+        int metadataBytes = peekMetadataLength(bytes, offset);
+        return metadataBytes >= HEADER_BYTES
+                && metadataBytes <= bytes.length - offset
+                && Bytes.getInt(bytes, offset + CHECKSUM_OFFSET)
+                        == Bytes.computeChecksum(bytes, offset + DIGEST_OFFSET, offset + metadataBytes);
+    }
+
+    /** Returns whether an extent of {@code lengthBytes} starts at {@code offset}, and matches its checksums. */
+    public static boolean isIntact(byte[] bytes, int offset, int lengthBytes, boolean checksBlocks) {
+        Extent extent = new Extent(bytes, offset, 0);
+        boolean intact = hasValidMetadata(bytes, offset) && extent.getLengthBytes() == lengthBytes;
+        for (int blockIndex = 0; intact && checksBlocks && blockIndex < extent.getBlockCount(); blockIndex++) {
+            intact = extent.isBlockIntact(blockIndex, bytes, offset + extent.getBlockStart(blockIndex));
+        }
+        return intact;
+    }
+
+    /** Returns the block if it was loaded with the metadata. */
+    public @Nullable Block findLoadedBlock(int blockIndex) {
+        int endOffset = getBlockEnd(blockIndex);
+        return endOffset > loadedBytes
+                ? null
+                : new Block(bytes, startOffset + getBlockStart(blockIndex), startOffset + endOffset);
+    }
+
+    /** Returns a loaded byte at or before {@code offset}, which brings it into the CPU cache. */
+    public byte peekByte(int offset) {
+        return bytes[startOffset + Math.min(offset, loadedBytes - 1)];
+    }
+
+    public Digest getDigest() {
+        return new Digest(
+                Bytes.getLong(bytes, startOffset + DIGEST_OFFSET),
+                Bytes.getLong(bytes, startOffset + DIGEST_OFFSET + Long.BYTES));
+    }
+
+    public int getGeneration() {
+        return Bytes.getInt(bytes, startOffset + GENERATION_OFFSET);
+    }
+
+    public int getLengthBytes() {
+        return Bytes.getInt(bytes, startOffset + LENGTH_OFFSET);
+    }
+
+    public int getBlockCount() {
+        return Bytes.getInt(bytes, startOffset + BLOCK_COUNT_OFFSET);
+    }
+
+    public int getBlockStart(int blockIndex) {
+        return blockIndex == 0 ? peekMetadataLength(bytes, startOffset) : getBlockEnd(blockIndex - 1);
+    }
+
+    public int getBlockEnd(int blockIndex) {
+        return Bytes.getInt(bytes, startOffset + getRowOffset(blockIndex));
+    }
+
+    /** Returns whether the block that starts at {@code offset} of {@code source} matches its checksum. */
+    public boolean isBlockIntact(int blockIndex, byte[] source, int offset) {
+        int endOffset = offset + getBlockEnd(blockIndex) - getBlockStart(blockIndex);
+        return Bytes.getInt(bytes, startOffset + getRowOffset(blockIndex) + ROW_CHECKSUM_OFFSET)
+                == Bytes.computeChecksum(source, offset, endOffset);
+    }
+
+    public boolean mayContainKey(int keyHash) {
+        return BloomFilter.mayContainKey(
+                bytes,
+                startOffset + getRowOffset(getBlockCount()),
+                Bytes.getInt(bytes, startOffset + FILTER_LENGTH_OFFSET),
+                keyHash);
+    }
+
+    /** Returns whether the first key of the block is greater than {@code key}. */
+    public boolean startsAfter(int blockIndex, byte[] key) {
+        int keyOffset = blockIndex == 0
+                ? getRowOffset(getBlockCount()) + Bytes.getInt(bytes, startOffset + FILTER_LENGTH_OFFSET)
+                : getKeyEnd(blockIndex - 1);
+        return Arrays.compareUnsigned(
+                        bytes, startOffset + keyOffset, startOffset + getKeyEnd(blockIndex), key, 0, key.length)
+                > 0;
+    }
+
+    /** Returns the last block that does not start after {@code key}, or the first block if there is none. */
+    public int findBlock(byte[] key) {
+        int low = 0;
+        int high = getBlockCount() - 1;
+        while (low < high) {
+            int middle = (low + high + 1) >>> 1;
+            if (startsAfter(middle, key)) {
+                high = middle - 1;
+            } else {
+                low = middle;
+            }
+        }
+        return low;
+    }
+
+    private int getKeyEnd(int blockIndex) {
+        return Bytes.getInt(bytes, startOffset + getRowOffset(blockIndex) + ROW_KEY_END_OFFSET);
+    }
+
+    private static int getRowOffset(int blockIndex) {
+        return HEADER_BYTES + ROW_BYTES * blockIndex;
+    }
+}

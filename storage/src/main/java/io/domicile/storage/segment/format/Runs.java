@@ -1,0 +1,73 @@
+package io.domicile.storage.segment.format;
+
+import java.util.Arrays;
+
+/**
+ * Operations on immutable arrays of extent addresses. A customer's array lists its runs from oldest to newest, and the
+ * extents of each run in key order.
+ */
+public final class Runs {
+    public static final long[] EMPTY = {};
+
+    private Runs() {}
+
+    /** Returns the index of the first extent of the run that ends just before {@code endIndex}. */
+    public static int findRunStart(long[] extents, int endIndex) {
+        int index = endIndex - 1;
+        while (!Address.startsRun(extents[index])) {
+            index--;
+        }
+        return index;
+    }
+
+    public static long sumBytes(long[] extents, int fromIndex, int toIndex) {
+        long totalBytes = 0;
+        for (int index = fromIndex; index < toIndex; index++) {
+            totalBytes += Address.getLength(extents[index]);
+        }
+        return totalBytes;
+    }
+
+    public static long sumBytes(long[] extents) {
+        return sumBytes(extents, 0, extents.length);
+    }
+
+    public static long[] replaceRange(long[] extents, int fromIndex, int toIndex, long[] replacement) {
+        int length = extents.length - (toIndex - fromIndex) + replacement.length;
+        if (length == 0) {
+            return EMPTY;
+        }
+        long[] result = Arrays.copyOf(extents, length);
+        System.arraycopy(replacement, 0, result, fromIndex, replacement.length);
+        System.arraycopy(extents, toIndex, result, fromIndex + replacement.length, extents.length - toIndex);
+        return result;
+    }
+
+    public static long[] concatenate(long[] first, long[] second) {
+        return second.length == 0 ? first : replaceRange(first, first.length, first.length, second);
+    }
+
+    public static boolean containsAddress(long[] extents, long address) {
+        for (long extent : extents) {
+            if (extent == address) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the extents that are not in the segment at {@code slot}. */
+    public static long[] removeSlot(long[] extents, int slot) {
+        long[] remaining = new long[extents.length];
+        int remainingCount = 0;
+        for (long extent : extents) {
+            if (Address.getSlot(extent) != slot) {
+                remaining[remainingCount++] = extent;
+            }
+        }
+        if (remainingCount == extents.length) {
+            return extents;
+        }
+        return remainingCount == 0 ? EMPTY : Arrays.copyOf(remaining, remainingCount);
+    }
+}

@@ -1,0 +1,49 @@
+package io.domicile.storage.segment.format;
+
+import io.domicile.storage.segment.SegmentStore;
+
+/**
+ * Sizes of a {@link SegmentStore}. They may differ between two opens of the same directory.
+ *
+ * @param segmentBytes size of a segment file; a multiple of 8
+ * @param extentBytes record bytes after which a run continues in a new extent
+ * @param blockBytes record bytes that one checksum covers and one point read fetches
+ * @param stepBytes bytes after which a background step ends, and at which an import is written out
+ * @param stepCustomers customers in one background step, which bounds its work on the shard's thread
+ * @param cacheBytes memory for block indexes, Bloom filters and small extents
+ */
+public record SegmentStoreSettings(
+        int segmentBytes, int extentBytes, int blockBytes, int stepBytes, int stepCustomers, long cacheBytes) {
+    public static final SegmentStoreSettings DEFAULT =
+            new SegmentStoreSettings(16 << 20, 256 << 10, 1 << 10, 1 << 20, 256, 32 << 20);
+
+    private static final int MIN_SEGMENT_BYTES = 256;
+    private static final int MAX_EXTENT_BYTES = 1 << 20;
+
+    public SegmentStoreSettings {
+        checkRange("segmentBytes", segmentBytes, MIN_SEGMENT_BYTES, Address.MAX_SEGMENT_BYTES);
+        checkRange("extentBytes", extentBytes, 1, MAX_EXTENT_BYTES);
+        checkRange("blockBytes", blockBytes, 1, extentBytes);
+        checkRange("stepBytes", stepBytes, 1, Integer.MAX_VALUE);
+        checkRange("stepCustomers", stepCustomers, 1, Integer.MAX_VALUE);
+        checkRange("cacheBytes", cacheBytes, 0, Long.MAX_VALUE);
+        if (segmentBytes % Address.ALIGNMENT_BYTES != 0) {
+            throw new IllegalArgumentException("segmentBytes must be a multiple of 8, not " + segmentBytes);
+        }
+    }
+
+    /** Returns the size of the largest page that holds several pending changes. */
+    public int getPageBytes() {
+        return Math.clamp(4L * blockBytes, 128, 4096);
+    }
+
+    public SegmentStoreSettings withCacheBytes(long newCacheBytes) {
+        return new SegmentStoreSettings(segmentBytes, extentBytes, blockBytes, stepBytes, stepCustomers, newCacheBytes);
+    }
+
+    private static void checkRange(String name, long value, long minimum, long maximum) {
+        if (value < minimum || value > maximum) {
+            throw new IllegalArgumentException(name + " must be from " + minimum + " to " + maximum + ", not " + value);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package io.domicile.storage.segment.index;
+
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.storage.segment.format.EncodedRecord;
+import io.domicile.storage.segment.format.Runs;
+import io.domicile.storage.segment.memtable.Memtable;
+import io.domicile.storage.segment.run.ExtentReader;
+import io.domicile.storage.segment.run.MergingCursor;
+import org.jspecify.annotations.Nullable;
+
+/** A layer of one customer's state that no descriptor covers yet: applied mutations, or an import. */
+public final class Changes {
+    public final Customer customer;
+    public final int generation;
+    /** This layer hides all older ones. */
+    public final boolean cleared;
+
+    /** The customer's header when a step took these changes. Null before that, and for a removal. */
+    public @Nullable CustomerHeader header;
+
+    /** {@link Customer#damaged} when a step took these changes. */
+    public boolean damaged;
+
+    public Memtable memtable;
+
+    /** The part of an import that the running step writes out. It is older than {@link #memtable}. */
+    public @Nullable Memtable spillingMemtable;
+
+    /** The parts of an import that have been written out. They pin their segments. */
+    public long[] spilledExtents = Runs.EMPTY;
+
+    /** The greatest key of the newest spilled run, which a spill of greater keys extends. */
+    public byte @Nullable [] lastSpilledKey;
+
+    public boolean spillQueued;
+    public boolean installed;
+    public boolean abandoned;
+
+    Changes(Customer customer, int generation, boolean cleared, Memtable memtable) {
+        this.memtable = memtable;
+        this.customer = customer;
+        this.generation = generation;
+        this.cleared = cleared;
+    }
+
+    public @Nullable EncodedRecord findRecord(ExtentReader reader, byte[] key) {
+        EncodedRecord record = memtable.findRecord(key);
+        if (record == null && spillingMemtable != null) {
+            record = spillingMemtable.findRecord(key);
+        }
+        return record != null ? record : reader.findRecord(spilledExtents, 0, spilledExtents.length, key);
+    }
+
+    public void addSourcesTo(MergingCursor cursor) {
+        cursor.addMemtable(memtable);
+        if (spillingMemtable != null) {
+            cursor.addMemtable(spillingMemtable);
+        }
+        cursor.addRuns(spilledExtents, 0, spilledExtents.length);
+    }
+}

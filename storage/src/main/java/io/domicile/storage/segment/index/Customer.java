@@ -1,0 +1,105 @@
+package io.domicile.storage.segment.index;
+
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.storage.segment.format.Address;
+import io.domicile.storage.segment.format.EncodedRecord;
+import io.domicile.storage.segment.format.Runs;
+import io.domicile.storage.segment.memtable.PagePool;
+import io.domicile.storage.segment.run.ExtentReader;
+import io.domicile.storage.segment.run.MergingCursor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The index entry of one customer. Its records are in three layers, from newest to oldest: {@link #pendingPage} or {@link #pending},
+ * {@link #flushing} and {@link #extents}.
+ */
+public final class Customer {
+    final long digestHigh;
+    public final long digestLow;
+
+    /** False if the customer has no header: the entry then only tracks extents. */
+    public boolean present;
+
+    public long sequence;
+    public int generation;
+
+    long version;
+    public long watermarkMillis;
+    long latestRequestMillis;
+    long clockReading;
+
+    /** The other fields of the newest header while the {@link HeaderCache} keeps them. Stale unless {@link #present}. */
+    @Nullable
+    CustomerHeader headerTemplate;
+
+    /** The handle of the pending changes while they are in the {@link PagePool}. {@link #pending} is null meanwhile. */
+    public int pendingPage = PagePool.NO_PAGE;
+
+    public @Nullable Changes pending;
+
+    /** The changes that the running step writes. */
+    public @Nullable Changes flushing;
+
+    /** The address of the newest descriptor, which lists {@link #extents}. */
+    public long descriptor = Address.NONE;
+
+    public long[] extents = Runs.EMPTY;
+
+    /** Superseded extents whose bytes may still be on disk. Only steps use it. */
+    public long[] deadExtents = Runs.EMPTY;
+
+    /** The size of the records of the oldest run that are known to be shadowed. Only steps use it. */
+    public long shadowedBytes;
+
+    /** Generations restart after a removal, so they do not tell which dead extents must be erased. */
+    public boolean everRemoved;
+
+    /** Only the shard's thread uses it. */
+    public boolean damaged;
+
+    boolean changeQueued;
+    boolean erasureQueued;
+
+    Customer(long digestHigh, long digestLow) {
+        this.digestHigh = digestHigh;
+        this.digestLow = digestLow;
+    }
+
+    public Digest getDigest() {
+        return new Digest(digestHigh, digestLow);
+    }
+
+    boolean hasPendingChanges() {
+        return pending != null || pendingPage != PagePool.NO_PAGE;
+    }
+
+    /** Returns the newest record or deletion of {@code key}, apart from {@link #pendingPage}. */
+    public @Nullable EncodedRecord findRecord(ExtentReader reader, byte[] key) {
+        for (Changes layer = getNewestLayer(); layer != null; layer = getOlderLayer(layer)) {
+            EncodedRecord record = layer.findRecord(reader, key);
+            if (record != null || layer.cleared) {
+                return record;
+            }
+        }
+        return reader.findRecord(extents, 0, extents.length, key);
+    }
+
+    public void addSourcesTo(MergingCursor cursor) {
+        for (Changes layer = getNewestLayer(); layer != null; layer = getOlderLayer(layer)) {
+            layer.addSourcesTo(cursor);
+            if (layer.cleared) {
+                return;
+            }
+        }
+        cursor.addRuns(extents, 0, extents.length);
+    }
+
+    private @Nullable Changes getNewestLayer() {
+        return pending != null ? pending : flushing;
+    }
+
+    private @Nullable Changes getOlderLayer(Changes layer) {
+        return layer.equals(pending) ? flushing : null;
+    }
+}

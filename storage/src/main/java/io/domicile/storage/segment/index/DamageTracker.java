@@ -1,0 +1,107 @@
+package io.domicile.storage.segment.index;
+
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.storage.segment.file.SalvageReader;
+import io.domicile.storage.segment.format.Segment;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds, on the shard's thread, the damaged customers, and the segments that the cleaner must reclaim because their
+ * footer or its parity is not intact, or a block is unreadable. A damaged customer keeps its extents: the fault may be
+ * transient, and another replica may be damaged too.
+ */
+public final class DamageTracker {
+    private final SalvageReader salvageReader;
+    private final HeaderCache headerCache;
+    private final ChangeBuffer buffer;
+    private final NavigableSet<Digest> damagedDigests = new TreeSet<>();
+    private final Set<Segment> damagedSegments = new LinkedHashSet<>();
+
+    /** Their footers are intact, so nothing waits for their rewrite. After an upgrade they can be the whole store. */
+    private final Set<Segment> segmentsWithoutParity = new LinkedHashSet<>();
+
+    public DamageTracker(SalvageReader salvageReader, HeaderCache headerCache, ChangeBuffer buffer) {
+        this.salvageReader = salvageReader;
+        this.headerCache = headerCache;
+        this.buffer = buffer;
+    }
+
+    public boolean isDamaged(Digest digest) {
+        return !damagedDigests.isEmpty() && damagedDigests.contains(digest);
+    }
+
+    public List<Digest> listCustomers(Digest first, Digest last, int limit) {
+        return damagedDigests.subSet(first, true, last, true).stream()
+                .limit(limit)
+                .toList();
+    }
+
+    /** Sets the mark in memory. The caller makes it durable. */
+    public void setDamaged(Customer customer, boolean damaged) {
+        customer.damaged = damaged;
+        if (damaged) {
+            damagedDigests.add(customer.getDigest());
+        } else {
+            damagedDigests.remove(customer.getDigest());
+        }
+    }
+
+    public void markCustomer(Customer customer) {
+        if (customer.present && !customer.damaged) {
+            queueDescriptor(customer);
+            setDamaged(customer, true);
+        }
+    }
+
+    /** Marks a customer whose extents a step found damaged, unless a newer change has replaced them all. */
+    public void markExtents(Customer customer) {
+        if (customer.pending == null || !customer.pending.cleared) {
+            markCustomer(customer);
+        }
+    }
+
+    /** Makes the customer's next flush write a descriptor from memory. */
+    public void queueDescriptor(Customer customer) {
+        CustomerHeader header = customer.present ? headerCache.loadHeader(customer, salvageReader) : null;
+        buffer.applyMutations(customer, List.of());
+        if (header != null) {
+            headerCache.putHeader(customer, header);
+        }
+    }
+
+    public void markSegment(Segment segment) {
+        damagedSegments.add(segment);
+    }
+
+    public void markMissingParity(Segment segment) {
+        segmentsWithoutParity.add(segment);
+    }
+
+    /** Returns a damaged segment that the cleaner can reclaim now. No step may be in progress. */
+    public @Nullable Segment findReclaimableSegment() {
+        return findUnpinnedSegment(damagedSegments);
+    }
+
+    /** Does the same as {@link #findReclaimableSegment} for the segments that lack only their parity. */
+    public @Nullable Segment findSegmentWithoutParity() {
+        return findUnpinnedSegment(segmentsWithoutParity);
+    }
+
+    public void forgetSegment(Segment segment) {
+        damagedSegments.remove(segment);
+        segmentsWithoutParity.remove(segment);
+    }
+
+    private static @Nullable Segment findUnpinnedSegment(Set<Segment> segments) {
+        return segments.stream()
+                .filter(segment -> segment.pinCount == 0)
+                .findFirst()
+                .orElse(null);
+    }
+}

@@ -1,0 +1,104 @@
+package io.domicile.storage.segment.job;
+
+import io.domicile.storage.schedule.BackgroundWork;
+import io.domicile.storage.segment.file.SegmentLog;
+import io.domicile.storage.segment.index.Changes;
+import io.domicile.storage.segment.index.Customer;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out a checkpoint or a purge: flushes its customers, commits, and for a purge erases. */
+public final class CheckpointJob implements Job {
+    /**
+     * One call.
+     *
+     * @param customers those whose pending changes must become durable
+     * @param spillCount the spill requests up to the call
+     * @param headId {@link SegmentLog#getHeadId} at the time of the call
+     * @param eraser null for a checkpoint
+     * @param afterCommit runs in the background once the changes are durable
+     */
+    public record Request(
+            Iterator<Customer> customers,
+            long spillCount,
+            long headId,
+            @Nullable ExtentEraser eraser,
+            Runnable afterCommit,
+            Runnable onCompleted) {}
+
+    private final BackgroundWork kind;
+    private final Storage storage;
+    private final Flusher flusher;
+    private final Spiller spiller;
+    private final Cleaner cleaner;
+    private @Nullable Request current;
+
+    private boolean committed;
+
+    public CheckpointJob(BackgroundWork kind, Storage storage, Flusher flusher, Spiller spiller, Cleaner cleaner) {
+        this.kind = kind;
+        this.storage = storage;
+        this.flusher = flusher;
+        this.spiller = spiller;
+        this.cleaner = cleaner;
+    }
+
+    public boolean isInProgress() {
+        return current != null;
+    }
+
+    public void startRequest(Request request) {
+        current = request;
+    }
+
+    /** Another job could retire extents that the last commit still needs, and the eraser would overwrite them. */
+    @Override
+    public boolean isExclusive() {
+        return committed;
+    }
+
+    @Override
+    public BackgroundWork getKind() {
+        return kind;
+    }
+
+    @Override
+    public @Nullable Step planStep() {
+        Request request = current;
+        if (request == null) {
+            return null;
+        }
+        List<Changes> batch = flusher.freezeChanges(request.customers);
+        if (!batch.isEmpty()) {
+            return () -> flusher.writeChanges(batch);
+        }
+        boolean awaitsCleaner = cleaner.hasDamagedSegments();
+        if (awaitsCleaner) {
+            cleaner.expediteSegment();
+        }
+        if (awaitsCleaner || spiller.getServedCount() < request.spillCount) {
+            return null;
+        }
+        return () -> commitAndErase(request);
+    }
+
+    private Runnable commitAndErase(Request request) {
+        if (!committed) {
+            storage.log().commit();
+            request.afterCommit.run();
+            committed = true;
+        }
+        if (request.eraser != null) {
+            if (!request.eraser.eraseExtents()) {
+                return () -> {};
+            }
+            storage.log().setPurgedSegmentId(request.headId);
+        }
+        return () -> {
+            current = null;
+            committed = false;
+            request.onCompleted.run();
+        };
+    }
+}

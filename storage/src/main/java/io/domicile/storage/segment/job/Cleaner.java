@@ -1,0 +1,256 @@
+package io.domicile.storage.segment.job;
+
+import io.domicile.protocol.Digest;
+import io.domicile.storage.disk.DiskFile;
+import io.domicile.storage.schedule.BackgroundWork;
+import io.domicile.storage.schedule.Scheduler;
+import io.domicile.storage.segment.file.CorruptDataException;
+import io.domicile.storage.segment.file.SalvageReader;
+import io.domicile.storage.segment.format.Address;
+import io.domicile.storage.segment.format.Descriptor;
+import io.domicile.storage.segment.format.Extent;
+import io.domicile.storage.segment.format.FooterEntry;
+import io.domicile.storage.segment.format.Runs;
+import io.domicile.storage.segment.format.Segment;
+import io.domicile.storage.segment.index.Changes;
+import io.domicile.storage.segment.index.Customer;
+import io.domicile.storage.segment.index.CustomerIndex;
+import io.domicile.storage.segment.index.DamageTracker;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Reclaims one segment at a time: copies its live data, commits without it, and overwrites it with zeros. */
+public final class Cleaner implements Job {
+    /** Gives the cleaner about the share of the purge that waits for it. */
+    private static final double EXPEDITED_DEBT = 0.5;
+
+    /** A segment to reclaim, with the customers that may still refer to it. */
+    private static final class Victim {
+        final Segment segment;
+        final Queue<Digest> digests;
+        final boolean damaged;
+
+        /** The evacuated customers. They track their dead extents here until those are zero, so no purge waits. */
+        final List<Customer> evacuatedCustomers = new ArrayList<>();
+        /** The customers whose descriptors must be written from memory before the evacuation reads them. */
+        Iterator<Customer> customersToFlush = Collections.emptyIterator();
+
+        boolean removed;
+        long zeroedBytes;
+
+        Victim(Segment segment, Collection<Digest> digests, boolean damaged) {
+            this.segment = segment;
+            this.digests = new ArrayDeque<>(digests);
+            this.damaged = damaged;
+        }
+    }
+
+    private final Storage storage;
+    private final CustomerIndex index;
+    private final CleaningPolicy policy;
+    private final DamageTracker damage;
+    private final Flusher flusher;
+    private final Scheduler scheduler;
+    private @Nullable Victim current;
+
+    public Cleaner(
+            Storage storage,
+            CustomerIndex index,
+            CleaningPolicy policy,
+            DamageTracker damage,
+            Flusher flusher,
+            Scheduler scheduler) {
+        this.scheduler = scheduler;
+        this.storage = storage;
+        this.index = index;
+        this.policy = policy;
+        this.damage = damage;
+        this.flusher = flusher;
+    }
+
+    /** An open cannot attribute the dead extents of a segment with a damaged footer, so they must all be overwritten. */
+    boolean hasDamagedSegments() {
+        return (current != null && current.damaged) || damage.findReclaimableSegment() != null;
+    }
+
+    /** Speeds up the work on the current segment, because another job waits for it. */
+    void expediteSegment() {
+        scheduler.setDebt(BackgroundWork.CLEANING, Math.max(EXPEDITED_DEBT, policy.getDebt()));
+    }
+
+    @Override
+    public BackgroundWork getKind() {
+        return BackgroundWork.CLEANING;
+    }
+
+    @Override
+    public @Nullable Step planStep() {
+        Segment damagedSegment = current == null ? damage.findReclaimableSegment() : null;
+        if (damagedSegment != null) {
+            current = listCustomersFromIndex(damagedSegment);
+        }
+        Victim victim = current;
+        if (victim == null) {
+            Segment sparseSegment = policy.selectVictim();
+            scheduler.setDebt(BackgroundWork.CLEANING, policy.getDebt());
+            Segment segment = sparseSegment != null ? sparseSegment : damage.findSegmentWithoutParity();
+            return segment == null ? null : () -> listCustomers(segment);
+        }
+        List<Changes> batch = flusher.freezeChanges(victim.customersToFlush);
+        if (!batch.isEmpty()) {
+            return () -> flusher.writeChanges(batch);
+        }
+        if (victim.digests.isEmpty()) {
+            return () -> overwriteSegment(victim);
+        }
+        List<Customer> customers = victim.digests.stream()
+                .limit(storage.settings().stepCustomers())
+                .map(digest -> Objects.requireNonNull(index.find(digest)))
+                .toList();
+        return () -> evacuateCustomers(victim, customers);
+    }
+
+    private Runnable listCustomers(Segment segment) {
+        Set<Digest> digests = new LinkedHashSet<>();
+        FooterEntry.Integrity integrity = storage.salvageReader()
+                .readFooter(segment, SalvageReader.Source.PAGE_CACHE, entry -> digests.add(entry.getDigest()));
+        if (integrity != FooterEntry.Integrity.INTACT) {
+            return () -> damage.markSegment(segment);
+        }
+        storage.log().sealSegment(segment);
+        current = new Victim(segment, digests, false);
+        return () -> {};
+    }
+
+    /** Visits every customer on the shard's thread, which is affordable only because damage is rare. */
+    private Victim listCustomersFromIndex(Segment segment) {
+        storage.log().sealSegment(segment);
+        List<Digest> digests = new ArrayList<>();
+        List<Customer> customersToFlush = new ArrayList<>();
+        index.visitFrom(Digest.MIN, customer -> {
+            if (containsSlot(customer.deadExtents, segment.slot) || refersToSlot(customer, segment.slot)) {
+                digests.add(customer.getDigest());
+            }
+            if (customer.descriptor != Address.NONE && Address.getSlot(customer.descriptor) == segment.slot) {
+                damage.queueDescriptor(customer);
+                customersToFlush.add(customer);
+            }
+            return true;
+        });
+        Victim victim = new Victim(segment, digests, true);
+        victim.customersToFlush = customersToFlush.iterator();
+        return victim;
+    }
+
+    private Runnable evacuateCustomers(Victim victim, List<Customer> customers) {
+        List<Runnable> publications = new ArrayList<>();
+        long targetLiveBytes = victim.segment.liveBytes - storage.settings().stepBytes();
+        for (Customer customer : customers) {
+
+            if (refersToSlot(customer, victim.segment.slot)) {
+                try {
+                    publications.add(evacuateCustomer(customer, victim.segment, targetLiveBytes));
+                } catch (CorruptDataException e) {
+                    publications.add(() -> {
+                        damage.markSegment(storage.log().getSegment(e.address));
+                        damage.queueDescriptor(customer);
+                        victim.customersToFlush = List.of(customer).iterator();
+                    });
+                    break;
+                }
+            }
+            if (victim.segment.liveBytes <= targetLiveBytes) {
+                // The customer may have more extents here, so the next step visits it again.
+                break;
+            }
+            victim.digests.remove();
+            victim.evacuatedCustomers.add(customer);
+        }
+        return () -> publications.forEach(Runnable::run);
+    }
+
+    /** Returns whether the customer's descriptor or a live extent is in the segment at {@code slot}. */
+    private static boolean refersToSlot(Customer customer, int slot) {
+        return containsSlot(customer.extents, slot)
+                || (customer.descriptor != Address.NONE && Address.getSlot(customer.descriptor) == slot);
+    }
+
+    private static boolean containsSlot(long[] extents, int slot) {
+        for (long extent : extents) {
+            if (Address.getSlot(extent) == slot) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Copies extents with their checksums, so corruption stays detectable. */
+    private Runnable evacuateCustomer(Customer customer, Segment segment, long targetLiveBytes) {
+        Descriptor descriptor = storage.salvageReader().readDescriptor(customer.descriptor);
+        int generation = descriptor.header() == null ? 0 : descriptor.header().getGeneration();
+        long[] extents = descriptor.extents();
+        long[] moved = new long[extents.length];
+        int movedCount = 0;
+        boolean intact = true;
+        for (int extentIndex = 0; extentIndex < extents.length && segment.liveBytes > targetLiveBytes; extentIndex++) {
+            long address = extents[extentIndex];
+            if (Address.getSlot(address) == segment.slot) {
+                byte[] bytes = storage.salvageReader().readAddress(address).bytes();
+                intact &= Extent.isIntact(bytes, 0, bytes.length, true);
+                extents[extentIndex] =
+                        storage.log().appendExtent(descriptor.digest(), generation, bytes, Address.startsRun(address));
+                segment.countExtent(address, -1);
+                moved[movedCount++] = address;
+            }
+        }
+        long[] replaced = Arrays.copyOf(moved, movedCount);
+        customer.deadExtents = Runs.concatenate(customer.deadExtents, replaced);
+        Runnable publication = storage.writeDescriptor(customer, descriptor, replaced);
+        return intact
+                ? publication
+                : () -> {
+                    publication.run();
+                    damage.markExtents(customer);
+                };
+    }
+
+    private Runnable overwriteSegment(Victim victim) {
+        Segment segment = victim.segment;
+        if (!victim.removed) {
+            if (segment.liveEntryCount != 0) {
+                throw new IllegalStateException(
+                        "Segment " + segment.id + " has " + segment.liveEntryCount + " live entries after evacuation");
+            }
+            storage.log().removeSegment(segment);
+            storage.log().commit();
+            victim.removed = true;
+        }
+        DiskFile file = storage.files().getFile(segment.slot);
+        long fromOffset = victim.zeroedBytes;
+        long toOffset =
+                Math.min(file.getSizeBytes(), fromOffset + storage.settings().stepBytes());
+        file.writeZeros(fromOffset, toOffset - fromOffset);
+        file.sync();
+        storage.files().verifyZeros(segment.slot, fromOffset, toOffset);
+        victim.zeroedBytes = toOffset;
+        if (toOffset == file.getSizeBytes()) {
+            for (Customer customer : victim.evacuatedCustomers) {
+                customer.deadExtents = Runs.removeSlot(customer.deadExtents, segment.slot);
+            }
+            storage.files().releaseFile(segment.slot);
+            current = null;
+            return () -> damage.forgetSegment(segment);
+        }
+        return () -> {};
+    }
+}

@@ -1,0 +1,83 @@
+package io.domicile.storage.segment.job;
+
+import io.domicile.storage.segment.file.SegmentLog;
+import io.domicile.storage.segment.format.Segment;
+import io.domicile.storage.segment.format.SegmentStoreSettings;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the segment to clean. One limit on dead bytes bounds disk use, and another on dead footer entries bounds
+ * the memory for dead extents and the time to restart.
+ */
+public final class CleaningPolicy {
+    private static final double MAX_DEAD_BYTES_RATIO = 0.4;
+
+    /** The further dead bytes, per live byte, at which the cleaner no longer pauses. */
+    private static final double DEBT_LIMIT_RATIO = 0.3;
+
+    private static final int MAX_DEAD_ENTRIES_RATIO = 2;
+    private static final int ALLOWED_DEAD_SEGMENTS = 2;
+    /** The dead entries that are always allowed are those of segments filled with items of this size. */
+    private static final int TYPICAL_ITEM_BYTES = 256;
+
+    private final SegmentLog log;
+    private final long allowedDeadBytes;
+    /** Only segments with a lower id are cleaned, so the cleaner cannot run forever on its own output. */
+    private long horizonId;
+
+    private double debt;
+
+    public CleaningPolicy(SegmentLog log, SegmentStoreSettings settings) {
+        this.log = log;
+        this.allowedDeadBytes = (long) ALLOWED_DEAD_SEGMENTS * settings.segmentBytes();
+        advanceHorizon();
+    }
+
+    /** Makes all segments except the newest eligible. */
+    public void advanceHorizon() {
+        horizonId = log.getHeadId();
+    }
+
+    /** Returns how far the last {@link #selectVictim} found the cleaner behind; 1 is the limit. */
+    double getDebt() {
+        return debt;
+    }
+
+    @Nullable
+    Segment selectVictim() {
+        double debtLimitBytes = allowedDeadBytes;
+        double excessBytes = -allowedDeadBytes;
+        long excessEntryCount = -allowedDeadBytes / TYPICAL_ITEM_BYTES;
+        for (Segment segment : log.getSegments()) {
+            boolean eligible = isEligible(segment);
+            debtLimitBytes += DEBT_LIMIT_RATIO * segment.liveBytes;
+            excessBytes += (eligible ? segment.getDeadBytes() : 0) - MAX_DEAD_BYTES_RATIO * segment.liveBytes;
+            excessEntryCount += (eligible ? segment.getDeadEntryCount() : 0)
+                    - (long) MAX_DEAD_ENTRIES_RATIO * segment.liveEntryCount;
+        }
+        debt = Math.max(excessBytes, (double) excessEntryCount * TYPICAL_ITEM_BYTES) / debtLimitBytes;
+        if (excessBytes > 0) {
+            return findMostProfitable(Segment::getDeadBytes);
+        }
+        return excessEntryCount > 0 ? findMostProfitable(Segment::getDeadEntryCount) : null;
+    }
+
+    /** Maximizes the gain per byte of work, which is to copy the live data and to overwrite the file. */
+    private @Nullable Segment findMostProfitable(ToDoubleFunction<Segment> gain) {
+        Segment best = null;
+        double bestScore = 0;
+        for (Segment segment : log.getSegments()) {
+            double score = gain.applyAsDouble(segment) / (double) (segment.sizeBytes + 2 * segment.liveBytes);
+            if (score > bestScore && isEligible(segment)) {
+                best = segment;
+                bestScore = score;
+            }
+        }
+        return best;
+    }
+
+    private boolean isEligible(Segment segment) {
+        return segment.id < horizonId && segment.pinCount == 0;
+    }
+}

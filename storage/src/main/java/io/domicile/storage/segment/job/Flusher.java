@@ -1,0 +1,191 @@
+package io.domicile.storage.segment.job;
+
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.storage.segment.file.CorruptDataException;
+import io.domicile.storage.segment.format.Address;
+import io.domicile.storage.segment.format.Descriptor;
+import io.domicile.storage.segment.format.EncodedRecord;
+import io.domicile.storage.segment.format.RecordCursor;
+import io.domicile.storage.segment.format.Runs;
+import io.domicile.storage.segment.format.SegmentStoreSettings;
+import io.domicile.storage.segment.index.ChangeBuffer;
+import io.domicile.storage.segment.index.Changes;
+import io.domicile.storage.segment.index.Customer;
+import io.domicile.storage.segment.index.DamageTracker;
+import io.domicile.storage.segment.index.HeaderCache;
+import io.domicile.storage.segment.memtable.Memtable;
+import io.domicile.storage.segment.run.ExtentReader;
+import io.domicile.storage.segment.run.MergingCursor;
+import io.domicile.storage.segment.run.RunWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+
+/** Turns the pending changes of customers into one new run and descriptor each, merging small older runs into it. */
+public final class Flusher {
+    /** Below this many blocks, the size ratio alone bounds what overwrites leave in a customer's oldest run. */
+    private static final int LARGE_RUN_BLOCKS = 32;
+
+    /** A run that replaces the customer's extents from {@code firstIndex} on. */
+    // Runs are never compared.
+    @SuppressWarnings("ArrayRecordComponent")
+    private record NewRun(int firstIndex, long[] extents, long shadowedBytes) {}
+
+    private final Storage storage;
+    private final ChangeBuffer buffer;
+    private final Merger merger;
+    private final DamageTracker damage;
+
+    public Flusher(Storage storage, ChangeBuffer buffer, Merger merger, DamageTracker damage) {
+        this.damage = damage;
+        this.storage = storage;
+        this.buffer = buffer;
+        this.merger = merger;
+    }
+
+    /** Takes the changes for one step, of the next {@code customers}. Later changes form a new layer. */
+    List<Changes> freezeChanges(Iterator<Customer> customers) {
+        SegmentStoreSettings settings = storage.settings();
+        List<Changes> batch = new ArrayList<>();
+        long estimatedBytes = 0;
+        while (batch.size() < settings.stepCustomers()
+                && estimatedBytes < settings.stepBytes()
+                && customers.hasNext()) {
+            Customer customer = customers.next();
+            Changes changes = buffer.takePending(customer);
+            if (changes == null) {
+                continue;
+            }
+            customer.flushing = changes;
+            changes.header = customer.present ? Objects.requireNonNull(HeaderCache.findHeader(customer)) : null;
+            changes.damaged = customer.damaged;
+            batch.add(changes);
+            estimatedBytes += Math.max(
+                    changes.memtable.getEncodedBytes(),
+                    Math.min(
+                            computeMaxInputBytes(changes),
+                            changes.memtable.getEncodedBytes() + Runs.sumBytes(customer.extents)));
+        }
+        return batch;
+    }
+
+    /** Writes frozen changes, in a step. */
+    Runnable writeChanges(List<Changes> batch) {
+        ExtentReader reader = storage.createStepReader();
+        List<Runnable> publications = new ArrayList<>(batch.size());
+        long memoryBytes = 0;
+        for (Changes changes : batch) {
+            publications.add(writeCustomer(changes, reader));
+            memoryBytes += ChangeBuffer.CHANGES_OVERHEAD_BYTES + changes.memtable.getMemoryBytes();
+        }
+        long releasedBytes = memoryBytes;
+        return () -> {
+            publications.forEach(Runnable::run);
+            for (Changes changes : batch) {
+                if (changes.damaged) {
+                    damage.markExtents(changes.customer);
+                }
+                changes.customer.flushing = null;
+                merger.considerCustomer(changes.customer);
+            }
+            buffer.releaseBytes(releasedBytes);
+        };
+    }
+
+    /** A large change may absorb as much as its own size, which saves writing an overwritten value twice. */
+    private long computeMaxInputBytes(Changes changes) {
+        SegmentStoreSettings settings = storage.settings();
+        return settings.extentBytes() + 2 * Math.min(changes.memtable.getEncodedBytes(), settings.stepBytes());
+    }
+
+    private Runnable writeCustomer(Changes changes, ExtentReader reader) {
+        Customer customer = changes.customer;
+        long[] extents = customer.extents;
+        long[] replaced = Runs.EMPTY;
+        long shadowedBytes = customer.shadowedBytes;
+        if (changes.cleared) {
+            merger.cancelMerge(customer);
+            storage.log().changePins(changes.spilledExtents, -1);
+            replaced = extents;
+            extents = changes.spilledExtents;
+            shadowedBytes = 0;
+        }
+        Digest digest = customer.getDigest();
+        CustomerHeader header = changes.header;
+        if (header != null && !changes.memtable.isEmpty()) {
+            NewRun run = writeRun(changes, header, extents, shadowedBytes, reader);
+            int firstIndex = run.firstIndex;
+            replaced = Runs.concatenate(replaced, Arrays.copyOfRange(extents, firstIndex, extents.length));
+            extents = Runs.replaceRange(extents, firstIndex, extents.length, run.extents);
+            shadowedBytes = firstIndex == 0 ? 0 : run.shadowedBytes;
+        }
+        storage.retireExtents(customer, replaced);
+        return storage.writeDescriptor(
+                customer,
+                new Descriptor(digest, header, extents, shadowedBytes, customer.everRemoved, changes.damaged),
+                replaced);
+    }
+
+    /** Writes the memtable, merged with the newest of {@code extents} unless some of them are damaged. */
+    private NewRun writeRun(
+            Changes changes, CustomerHeader header, long[] extents, long oldShadowedBytes, ExtentReader reader) {
+        RunWriter writer = null;
+        try {
+            long shadowedBytes = oldShadowedBytes;
+            int firstIndex = extents.length;
+            if (!changes.damaged) {
+                shadowedBytes += measureShadowedBytes(changes.memtable, extents, reader);
+                firstIndex = MergePolicy.selectFirstExtent(
+                        storage.settings(),
+                        extents,
+                        shadowedBytes,
+                        merger.getLockedExtentCount(changes.customer),
+                        changes.memtable.getEncodedBytes(),
+                        computeMaxInputBytes(changes));
+            }
+            MergingCursor cursor = new MergingCursor(reader, MergingCursor.MIN_KEY, false);
+            cursor.addMemtable(changes.memtable);
+            cursor.addRuns(extents, firstIndex, extents.length);
+            RunWriter.Target target = new RunWriter.Target(
+                    changes.customer.getDigest(),
+                    header.getGeneration(),
+                    header.getWatermarkMillis(),
+                    firstIndex == 0,
+                    false);
+            writer = new RunWriter(storage.log(), storage.settings(), target);
+            return new NewRun(firstIndex, writer.writeRecords(cursor), shadowedBytes);
+        } catch (CorruptDataException _) {
+            storage.retireExtents(changes.customer, writer == null ? Runs.EMPTY : writer.abandonRun());
+            changes.damaged = true;
+            return writeRun(changes, header, extents, oldShadowedBytes, reader);
+        }
+    }
+
+    /**
+     * Returns the size of the records in the oldest run that the memtable is the first to shadow. Run sizes alone would
+     * never reveal that a small deletion or overwrite has made a large record garbage.
+     */
+    private long measureShadowedBytes(Memtable memtable, long[] extents, ExtentReader reader) {
+        int oldestRunEnd = Math.min(1, extents.length);
+        while (oldestRunEnd < extents.length && !Address.startsRun(extents[oldestRunEnd])) {
+            oldestRunEnd++;
+        }
+        boolean large = Runs.sumBytes(extents, 0, oldestRunEnd)
+                > (long) LARGE_RUN_BLOCKS * storage.settings().blockBytes();
+        long shadowedBytes = 0;
+        RecordCursor cursor = memtable.openCursor(MergingCursor.MIN_KEY, false);
+        for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
+            if (record.isDeleted() || (large && !record.isExpiring())) {
+                byte[] key = record.copyKey();
+                EncodedRecord shadowed = reader.findRecord(extents, 0, oldestRunEnd, key);
+                if (shadowed != null && reader.findRecord(extents, oldestRunEnd, extents.length, key) == null) {
+                    shadowedBytes += shadowed.getLengthBytes();
+                }
+            }
+        }
+        return shadowedBytes;
+    }
+}

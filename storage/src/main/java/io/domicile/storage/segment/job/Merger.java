@@ -1,0 +1,200 @@
+package io.domicile.storage.segment.job;
+
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.storage.schedule.BackgroundWork;
+import io.domicile.storage.segment.file.CorruptDataException;
+import io.domicile.storage.segment.format.Address;
+import io.domicile.storage.segment.format.Descriptor;
+import io.domicile.storage.segment.format.EncodedRecord;
+import io.domicile.storage.segment.format.Runs;
+import io.domicile.storage.segment.index.Customer;
+import io.domicile.storage.segment.index.DamageTracker;
+import io.domicile.storage.segment.run.MergingCursor;
+import io.domicile.storage.segment.run.RunWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/** Merges runs that are too large to merge within a checkpoint, one customer at a time and in resumable steps. */
+public final class Merger implements Job {
+    /** Bounds the blocks that a merge holds in memory. */
+    private static final int MAX_INPUT_RUNS = 16;
+
+    /**
+     * A merge in progress. It holds indexes and a key, not addresses, because between two steps the cleaner may move
+     * its input and checkpoints may add newer runs.
+     */
+    private static final class Merge {
+        final Customer customer;
+        final int fromIndex;
+        final int toIndex;
+        final long initialShadowedBytes;
+        byte[] resumeKey = MergingCursor.MIN_KEY;
+        long[] output = Runs.EMPTY;
+
+        Merge(Customer customer, int fromIndex, int toIndex) {
+            this.customer = customer;
+            this.fromIndex = fromIndex;
+            this.toIndex = toIndex;
+            this.initialShadowedBytes = customer.shadowedBytes;
+        }
+    }
+
+    private final Storage storage;
+    private final CleaningPolicy cleaningPolicy;
+    private final DamageTracker damage;
+    private final SequencedSet<Customer> candidates = new LinkedHashSet<>();
+    private @Nullable Merge current;
+
+    public Merger(Storage storage, CleaningPolicy cleaningPolicy, DamageTracker damage) {
+        this.damage = damage;
+        this.cleaningPolicy = cleaningPolicy;
+        this.storage = storage;
+    }
+
+    /** Queues the customer if its runs should be merged. */
+    public void considerCustomer(Customer customer) {
+        if (selectFirstExtent(customer) < customer.extents.length) {
+
+            candidates.add(customer);
+        }
+    }
+
+    /** Returns how many of the customer's extents must keep their indexes. */
+    int getLockedExtentCount(Customer customer) {
+        return current != null && current.customer.equals(customer) ? current.toIndex : 0;
+    }
+
+    /** Abandons the customer's merge, if any, in a step that replaces all its runs. */
+    void cancelMerge(Customer customer) {
+        if (current != null && current.customer.equals(customer)) {
+            storage.log().changePins(current.output, -1);
+            storage.retireExtents(customer, current.output);
+            current = null;
+        }
+    }
+
+    @Override
+    public BackgroundWork getKind() {
+        return BackgroundWork.RUN_MERGE;
+    }
+
+    @Override
+    public @Nullable Step planStep() {
+        while (current == null && !candidates.isEmpty()) {
+            current = planMerge(candidates.removeFirst());
+        }
+        Merge merge = current;
+        return merge == null ? null : () -> continueMerge(merge);
+    }
+
+    private int selectFirstExtent(Customer customer) {
+        return customer.damaged
+                ? customer.extents.length
+                : MergePolicy.selectFirstExtent(
+                        storage.settings(), customer.extents, customer.shadowedBytes, 0, 0, Long.MAX_VALUE);
+    }
+
+    /** Selects the smallest window of consecutive runs among those that the policy names. */
+    private @Nullable Merge planMerge(Customer customer) {
+        long[] extents = customer.extents;
+        IntArrayList boundaries = new IntArrayList();
+        for (int index = selectFirstExtent(customer); index <= extents.length; index++) {
+            if (index == extents.length || Address.startsRun(extents[index])) {
+                boundaries.add(index);
+            }
+        }
+        int runCount = Math.min(MAX_INPUT_RUNS, boundaries.size() - 1);
+        Merge smallest = null;
+        long smallestBytes = Long.MAX_VALUE;
+        for (int first = 0; runCount > 0 && first + runCount < boundaries.size(); first++) {
+            long inputBytes = Runs.sumBytes(extents, boundaries.getInt(first), boundaries.getInt(first + runCount));
+            if (inputBytes < smallestBytes) {
+                smallest = new Merge(customer, boundaries.getInt(first), boundaries.getInt(first + runCount));
+                smallestBytes = inputBytes;
+            }
+        }
+        // Without room for the output, the customer's next checkpoint queues it again.
+        return smallest != null && storage.space().hasRoomFor(smallestBytes) ? smallest : null;
+    }
+
+    private Runnable continueMerge(Merge merge) {
+        Customer customer = merge.customer;
+        Descriptor descriptor;
+        try {
+            descriptor = storage.salvageReader().readDescriptor(customer.descriptor);
+        } catch (CorruptDataException e) {
+            cancelMerge(customer);
+            return () -> damage.markSegment(storage.log().getSegment(e.address));
+        }
+        CustomerHeader header = Objects.requireNonNull(descriptor.header());
+        RunWriter writer = new RunWriter(
+                storage.log(),
+                storage.settings(),
+                new RunWriter.Target(
+                        customer.getDigest(),
+                        header.getGeneration(),
+                        header.getWatermarkMillis(),
+                        merge.fromIndex == 0,
+                        merge.output.length > 0));
+        MergingCursor cursor = new MergingCursor(storage.createStepReader(), merge.resumeKey, false);
+        EncodedRecord record;
+        try {
+            cursor.addRuns(customer.extents, merge.fromIndex, merge.toIndex);
+            record = copyRecords(cursor, writer);
+        } catch (CorruptDataException _) {
+            storage.retireExtents(customer, writer.abandonRun());
+            cancelMerge(customer);
+            return () -> damage.markExtents(customer);
+        }
+        long[] written = writer.finishRun();
+        storage.log().changePins(written, 1);
+        merge.output = Runs.concatenate(merge.output, written);
+        if (record == null) {
+            return finishMerge(merge, descriptor);
+        }
+        merge.resumeKey = record.copyKey();
+        return () -> {};
+    }
+
+    /** Copies one step's share, and returns the first record that remains. */
+    private @Nullable EncodedRecord copyRecords(MergingCursor cursor, RunWriter writer) {
+        EncodedRecord record = cursor.readNext();
+        while (record != null) {
+            writer.addRecord(record);
+            record = cursor.readNext();
+            if (cursor.getConsumedBytes() >= storage.settings().stepBytes()) {
+                break;
+            }
+        }
+        return record;
+    }
+
+    private Runnable finishMerge(Merge merge, Descriptor previous) {
+        Customer customer = merge.customer;
+        long[] input = Arrays.copyOfRange(customer.extents, merge.fromIndex, merge.toIndex);
+        long[] extents = Runs.replaceRange(customer.extents, merge.fromIndex, merge.toIndex, merge.output);
+        long shadowedBytes = customer.shadowedBytes - (merge.fromIndex == 0 ? merge.initialShadowedBytes : 0);
+        storage.log().changePins(merge.output, -1);
+        storage.retireExtents(customer, input);
+        Runnable publication = storage.writeDescriptor(
+                customer,
+                new Descriptor(
+                        customer.getDigest(),
+                        previous.header(),
+                        extents,
+                        shadowedBytes,
+                        customer.everRemoved,
+                        previous.damaged()),
+                input);
+        current = null;
+        return () -> {
+            publication.run();
+            considerCustomer(customer);
+            cleaningPolicy.advanceHorizon();
+        };
+    }
+}

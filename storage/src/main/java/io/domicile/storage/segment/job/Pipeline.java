@@ -1,0 +1,106 @@
+package io.domicile.storage.segment.job;
+
+import io.domicile.storage.disk.WorkQueue;
+import io.domicile.storage.schedule.BackgroundWork;
+import io.domicile.storage.schedule.Scheduler;
+import io.domicile.storage.segment.file.DiskSpace;
+import io.domicile.storage.segment.file.SegmentLog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the steps of the jobs one at a time, round-robin, so that a long job delays the others by one step only.
+ *
+ * <p>A step is published only after its appends have been written. While the disk is too full for that, the pipeline
+ * is stalled. It has no clock, so it retries when {@link #resumeIfStalled} finds free space.
+ */
+public final class Pipeline implements AutoCloseable {
+    private record Outcome(Runnable publication, boolean written) {}
+
+    private final WorkQueue queue;
+    private final SegmentLog log;
+    private final DiskSpace space;
+    private final Scheduler scheduler;
+    private final List<Job> jobs;
+    private int lastJobIndex;
+    private boolean busy;
+    private boolean closed;
+    private @Nullable Runnable stalledPublication;
+
+    public Pipeline(WorkQueue queue, SegmentLog log, DiskSpace space, Scheduler scheduler, List<Job> jobs) {
+        this.scheduler = scheduler;
+        this.queue = queue;
+        this.log = log;
+        this.space = space;
+        this.jobs = jobs;
+    }
+
+    /** Starts a step if none is in progress and some job has one that the scheduler allows. */
+    public void startNextStep() {
+        if (busy || closed) {
+            return;
+        }
+        int firstIndex = jobs.get(lastJobIndex).isExclusive() ? lastJobIndex : lastJobIndex + 1;
+        for (int attempt = 0; attempt < jobs.size(); attempt++) {
+            int jobIndex = (firstIndex + attempt) % jobs.size();
+            Job job = jobs.get(jobIndex);
+            if (!job.isExclusive() && !scheduler.mayStartSlice(job.getKind())) {
+                scheduler.runWhenDue(job.getKind(), this::startNextStep);
+                continue;
+            }
+            Job.Step step = job.planStep();
+            if (step != null) {
+                lastJobIndex = jobIndex;
+                submitStep(step);
+                return;
+            }
+        }
+    }
+
+    /** Returns whether the pipeline is still stalled. */
+    public boolean resumeIfStalled() {
+        Runnable publication = stalledPublication;
+        if (publication == null) {
+            return false;
+        }
+        if (closed || space.queryUsableBytes() < log.getRequiredSpaceBytes()) {
+            return true;
+        }
+        stalledPublication = null;
+        submitStep(() -> publication);
+        return false;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        queue.close();
+    }
+
+    private void submitStep(Job.Step step) {
+        busy = true;
+        BackgroundWork kind = jobs.get(lastJobIndex).getKind();
+        long startNanos = scheduler.startSlice();
+        queue.submit(() -> executeStep(step), outcome -> {
+            scheduler.finishSlice(kind, startNanos);
+            completeStep(outcome);
+        });
+    }
+
+    private Outcome executeStep(Job.Step step) {
+        Runnable publication = step.execute();
+        boolean written = log.writeBatches();
+        space.measureSpace();
+        return new Outcome(publication, written);
+    }
+
+    private void completeStep(Outcome outcome) {
+        if (outcome.written) {
+            outcome.publication.run();
+            busy = false;
+            startNextStep();
+        } else {
+            stalledPublication = outcome.publication;
+        }
+    }
+}

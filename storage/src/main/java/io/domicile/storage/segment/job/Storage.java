@@ -1,0 +1,56 @@
+package io.domicile.storage.segment.job;
+
+import io.domicile.storage.segment.file.DiskSpace;
+import io.domicile.storage.segment.file.SalvageReader;
+import io.domicile.storage.segment.file.SegmentFiles;
+import io.domicile.storage.segment.file.SegmentLog;
+import io.domicile.storage.segment.format.Descriptor;
+import io.domicile.storage.segment.format.Runs;
+import io.domicile.storage.segment.format.SegmentStoreSettings;
+import io.domicile.storage.segment.index.Customer;
+import io.domicile.storage.segment.run.ExtentReader;
+import io.domicile.storage.segment.run.ExtentSource;
+
+/**
+ * What all jobs work on.
+ *
+ * @param shardReader the reader of the shard's thread
+ */
+public record Storage(
+        SegmentStoreSettings settings,
+        SegmentFiles files,
+        SalvageReader salvageReader,
+        SegmentLog log,
+        DiskSpace space,
+        ExtentReader shardReader,
+        ExtentSource stepSource) {
+    /** Creates a reader for one step, so that its cache never needs invalidation. */
+    ExtentReader createStepReader() {
+        return new ExtentReader(stepSource, settings);
+    }
+
+    /** Moves extents from the live data to the customer's dead extents. */
+    void retireExtents(Customer customer, long[] extents) {
+        for (long extent : extents) {
+            log.getSegment(extent).countExtent(extent, -1);
+        }
+        customer.deadExtents = Runs.concatenate(customer.deadExtents, extents);
+    }
+
+    /**
+     * Appends the customer's next descriptor, in a step.
+     *
+     * @param replacedExtents the extents that only the previous descriptor lists
+     * @return the action that makes reads use the new descriptor
+     */
+    Runnable writeDescriptor(Customer customer, Descriptor descriptor, long[] replacedExtents) {
+        long address = log.appendDescriptor(descriptor, customer.descriptor);
+        long[] extents = descriptor.extents();
+        customer.shadowedBytes = descriptor.shadowedBytes();
+        return () -> {
+            customer.descriptor = address;
+            customer.extents = extents;
+            shardReader.evictExtents(replacedExtents);
+        };
+    }
+}

@@ -1,0 +1,122 @@
+package io.domicile.storage.segment.read;
+
+import io.domicile.storage.DamagedCustomerException;
+import io.domicile.storage.RecordStore.LoadStatus;
+import io.domicile.storage.disk.Disk;
+import io.domicile.storage.disk.WorkQueue;
+import io.domicile.storage.segment.file.SegmentFiles;
+import io.domicile.storage.segment.format.Address;
+import io.domicile.storage.segment.format.Runs;
+import io.domicile.storage.segment.index.Customer;
+import io.domicile.storage.segment.run.ExtentSource;
+import io.domicile.storage.segment.run.ExtentSource.MissException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Gatherers;
+
+/** Tries reads on the shard's thread, and brings the ranges that they miss into the page cache on other threads. */
+public final class Loader implements AutoCloseable {
+    /** The reads that one shard has at the device. Each needs a thread, which starts on first use. */
+    private static final int QUEUE_COUNT = 8;
+
+    private static final int MAX_PENDING_RANGES = 2048;
+
+    /** Waking a thread costs about as much CPU time as a read, so one thread reads a few ranges in turn. */
+    private static final int RANGES_PER_BATCH = 4;
+
+    /** A device reads this much in about the time of one page. */
+    private static final int SMALL_BYTES = 32 << 10;
+
+    private record Range(long address, int offset, int lengthBytes) {}
+
+    private final SegmentFiles files;
+    private final ExtentSource source;
+    private final List<WorkQueue> queues = new ArrayList<>();
+    private final int[] pendingCounts = new int[QUEUE_COUNT];
+    private final Set<Range> missedRanges = new LinkedHashSet<>();
+
+    public Loader(Disk disk, SegmentFiles files, ExtentSource source) {
+        this.files = files;
+        this.source = source;
+        for (int index = 0; index < QUEUE_COUNT; index++) {
+            queues.add(disk.openQueue("load"));
+        }
+    }
+
+    public LoadStatus loadRecords(Runnable reads, Runnable onLoaded) {
+        if (!source.isCold()) {
+            return LoadStatus.READY;
+        }
+        missedRanges.clear();
+        source.setInTrial(true);
+        try {
+            reads.run();
+        } catch (DamagedCustomerException _) {
+            // The real reads throw it again.
+        } finally {
+            source.setInTrial(false);
+        }
+        if (missedRanges.isEmpty()) {
+            return LoadStatus.READY;
+        }
+        if (Arrays.stream(pendingCounts).sum() >= MAX_PENDING_RANGES) {
+            return LoadStatus.OVERLOADED;
+        }
+        submitRanges(onLoaded);
+        return LoadStatus.LOADING;
+    }
+
+    /** Adds what a trial missed, and what it would probably miss next, so that few reads need a second round. */
+    void addMiss(Customer customer, MissException miss, boolean scans) {
+        boolean missesMetadata = miss.offset == 0;
+        if (missesMetadata && Runs.sumBytes(customer.extents) <= SMALL_BYTES) {
+            Arrays.stream(customer.extents).forEach(this::addExtent);
+        }
+        if (scans || (missesMetadata && Address.getLength(miss.address) <= SMALL_BYTES)) {
+            addExtent(miss.address);
+        } else {
+            missedRanges.add(new Range(miss.address, miss.offset, miss.lengthBytes));
+        }
+    }
+
+    @Override
+    public void close() {
+        queues.forEach(WorkQueue::close);
+    }
+
+    private void addExtent(long address) {
+        missedRanges.add(new Range(address, 0, Address.getLength(address)));
+    }
+
+    private void submitRanges(Runnable onLoaded) {
+        List<List<Range>> batches = missedRanges.stream()
+                .gather(Gatherers.windowFixed(RANGES_PER_BATCH))
+                .toList();
+        int[] remainingCount = {batches.size()};
+        for (List<Range> batch : batches) {
+            int queueIndex = findShortestQueue();
+            pendingCounts[queueIndex] += batch.size();
+            queues.get(queueIndex)
+                    .execute(
+                            () -> batch.forEach(
+                                    range -> files.loadRange(range.address, range.offset, range.lengthBytes)),
+                            () -> {
+                                pendingCounts[queueIndex] -= batch.size();
+                                if (--remainingCount[0] == 0) {
+                                    onLoaded.run();
+                                }
+                            });
+        }
+    }
+
+    private int findShortestQueue() {
+        int shortestIndex = 0;
+        for (int index = 1; index < QUEUE_COUNT; index++) {
+            shortestIndex = pendingCounts[index] < pendingCounts[shortestIndex] ? index : shortestIndex;
+        }
+        return shortestIndex;
+    }
+}

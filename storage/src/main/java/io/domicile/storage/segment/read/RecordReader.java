@@ -1,0 +1,142 @@
+package io.domicile.storage.segment.read;
+
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.DamagedCustomerException;
+import io.domicile.storage.RecordStore;
+import io.domicile.storage.segment.file.CorruptDataException;
+import io.domicile.storage.segment.file.SalvageReader;
+import io.domicile.storage.segment.format.EncodedRecord;
+import io.domicile.storage.segment.index.ChangeBuffer;
+import io.domicile.storage.segment.index.Customer;
+import io.domicile.storage.segment.index.CustomerIndex;
+import io.domicile.storage.segment.index.DamageTracker;
+import io.domicile.storage.segment.index.HeaderCache;
+import io.domicile.storage.segment.memtable.Page;
+import io.domicile.storage.segment.run.ExtentReader;
+import io.domicile.storage.segment.run.ExtentSource.MissException;
+import io.domicile.storage.segment.run.MergingCursor;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Reads headers and records on the shard's thread. {@link RecordStore} specifies the methods. */
+public final class RecordReader implements AutoCloseable {
+    private final CustomerIndex index;
+    private final HeaderCache headerCache;
+    private final ChangeBuffer buffer;
+    private final DamageTracker damage;
+    private final ExtentReader extentReader;
+    private final SalvageReader salvageReader;
+    private final Loader loader;
+    private final Prefetcher prefetcher;
+
+    public RecordReader(
+            CustomerIndex index,
+            HeaderCache headerCache,
+            ChangeBuffer buffer,
+            DamageTracker damage,
+            ExtentReader extentReader,
+            SalvageReader salvageReader,
+            Loader loader) {
+        this.index = index;
+        this.headerCache = headerCache;
+        this.buffer = buffer;
+        this.damage = damage;
+        this.extentReader = extentReader;
+        this.salvageReader = salvageReader;
+        this.loader = loader;
+        prefetcher = new Prefetcher(index, buffer, extentReader);
+    }
+
+    public void prefetchCustomers(List<Digest> digests) {
+        prefetcher.prefetchCustomers(digests);
+    }
+
+    public void prefetchChanges(List<Digest> digests) {
+        prefetcher.prefetchChanges(digests);
+    }
+
+    public RecordStore.LoadStatus loadRecords(Runnable reads, Runnable onLoaded) {
+        return loader.loadRecords(reads, onLoaded);
+    }
+
+    public @Nullable CustomerHeader getHeader(Digest digest) {
+        Customer customer = index.find(digest);
+        return customer == null || !customer.present ? null : headerCache.loadHeader(customer, salvageReader);
+    }
+
+    public @Nullable StoredRecord getRecord(Digest digest, ByteString key) {
+        Customer customer = index.find(digest);
+        if (customer == null) {
+            return null;
+        }
+        checkIntact(customer);
+        byte[] keyBytes = key.toByteArray();
+        Page page = buffer.findPage(customer);
+        EncodedRecord record = page == null ? null : page.findRecord(keyBytes);
+        if (record == null) {
+            try {
+                record = customer.findRecord(extentReader, keyBytes);
+            } catch (MissException miss) {
+                loader.addMiss(customer, miss, false);
+            } catch (CorruptDataException e) {
+                throw markDamaged(customer, e);
+            }
+        }
+        return record == null || record.isDeleted() ? null : record.decode();
+    }
+
+    public void scanRecords(
+            Digest digest,
+            ByteString fromKey,
+            @Nullable ByteString toKey,
+            boolean reverse,
+            Predicate<StoredRecord> visitor) {
+        Customer customer = index.find(digest);
+        if (customer == null) {
+            return;
+        }
+        checkIntact(customer);
+        byte[] lowerBound = fromKey.toByteArray();
+        byte[] upperBound = toKey == null ? null : toKey.toByteArray();
+        MergingCursor cursor = new MergingCursor(extentReader, reverse ? upperBound : lowerBound, reverse);
+        Page page = buffer.findPage(customer);
+        if (page != null) {
+            cursor.addPage(page);
+        }
+        try {
+            customer.addSourcesTo(cursor);
+            for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
+                boolean pastEnd = reverse
+                        ? record.compareKey(lowerBound) < 0
+                        : upperBound != null && record.compareKey(upperBound) >= 0;
+                if (pastEnd || (!record.isDeleted() && !visitor.test(record.decode()))) {
+                    return;
+                }
+            }
+        } catch (MissException miss) {
+            loader.addMiss(customer, miss, true);
+        } catch (CorruptDataException e) {
+            throw markDamaged(customer, e);
+        }
+    }
+
+    private static void checkIntact(Customer customer) {
+        if (customer.damaged) {
+            throw new DamagedCustomerException();
+        }
+    }
+
+    private DamagedCustomerException markDamaged(Customer customer, CorruptDataException cause) {
+        damage.markCustomer(customer);
+        return new DamagedCustomerException(cause);
+    }
+
+    @Override
+    public void close() {
+        loader.close();
+    }
+}

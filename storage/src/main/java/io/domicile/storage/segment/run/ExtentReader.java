@@ -1,0 +1,124 @@
+package io.domicile.storage.segment.run;
+
+import io.domicile.storage.segment.file.CorruptDataException;
+import io.domicile.storage.segment.format.Address;
+import io.domicile.storage.segment.format.Block;
+import io.domicile.storage.segment.format.Bytes;
+import io.domicile.storage.segment.format.EncodedRecord;
+import io.domicile.storage.segment.format.Extent;
+import io.domicile.storage.segment.format.Runs;
+import io.domicile.storage.segment.format.SegmentStoreSettings;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and verifies extents for one thread, with a FIFO cache of their metadata.
+ *
+ * <p>Blocks are cached only as part of an extent of at most one block's size. Other blocks are left to the page cache,
+ * so that they die young and cost the garbage collector nothing.
+ */
+public final class ExtentReader {
+    /** The first read of a large extent, which covers the metadata of an ordinary customer. */
+    private static final int METADATA_PREFETCH_BYTES = 512;
+
+    private final ExtentSource source;
+    private final SegmentStoreSettings settings;
+    private final ExtentCache cache;
+
+    public ExtentReader(ExtentSource source, SegmentStoreSettings settings) {
+        this.source = source;
+
+        this.settings = settings;
+        this.cache = new ExtentCache(settings.cacheBytes());
+    }
+
+    public ExtentSource getSource() {
+        return source;
+    }
+
+    /** Returns the newest record or deletion of {@code key} in the whole runs from {@code fromIndex} to {@code toIndex}. */
+    public @Nullable EncodedRecord findRecord(long[] extents, int fromIndex, int toIndex, byte[] key) {
+        int keyHash = Bytes.computeChecksum(key, 0, key.length);
+        for (int runEnd = toIndex; runEnd > fromIndex; ) {
+            int runStart = Runs.findRunStart(extents, runEnd);
+            long address = extents[findExtent(extents, runStart, runEnd, key)];
+            Extent extent = getExtent(address);
+            if (extent.mayContainKey(keyHash)) {
+                Block block = readBlock(address, extent, extent.findBlock(key));
+                int index = block.findLowerBound(key);
+                if (index < block.getRecordCount() && block.getRecord(index).compareKey(key) == 0) {
+                    return block.getRecord(index);
+                }
+            }
+            runEnd = runStart;
+        }
+        return null;
+    }
+
+    /** Returns the index of the run's last extent that does not start after {@code key}, or else {@code runStart}. */
+    int findExtent(long[] extents, int runStart, int runEnd, byte[] key) {
+        int low = runStart;
+        int high = runEnd - 1;
+        while (low < high) {
+            int middle = (low + high + 1) >>> 1;
+            if (getExtent(extents[middle]).startsAfter(0, key)) {
+                high = middle - 1;
+            } else {
+                low = middle;
+            }
+        }
+        return low;
+    }
+
+    Extent getExtent(long address) {
+        Extent extent = cache.findExtent(address);
+        if (extent == null) {
+            byte[] bytes = loadExtent(address);
+            cache.putExtent(address, bytes);
+            extent = new Extent(bytes);
+        }
+        return extent;
+    }
+
+    public @Nullable Extent findCachedExtent(long address) {
+        return cache.findExtent(address);
+    }
+
+    Block readBlock(long address, Extent extent, int blockIndex) {
+        Block loadedBlock = extent.findLoadedBlock(blockIndex);
+        if (loadedBlock != null) {
+            return loadedBlock;
+        }
+        int startOffset = extent.getBlockStart(blockIndex);
+        int endOffset = extent.getBlockEnd(blockIndex);
+        byte[] bytes = source.readBytes(address, startOffset, endOffset - startOffset);
+        if (!extent.isBlockIntact(blockIndex, bytes, 0)) {
+            throw new CorruptDataException("block", address);
+        }
+        return new Block(bytes, 0, bytes.length);
+    }
+
+    /** Forgets extents, which must happen before their bytes are erased or their addresses reused. */
+    public void evictExtents(long[] addresses) {
+        for (long address : addresses) {
+            cache.evictExtent(address);
+        }
+    }
+
+    private byte[] loadExtent(long address) {
+        int lengthBytes = Address.getLength(address);
+        boolean loadsBlocks = lengthBytes <= Math.min(settings.blockBytes(), settings.getPageBytes());
+        byte[] bytes = source.readBytes(
+                address, 0, loadsBlocks ? lengthBytes : Math.min(lengthBytes, METADATA_PREFETCH_BYTES));
+        if (!loadsBlocks) {
+            int metadataBytes = Math.clamp(Extent.peekMetadataLength(bytes, 0), 0, lengthBytes);
+            bytes = metadataBytes <= bytes.length
+                    ? Arrays.copyOf(bytes, metadataBytes)
+                    : source.readBytes(address, 0, metadataBytes);
+        }
+        if (!Extent.isIntact(bytes, 0, lengthBytes, loadsBlocks)) {
+            throw new CorruptDataException("extent", address);
+        }
+        return bytes;
+    }
+}

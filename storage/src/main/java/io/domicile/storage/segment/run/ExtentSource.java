@@ -1,0 +1,77 @@
+package io.domicile.storage.segment.run;
+
+import io.domicile.storage.disk.DiskFile;
+import io.domicile.storage.disk.UnreadableRangeException;
+import io.domicile.storage.segment.file.CorruptDataException;
+import io.domicile.storage.segment.file.SegmentFiles;
+import io.domicile.storage.segment.format.Address;
+import java.nio.ByteBuffer;
+
+/**
+ * Reads bytes of extents for one thread, and tracks whether they are in the page cache. While they are, reads copy from
+ * the mapping and only a sample is checked. After a miss the source is <em>cold</em>: it reads by system calls, and
+ * callers are expected to try their reads first.
+ */
+public final class ExtentSource {
+    /** A trial read found that its range is not in the page cache. */
+    public static final class MissException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        public final long address;
+        public final int offset;
+        public final int lengthBytes;
+
+        MissException(long address, int offset, int lengthBytes) {
+            super(null, null, false, false);
+            this.address = address;
+            this.offset = offset;
+            this.lengthBytes = lengthBytes;
+        }
+    }
+
+    /** A check is a system call, which costs as much as several reads. */
+    private static final int READS_PER_SAMPLE = 64;
+
+    /** The source is cold until this many checks in a row have found their range in the page cache. */
+    private static final int WARM_HIT_COUNT = 4096;
+
+    private final SegmentFiles files;
+    private int readCount;
+    private int hitCount;
+    private boolean inTrial;
+
+    public ExtentSource(SegmentFiles files) {
+        this.files = files;
+    }
+
+    public boolean isCold() {
+        return hitCount < WARM_HIT_COUNT;
+    }
+
+    /** In a trial, a read that would wait for the disk throws {@link MissException}. */
+    public void setInTrial(boolean newInTrial) {
+        inTrial = newInTrial;
+    }
+
+    byte[] readBytes(long address, int offset, int lengthBytes) {
+        DiskFile file = files.getFile(Address.getSlot(address));
+        long fileOffset = Address.getOffset(address) + (long) offset;
+        if (inTrial || ++readCount % READS_PER_SAMPLE == 0) {
+            hitCount = file.isCached(fileOffset, lengthBytes) ? Math.min(hitCount + 1, WARM_HIT_COUNT) : 0;
+            if (inTrial && hitCount == 0) {
+                throw new MissException(address, offset, lengthBytes);
+            }
+        }
+        byte[] bytes = new byte[lengthBytes];
+        try {
+            if (isCold()) {
+                file.read(fileOffset, ByteBuffer.wrap(bytes));
+            } else {
+                file.readCached(fileOffset, ByteBuffer.wrap(bytes));
+            }
+        } catch (UnreadableRangeException e) {
+            throw new CorruptDataException("extent", address, e);
+        }
+        return bytes;
+    }
+}

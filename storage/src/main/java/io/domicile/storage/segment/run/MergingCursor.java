@@ -1,0 +1,96 @@
+package io.domicile.storage.segment.run;
+
+import io.domicile.storage.segment.format.EncodedRecord;
+import io.domicile.storage.segment.format.RecordCursor;
+import io.domicile.storage.segment.format.Runs;
+import io.domicile.storage.segment.memtable.Memtable;
+import io.domicile.storage.segment.memtable.Page;
+import io.domicile.storage.segment.memtable.PageCursor;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Yields the newest record or deletion of each key from sources that are added from newest to oldest. */
+public final class MergingCursor implements RecordCursor {
+    public static final byte[] MIN_KEY = {};
+
+    private static final class Source {
+        final RecordCursor cursor;
+
+        @Nullable
+        EncodedRecord head;
+        /** The head is replaced only when the next record is requested, which may save reading a block. */
+        boolean consumed = true;
+
+        Source(RecordCursor cursor) {
+            this.cursor = cursor;
+        }
+    }
+
+    private final List<Source> sources = new ArrayList<>();
+    private final ExtentReader reader;
+    private final byte @Nullable [] startKey;
+    private final boolean reverse;
+    private long consumedBytes;
+
+    /** Ascends from {@code startKey} inclusive, or descends from it exclusive. A null key is above all keys. */
+    public MergingCursor(ExtentReader reader, byte @Nullable [] startKey, boolean reverse) {
+        this.reader = reader;
+        this.startKey = startKey;
+        this.reverse = reverse;
+    }
+
+    public void addPage(Page page) {
+        sources.add(new Source(new PageCursor(List.of(page), startKey, reverse)));
+    }
+
+    public void addMemtable(Memtable memtable) {
+        if (!memtable.isEmpty()) {
+            sources.add(new Source(memtable.openCursor(startKey, reverse)));
+        }
+    }
+
+    /** Adds the whole runs from {@code fromIndex} to {@code toIndex}. */
+    public void addRuns(long[] extents, int fromIndex, int toIndex) {
+        for (int runEnd = toIndex; runEnd > fromIndex; ) {
+            int runStart = Runs.findRunStart(extents, runEnd);
+            sources.add(new Source(new RunCursor(reader, extents, runStart, runEnd, startKey, reverse)));
+            runEnd = runStart;
+        }
+    }
+
+    /** Returns the size of the records that the cursor has passed, shadowed ones included. */
+    public long getConsumedBytes() {
+        return consumedBytes;
+    }
+
+    @Override
+    public @Nullable EncodedRecord readNext() {
+        EncodedRecord next = null;
+        int nextIndex = 0;
+        for (int index = 0; index < sources.size(); index++) {
+            Source source = sources.get(index);
+            if (source.consumed) {
+                consumedBytes += source.head == null ? 0 : source.head.getLengthBytes();
+                source.head = source.cursor.readNext();
+                source.consumed = false;
+            }
+            EncodedRecord head = source.head;
+            if (head == null) {
+                continue;
+            }
+            int order = next == null ? -1 : reverse ? next.compareKey(head) : head.compareKey(next);
+            if (order < 0) {
+                next = head;
+                nextIndex = index;
+            } else if (order == 0) {
+                // A newer source has the same key, so this head is shadowed whenever that key is yielded.
+                source.consumed = true;
+            }
+        }
+        if (next != null) {
+            sources.get(nextIndex).consumed = true;
+        }
+        return next;
+    }
+}
