@@ -96,6 +96,29 @@
         </executions>
       </plugin>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <excludedGroups>planted-bugs</excludedGroups>
+            </configuration>
+          </execution>
+          <!-- Each bug has its own copy of the product's classes, which runs too briefly to repay the optimizing compiler. -->
+          <execution>
+            <id>planted-bugs</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>planted-bugs</groups>
+              <forkCount>1</forkCount>
+              <argLine>${test.jvmOptions} -Xmx4g -XX:+UseParallelGC -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=1g</argLine>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <!-- On two cores, the optimizing compilers of ten short-lived JVMs would take most of the CPU time. -->

@@ -23,10 +23,14 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.Spec;
 
 /** The entry point of {@code bin/simulate}. */
-@Command(name = "simulate", description = "Runs seeds of the deterministic simulator, and sums their counters.")
+@Command(
+        name = "simulate",
+        description = "Runs seeds of the deterministic simulator, and sums their counters.",
+        subcommands = PlantedBugsCommand.class)
 public final class SimulateCommand implements Callable<Integer> {
     private static final Pattern SEED_RANGE = Pattern.compile("(\\d{1,18})(?:\\.\\.(\\d{1,18}))?");
     private static final int PROGRESS_INTERVAL_SEEDS = 5_000;
@@ -37,6 +41,7 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
+            scope = ScopeType.INHERIT,
             description = "Show this help.")
     private boolean showsHelp;
 
@@ -46,7 +51,11 @@ public final class SimulateCommand implements Callable<Integer> {
             description = "One seed, or an inclusive range. Default: ${DEFAULT-VALUE}.")
     private String seeds = "1..1000";
 
-    @Option(names = "--threads", paramLabel = "N", description = "Seeds to run at once. Default: the number of cores.")
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            scope = ScopeType.INHERIT,
+            description = "Seeds to run at once. Default: the number of cores.")
     private int threadCount = Runtime.getRuntime().availableProcessors();
 
     @Option(
@@ -91,7 +100,7 @@ public final class SimulateCommand implements Callable<Integer> {
         long firstSeed = Long.parseLong(range.group(1));
         long lastSeed = range.group(2) == null ? firstSeed : Long.parseLong(range.group(2));
         requireOption(firstSeed <= lastSeed, "--seeds " + seeds + " is an empty range");
-        requireOption(threadCount > 0 && maxFailureCount > 0, "--threads and --max-failures must be positive");
+        requireOption(maxFailureCount > 0, "--max-failures must be positive");
         if (traceLevel != TraceLevel.NONE || historyFile != null) {
             requireOption(firstSeed == lastSeed, "--trace and --history need one seed, not " + seeds);
             return explainSeed(firstSeed);
@@ -104,6 +113,11 @@ public final class SimulateCommand implements Callable<Integer> {
                 "%d seeds passed and %d failed in %.1f s%n",
                 finishedCount - failureCount, failureCount, (System.nanoTime() - startNanos) / 1e9);
         return failureCount == 0 ? 0 : 1;
+    }
+
+    int getThreadCount() {
+        requireOption(threadCount > 0, "--threads must be positive");
+        return threadCount;
     }
 
     private int runScaleSimulation() {
@@ -150,7 +164,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
     private void runCampaign(long firstSeed, long lastSeed) throws InterruptedException, ExecutionException {
         AtomicLong nextSeed = new AtomicLong(firstSeed);
-        try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+        try (ExecutorService executor = Executors.newFixedThreadPool(getThreadCount())) {
             List<Future<?>> workers = new ArrayList<>();
             for (int count = 0; count < threadCount; count++) {
                 workers.add(executor.submit(() -> {
