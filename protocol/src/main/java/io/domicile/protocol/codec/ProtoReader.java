@@ -1,0 +1,130 @@
+package io.domicile.protocol.codec;
+
+import com.google.protobuf.WireFormat;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * A reusable cursor over the fields of one encoded message. A tag is {@code fieldNumber << 3 | wireType}, which is a
+ * constant expression for a {@code case} label. No method reads past the end of the message: each throws {@link
+ * MalformedMessageException} instead. Groups, which no schema uses, count as malformed.
+ */
+public final class ProtoReader {
+    public static final int VARINT = WireFormat.WIRETYPE_VARINT;
+    public static final int FIXED64 = WireFormat.WIRETYPE_FIXED64;
+    public static final int LENGTH_DELIMITED = WireFormat.WIRETYPE_LENGTH_DELIMITED;
+
+    static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private static final byte[] EMPTY_ARRAY = new byte[0];
+
+    private byte[] array = EMPTY_ARRAY;
+    private int position;
+    private int limit;
+
+    public ProtoReader wrap(Slice message) {
+        array = message.getArray();
+        position = message.getOffset();
+        limit = message.getEndOffset();
+        return this;
+    }
+
+    /** Drops the reference to the message's array. */
+    public void clear() {
+        array = EMPTY_ARRAY;
+        position = 0;
+        limit = 0;
+    }
+
+    public boolean hasRemaining() {
+        return position < limit;
+    }
+
+    /** Returns the offset of the next byte in the message's array. */
+    public int getPosition() {
+        return position;
+    }
+
+    public int readTag() {
+        int tag = (int) readVarint();
+        if (tag >>> 3 == 0) {
+            throw new MalformedMessageException("a tag has field number 0");
+        }
+        return tag;
+    }
+
+    public long readVarint() {
+        if (position < limit && array[position] >= 0) {
+            return array[position++];
+        }
+        return readLongVarint();
+    }
+
+    public boolean readBool() {
+        return readVarint() != 0;
+    }
+
+    public long readSint64() {
+        long encoded = readVarint();
+        return (encoded >>> 1) ^ -(encoded & 1);
+    }
+
+    public long readFixed64() {
+        return (long) LONGS.get(array, consumeBytes(Long.BYTES));
+    }
+
+    /** Points {@code target} at the next length-delimited value, and returns it. */
+    public Slice readBytes(Slice target) {
+        int offset = consumeBytes(readVarint());
+        return target.wrap(array, offset, position - offset);
+    }
+
+    /** Restricts the cursor to the next length-delimited value, and returns the argument of {@link #exitMessage}. */
+    public int enterMessage() {
+        int outerLimit = limit;
+        int offset = consumeBytes(readVarint());
+        limit = position;
+        position = offset;
+        return outerLimit;
+    }
+
+    /** Continues after the nested message, whether or not all of its fields were read. */
+    public void exitMessage(int outerLimit) {
+        position = limit;
+        limit = outerLimit;
+    }
+
+    public void skipField(int tag) {
+        switch (WireFormat.getTagWireType(tag)) {
+            case VARINT -> readVarint();
+            case FIXED64 -> consumeBytes(Long.BYTES);
+            case LENGTH_DELIMITED -> consumeBytes(readVarint());
+            case WireFormat.WIRETYPE_FIXED32 -> consumeBytes(Integer.BYTES);
+            default -> throw new MalformedMessageException("unsupported wire type " + WireFormat.getTagWireType(tag));
+        }
+    }
+
+    /** Moves past {@code byteCount} bytes, and returns the offset of the first. */
+    private int consumeBytes(long byteCount) {
+        if (byteCount < 0 || byteCount > limit - position) {
+            throw new MalformedMessageException("a field exceeds the remaining " + (limit - position) + " bytes");
+        }
+        int offset = position;
+        position += (int) byteCount;
+        return offset;
+    }
+
+    private long readLongVarint() {
+        long value = 0;
+        for (int shift = 0, offset = position; shift < Long.SIZE && offset < limit; shift += 7) {
+            byte next = array[offset++];
+            value |= (long) (next & 0x7F) << shift;
+            if (next >= 0) {
+                position = offset;
+                return value;
+            }
+        }
+        throw new MalformedMessageException("a varint is truncated or longer than 10 bytes");
+    }
+}

@@ -1,0 +1,93 @@
+package io.domicile.protocol.codec;
+
+import static io.domicile.protocol.codec.ProtoReader.LENGTH_DELIMITED;
+import static io.domicile.protocol.codec.ProtoReader.VARINT;
+
+import io.domicile.protocol.wire.StoredRecord;
+
+/** A reusable {@link StoredRecord} whose key and value are views of another object's bytes. */
+public final class RecordView {
+    private final Slice key = new Slice();
+    private final Slice value = new Slice();
+    private long version;
+    private boolean deleted;
+    private long expiresAtMillis;
+
+    public static RecordView copyOf(StoredRecord record) {
+        return new RecordView().readFields(new ProtoReader().wrap(new Slice().wrap(record.toByteArray())));
+    }
+
+    public Slice getKey() {
+        return key;
+    }
+
+    public Slice getValue() {
+        return value;
+    }
+
+    public long getVersion() {
+        return version;
+    }
+
+    public boolean isDeleted() {
+        return deleted;
+    }
+
+    public long getExpiresAtMillis() {
+        return expiresAtMillis;
+    }
+
+    public void setMetadata(long version, boolean deleted, long expiresAtMillis) {
+        this.version = version;
+        this.deleted = deleted;
+        this.expiresAtMillis = expiresAtMillis;
+    }
+
+    /** Resets every field, and drops the references to the viewed arrays. */
+    public void clear() {
+        key.clear();
+        value.clear();
+        setMetadata(0, false, 0);
+    }
+
+    /** Replaces this record by the remaining fields of {@code reader}. */
+    public RecordView readFields(ProtoReader reader) {
+        key.wrap(key.getArray(), 0, 0);
+        value.wrap(value.getArray(), 0, 0);
+        setMetadata(0, false, 0);
+        while (reader.hasRemaining()) {
+            int tag = reader.readTag();
+            switch (tag) {
+                case (StoredRecord.KEY_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> reader.readBytes(key);
+                case (StoredRecord.VALUE_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> reader.readBytes(value);
+                case (StoredRecord.VERSION_FIELD_NUMBER << 3) | VARINT -> version = reader.readVarint();
+                case (StoredRecord.DELETED_FIELD_NUMBER << 3) | VARINT -> deleted = reader.readBool();
+                case (StoredRecord.EXPIRES_AT_MILLIS_FIELD_NUMBER << 3) | VARINT ->
+                    expiresAtMillis = reader.readVarint();
+                default -> reader.skipField(tag);
+            }
+        }
+        return this;
+    }
+
+    /** Writes this record as field {@code fieldNumber} of an enclosing message. */
+    public void writeTo(ProtoWriter writer, int fieldNumber) {
+        int messageOffset = writer.beginMessage(fieldNumber);
+        writer.writeBytes(StoredRecord.KEY_FIELD_NUMBER, key);
+        writer.writeBytes(StoredRecord.VALUE_FIELD_NUMBER, value);
+        writer.writeVarint(StoredRecord.VERSION_FIELD_NUMBER, version);
+        writer.writeBool(StoredRecord.DELETED_FIELD_NUMBER, deleted);
+        writer.writeVarint(StoredRecord.EXPIRES_AT_MILLIS_FIELD_NUMBER, expiresAtMillis);
+        writer.endMessage(messageOffset);
+    }
+
+    public StoredRecord toMessage() {
+        return StoredRecord.newBuilder()
+                .setKey(key.toByteString())
+                .setValue(value.toByteString())
+                .setVersion(version)
+                .setDeleted(deleted)
+                .setExpiresAtMillis(expiresAtMillis)
+                .build();
+    }
+}

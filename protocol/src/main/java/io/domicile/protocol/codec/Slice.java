@@ -1,0 +1,104 @@
+package io.domicile.protocol.codec;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * A reusable view of a range of an array. A slice that is passed as an argument is valid only during the call, so a
+ * callee that needs the bytes later copies them.
+ */
+public final class Slice {
+    private static final byte[] EMPTY_ARRAY = new byte[0];
+
+    private byte[] array = EMPTY_ARRAY;
+    private int offset;
+    private int length;
+
+    public static Slice copyOf(ByteString bytes) {
+        return new Slice().wrap(bytes.toByteArray());
+    }
+
+    public Slice wrap(byte[] array) {
+        return wrap(array, 0, array.length);
+    }
+
+    public Slice wrap(Slice other) {
+        return wrap(other.array, other.offset, other.length);
+    }
+
+    public Slice wrap(byte[] array, int offset, int length) {
+        Objects.checkFromIndexSize(offset, length, array.length);
+        this.array = array;
+        this.offset = offset;
+        this.length = length;
+        return this;
+    }
+
+    /** Makes the slice empty, and drops the reference to its array. */
+    public void clear() {
+        wrap(EMPTY_ARRAY);
+    }
+
+    public byte[] getArray() {
+        return array;
+    }
+
+    public int getOffset() {
+        return offset;
+    }
+
+    public int getLength() {
+        return length;
+    }
+
+    public int getEndOffset() {
+        return offset + length;
+    }
+
+    public boolean isEmpty() {
+        return length == 0;
+    }
+
+    public byte getByte(int index) {
+        return array[offset + Objects.checkIndex(index, length)];
+    }
+
+    public boolean hasSameBytes(Slice other) {
+        return Arrays.equals(array, offset, offset + length, other.array, other.offset, other.getEndOffset());
+    }
+
+    /** Compares lexicographically, as unsigned bytes. */
+    public int compareBytes(Slice other) {
+        return Arrays.compareUnsigned(array, offset, offset + length, other.array, other.offset, other.getEndOffset());
+    }
+
+    public void copyTo(byte[] target, int targetOffset) {
+        System.arraycopy(array, offset, target, targetOffset, length);
+    }
+
+    public byte[] toByteArray() {
+        return Arrays.copyOfRange(array, offset, offset + length);
+    }
+
+    public ByteString toByteString() {
+        return ByteString.copyFrom(array, offset, length);
+    }
+
+    /** Decodes the bytes into a message that shares none of them, or throws {@link MalformedMessageException}. */
+    public <T> T parseMessage(Parser<T> parser) {
+        try {
+            return parser.parseFrom(array, offset, length);
+        } catch (InvalidProtocolBufferException e) {
+            throw new MalformedMessageException("a message of " + length + " bytes does not decode");
+        }
+    }
+
+    /** Prints only the length, because the bytes may be contents. */
+    @Override
+    public String toString() {
+        return "<" + length + " bytes>";
+    }
+}

@@ -1,0 +1,82 @@
+package io.domicile.protocol.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.StoredRecord;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class CodecTest {
+    private final Random random = new Random(1);
+
+    @Test
+    void encodesAndDecodesLikeProtobufJava() {
+        ProtoWriter writer = new ProtoWriter();
+        for (int iteration = 0; iteration < 2_000; iteration++) {
+            StoredRecord record = createRecord(1 << random.nextInt(17));
+            long digestHigh = createNumber();
+            RecordView view = RecordView.copyOf(record);
+            writer.writeFixed64(Change.DIGEST_HIGH_FIELD_NUMBER, digestHigh);
+            view.writeTo(writer, Change.MUTATIONS_FIELD_NUMBER);
+            writer.writeMessage(Change.MUTATIONS_FIELD_NUMBER, record);
+
+            Change expected = Change.newBuilder()
+                    .setDigestHigh(digestHigh)
+                    .addMutations(record)
+                    .addMutations(record)
+                    .build();
+            assertThat(view.toMessage()).isEqualTo(record);
+            assertThat(writer.getSlice().toByteString()).isEqualTo(expected.toByteString());
+            writer.clear();
+        }
+        assertThat(writer.getSlice().getArray()).containsOnly(0);
+    }
+
+    @Test
+    void acceptsDamagedInputOnlyWithTheResultOfProtobufJava() throws InvalidProtocolBufferException {
+        RecordView view = new RecordView();
+        int rejectedCount = 0;
+        for (int iteration = 0; iteration < 50_000; iteration++) {
+            byte[] encoded = createRecord(8).toByteArray();
+            // The padding shows a read past the end of the message.
+            byte[] padded = Arrays.copyOf(encoded, encoded.length + 300);
+            padded[random.nextInt(encoded.length + 1)] = (byte) random.nextInt();
+            int length = Math.max(0, encoded.length - random.nextInt(2));
+            try {
+                view.readFields(new ProtoReader().wrap(new Slice().wrap(padded, 0, length)));
+            } catch (MalformedMessageException e) {
+                rejectedCount++;
+                continue;
+            }
+            assertThat(view.toMessage())
+                    .isEqualTo(DiscardUnknownFieldsParser.wrap(StoredRecord.parser())
+                            .parseFrom(padded, 0, length));
+        }
+        assertThat(rejectedCount).isBetween(10_000, 45_000);
+    }
+
+    private StoredRecord createRecord(int maxValueBytes) {
+        return StoredRecord.newBuilder()
+                .setKey(createBytes(8))
+                .setValue(createBytes(maxValueBytes))
+                .setVersion(createNumber())
+                .setDeleted(random.nextBoolean())
+                .setExpiresAtMillis(createNumber())
+                .build();
+    }
+
+    private long createNumber() {
+        return random.nextInt(4) == 0 ? 0 : random.nextLong() >>> random.nextInt(Long.SIZE);
+    }
+
+    private ByteString createBytes(int maxBytes) {
+        byte[] bytes = new byte[random.nextInt(maxBytes + 1)];
+        random.nextBytes(bytes);
+        return ByteString.copyFrom(bytes);
+    }
+}
