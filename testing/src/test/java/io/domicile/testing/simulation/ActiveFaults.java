@@ -38,12 +38,16 @@ final class ActiveFaults {
                 .count();
     }
 
-    /** Ends every fault. From now on {@link #acceptsFault} is false. */
+    /** Ends every fault. Until {@link #resumeFaults}, {@link #acceptsFault} is false. */
     void healAll() {
         healed = true;
         while (!faults.isEmpty()) {
             endFault(faults.getFirst());
         }
+    }
+
+    void resumeFaults() {
+        healed = false;
     }
 
     private void addFault(Fault fault, long durationMillis) {

@@ -48,7 +48,15 @@ final class ClockFaultInjector {
         // A paused client would start a repeat that the workload chose while its key was still retained.
         boolean isShort = random.nextBoolean()
                 || cluster.machines.stream().anyMatch(machine -> machine.hostsClient && machine.isPaused());
-        long jumpMillis = random.nextLong(isShort ? MAX_SHORT_JUMP_MILLIS : MAX_JUMP_MILLIS);
+        skipMillis(random.nextLong(isShort ? MAX_SHORT_JUMP_MILLIS : MAX_JUMP_MILLIS));
+    }
+
+    /** Lets the retention of request ids pass, and in half of the calls that of idempotency keys. */
+    void skipRequestRetention() {
+        skipMillis(random.nextBoolean() ? MAX_SHORT_JUMP_MILLIS : MAX_JUMP_MILLIS);
+    }
+
+    private void skipMillis(long jumpMillis) {
         cluster.environment.trace(TraceLevel.EVENTS, () -> "FAULT: " + jumpMillis + " ms pass at once");
         cluster.machines.forEach(machine -> machine.clock.skipTime(jumpMillis));
         cluster.network.timeSkipCount++;

@@ -16,7 +16,7 @@ import java.util.SplittableRandom;
 /**
  * Two or three regions of one jurisdiction lose their disks or are rolled back, and an operator recovers it. Committed
  * changes are lost, so the customers that the jurisdiction knew are judged by the promises of {@code region recover}
- * instead of by their histories.
+ * until a {@link RecoveredHistory} begins.
  */
 final class Disaster {
     /** What happens to the disks of one region. */
@@ -34,6 +34,7 @@ final class Disaster {
     private static final double MOVE_TRIGGER_PROBABILITY = 0.15;
     private static final double LAG_PROBABILITY = 0.7;
     private static final int MIN_SNAPSHOT_MILLIS = 1_500;
+    private static final int ISOLATION_MILLIS = 500;
     private static final int MAX_DOWN_MILLIS = 2_000;
     private static final int MAX_OPERATOR_DELAY_MILLIS = 4_000;
 
@@ -46,7 +47,10 @@ final class Disaster {
     private final Map<SimulatedShard, Long> joinPositions = new HashMap<>();
     private final List<Loss> lossesByRegion = new ArrayList<>();
     private final List<Customer> erasedCustomers = new ArrayList<>();
-    private final List<SimulatedNode> laggingNodes = new ArrayList<>();
+    private final List<SimulatedNode> isolatedNodes = new ArrayList<>();
+    private final List<Runnable> lagEndings = new ArrayList<>();
+    private boolean survivorKeepsRunning;
+    private boolean hasLostState;
     private boolean isPast;
     private boolean awaitsOperator;
 
@@ -99,7 +103,12 @@ final class Disaster {
         return null;
     }
 
+    boolean hasLostState() {
+        return hasLostState;
+    }
+
     private void schedule() {
+        survivorKeepsRunning = random.nextBoolean();
         int survivor = random.nextInt(Topology.REGION_COUNT);
         for (int region = 0; region < Topology.REGION_COUNT; region++) {
             Loss other = region == survivor ? Loss.NONE : Loss.REPLACEMENT;
@@ -136,9 +145,21 @@ final class Disaster {
         snapshots.put(node, node.getDevice().disk.takeSnapshot());
         if (lossesByRegion.get(node.machine.region) == Loss.NONE && Draws.drawChance(random, LAG_PROBABILITY)) {
             // The survivor lags as far as a rollback would leave it.
-            node.holdDown(true);
-            laggingNodes.add(node);
+            if (survivorKeepsRunning) {
+                cluster.machines.forEach(other -> cutLinks(node.machine, other));
+                events.scheduleMillis(ISOLATION_MILLIS, () -> node.machine.runTask(() -> isolatedNodes.add(node)));
+            } else {
+                node.holdDown(true);
+                lagEndings.add(node::release);
+            }
         }
+    }
+
+    private void cutLinks(Machine first, Machine second) {
+        cluster.network.cutLink(first, second);
+        cluster.network.cutLink(second, first);
+        lagEndings.add(() -> cluster.network.healLink(first, second));
+        lagEndings.add(() -> cluster.network.healLink(second, first));
     }
 
     /** A node with a stalled disk can apply entries, but a snapshot of that disk would be empty. */
@@ -156,7 +177,7 @@ final class Disaster {
         }
         isPast = true;
         if (snapshots.size() < cluster.listNodes(jurisdiction).size()) {
-            laggingNodes.forEach(SimulatedNode::release);
+            lagEndings.forEach(Runnable::run);
             return;
         }
         cluster.environment.trace(
@@ -172,6 +193,10 @@ final class Disaster {
             }
         }
         for (SimulatedNode node : cluster.listNodes(jurisdiction)) {
+            // A survivor that was in contact until now could still hold a lease, and serve reads with it.
+            if (isolatedNodes.contains(node)) {
+                continue;
+            }
             node.holdDown(true);
             Loss loss = lossesByRegion.get(node.machine.region);
             if (loss == Loss.REPLACEMENT) {
@@ -182,7 +207,8 @@ final class Disaster {
             }
             events.scheduleMillis(random.nextInt(MAX_DOWN_MILLIS), node::release);
         }
-        laggingNodes.forEach(SimulatedNode::release);
+        lagEndings.forEach(Runnable::run);
+        hasLostState = true;
         Runnable endLoss = cluster.monitor.acceptDataLoss(jurisdiction);
         awaitsOperator = true;
         cluster.monitor.addResponseListener(this::checkResponse);

@@ -66,6 +66,19 @@ final class FaultInjector implements PlacementTracker.MoveListener {
         reservedJurisdictions.add(jurisdiction);
     }
 
+    /** Lets so much time pass that no earlier attempt of a call can take effect. */
+    void expireAttempts() {
+        clocks.skipRequestRetention();
+    }
+
+    /** In half of the runs, injects the faults again that lose no state. */
+    void resumeFaults() {
+        cluster.machines.forEach(machine -> reserveDisks(machine.jurisdiction));
+        if (random.nextBoolean()) {
+            active.resumeFaults();
+        }
+    }
+
     void healAll() {
         active.healAll();
     }

@@ -16,6 +16,7 @@ final class KeyedRequests {
     private final String marker;
     private final LongSupplier trueMillis;
     private final Map<ByteString, FirstUse> firstUsesByKey = new LinkedHashMap<>();
+    private int keyCount;
 
     KeyedRequests(String marker, LongSupplier trueMillis) {
         this.marker = marker;
@@ -24,7 +25,7 @@ final class KeyedRequests {
 
     /** Returns {@code request} with a new key. */
     Request addKey(Request request) {
-        int keyNumber = firstUsesByKey.size();
+        int keyNumber = keyCount++;
         Request.Builder keyed = request.toBuilder().setIdempotencyKey(ByteString.copyFromUtf8(marker + keyNumber));
         if (request.hasStartMove() || request.hasCreateCustomer()) {
             keyed.setIdempotencyKeyDigest(ByteString.copyFromUtf8("digest " + keyNumber));
@@ -38,6 +39,10 @@ final class KeyedRequests {
         FirstUse firstUse = firstUsesByKey.get(request.getIdempotencyKey());
         return firstUse != null
                 && trueMillis.getAsLong() - firstUse.millis() < ShardSettings.DEFAULT.idempotencyRetentionMillis();
+    }
+
+    void forgetKeys() {
+        firstUsesByKey.clear();
     }
 
     List<Request> listRetained(Predicate<Request> filter) {

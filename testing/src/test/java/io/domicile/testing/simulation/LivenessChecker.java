@@ -91,6 +91,18 @@ final class LivenessChecker {
         expectFromEveryClient(false);
     }
 
+    /** Returns all records of a resident customer, as a client reads them. */
+    List<StoredRecord> awaitRecords(Customer customer) {
+        List<StoredRecord> records = new ArrayList<>();
+        int owner = cluster.monitor.getTracker(customer).getOwner();
+        expectResponse(cluster.listClients(owner).getFirst(), customer, createFullScan(customer), response -> {
+            records.addAll(response.getScan().getRecordsList());
+            return response.hasScan();
+        });
+        awaitExpectations();
+        return records;
+    }
+
     /** The source of each customer's last move reports its end. */
     void awaitMoveReports() {
         for (Customer customer : customers) {

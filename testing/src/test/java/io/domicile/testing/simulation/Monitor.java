@@ -16,6 +16,7 @@ import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,7 +39,7 @@ final class Monitor {
     private final List<PlacementTracker.MoveListener> moveListeners = new ArrayList<>();
     private final Map<Integer, Integer> durableRegionsByWrite = new HashMap<>();
     private final List<BiConsumer<Machine, Response>> responseListeners = new ArrayList<>();
-    private boolean acceptedDataLoss;
+    private final Set<Integer> jurisdictionsWithGaps = new HashSet<>();
 
     Monitor(Environment environment, List<Customer> customers) {
         this.environment = environment;
@@ -69,7 +70,7 @@ final class Monitor {
      * the action to run once it has recovered.
      */
     Runnable acceptDataLoss(int jurisdiction) {
-        acceptedDataLoss = true;
+        jurisdictionsWithGaps.add(jurisdiction);
         leaders.forgetTerms(jurisdiction);
         trackers.forEach(tracker -> tracker.beginLoss(jurisdiction));
         return () -> trackers.forEach(tracker -> tracker.endLoss(jurisdiction));
@@ -90,8 +91,13 @@ final class Monitor {
         responseListeners.add(listener);
     }
 
-    boolean hasAcceptedDataLoss() {
-        return acceptedDataLoss;
+    boolean allowsSequenceGaps(int jurisdiction) {
+        return jurisdictionsWithGaps.contains(jurisdiction);
+    }
+
+    /** Every replica has applied the changes that closed the gaps of lost entries. */
+    void forbidSequenceGaps() {
+        jurisdictionsWithGaps.clear();
     }
 
     void addDevice(Device device) {
@@ -118,7 +124,10 @@ final class Monitor {
                         writeNumber -> checkDurability(machine, writeNumber));
             }
         } else if (response.hasMove()
-                && !trackersByDigest.get(Requests.getDigest(request)).hasLostHistory()) {
+                && trackersByDigest
+                        .get(Requests.getDigest(request))
+                        .tracksAttempt(
+                                MoveId.parse(response.getMove().getMoveId()).attempt())) {
             checkMoveStatus(machine, trackersByDigest.get(Requests.getDigest(request)), response.getMove());
         }
     }

@@ -44,6 +44,7 @@ final class PlacementTracker {
 
     private long latestVersion;
     private boolean hasLostHistory;
+    private int lastUntrackedAttempt;
     private boolean livedAbroad;
     private int unrecoveredMask;
     private int lossMask;
@@ -126,6 +127,17 @@ final class PlacementTracker {
         if (hasLostHistory) {
             checkRecoveredHome();
         }
+    }
+
+    /** Applies every check again, to a customer who is resident and has no unfinished move after the recoveries. */
+    void resumeTracking() {
+        hasLostHistory = false;
+        allowedMask = TrackedMove.getJurisdictionMask(owner);
+        lastUntrackedAttempt = latestHeaders[owner].getPlacement().getAttempt();
+    }
+
+    boolean tracksAttempt(int attempt) {
+        return !hasLostHistory && attempt > lastUntrackedAttempt;
     }
 
     /** Describes how the settled headers of a customer with a lost history contradict each other, or returns null. */
@@ -234,7 +246,7 @@ final class PlacementTracker {
         }
         if (changesPlacement) {
             for (Move record : header.getPlacement().getMovesList()) {
-                if (!record.getInbound()) {
+                if (!record.getInbound() && tracksAttempt(record.getAttempt())) {
                     observeMove(machine, record);
                 }
             }

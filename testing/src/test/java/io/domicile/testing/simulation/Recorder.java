@@ -64,6 +64,11 @@ final class Recorder {
                 poll.response()));
     }
 
+    /** Records a call that no client made, as part of the initial state of a history. */
+    void recordAssumedCall(Customer customer, Request.Builder request, Response.Builder response) {
+        history.add(new Call(startedCount++, "recovery", customer.id(), 0, 0, request.build(), response.build()));
+    }
+
     private void checkResponse(int id, Response response) {
         String result = response.hasFailure()
                 ? response.getFailure().getCode().name().substring("FAILURE_CODE_".length())

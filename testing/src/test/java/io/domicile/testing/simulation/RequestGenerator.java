@@ -86,6 +86,12 @@ final class RequestGenerator {
                 .build();
     }
 
+    /** Stops using the idempotency keys and versions of the calls so far. */
+    void forgetCalls() {
+        keyedRequests.forgetKeys();
+        seenVersions.clear();
+    }
+
     /** Learns versions for later conditions. */
     void observeCall(Call call) {
         List<OperationResult> results = call.response().getTransaction().getResultsList();

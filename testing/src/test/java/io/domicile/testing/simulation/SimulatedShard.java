@@ -72,7 +72,7 @@ final class SimulatedShard implements Network {
         store = new ObservedStore(
                 SegmentStore.open(openDirectory(getStoreDirectory(index)), cluster.scenario.storeSettings(), scheduler),
                 (digest, header) -> monitor.observeHeader(machine, digest, header),
-                monitor::hasAcceptedDataLoss);
+                () -> monitor.allowsSequenceGaps(machine.jurisdiction));
         DeviceChecker.checkRecoveredState(cluster, node.getDevice(), index, log, store);
         Host host = new Host(
                 machine.clock,

@@ -90,6 +90,9 @@ final class Simulation {
         liveness.awaitSettledCluster();
         disasters.forEach(
                 disaster -> liveness.waitUntilResolved(Disaster.SETTLE_TIMEOUT_MILLIS, disaster::findBrokenPromise));
+        if (disasters.stream().anyMatch(Disaster::hasLostState)) {
+            runAfterRecovery(cluster, workload, faults, liveness);
+        }
         if (scenario.endsDegraded()) {
             environment.trace(TraceLevel.EVENTS, () -> "PHASE: service under one fault per jurisdiction");
             faults.degradeJurisdictions();
@@ -115,6 +118,31 @@ final class Simulation {
                 violations.isEmpty(),
                 Invariant.HISTORY,
                 () -> violations.getFirst().toString());
+    }
+
+    /** Runs the workload again, and applies all checks from the state in which the recoveries left each resident. */
+    private void runAfterRecovery(Cluster cluster, Workload workload, FaultInjector faults, LivenessChecker liveness) {
+        environment.trace(TraceLevel.EVENTS, () -> "PHASE: a new history after the recovery");
+        faults.expireAttempts();
+        liveness.awaitService();
+        liveness.awaitEqualReplicas();
+        liveness.awaitSettledCluster();
+        cluster.monitor.forbidSequenceGaps();
+        for (Customer customer : cluster.monitor.customers) {
+            PlacementTracker tracker = cluster.monitor.getTracker(customer);
+            if (tracker.hasLostHistory() && tracker.getOwner() != TrackedMove.NOWHERE) {
+                RecoveredHistory.beginHistory(recorder, customer, liveness.awaitRecords(customer));
+                tracker.resumeTracking();
+                workload.getGenerator(customer).forgetCalls();
+                environment.addCount("histories_after_recovery", 1);
+            }
+        }
+        workload.startWorkers();
+        faults.resumeFaults();
+        environment.events.runForMillis(cluster.scenario.durationMillis());
+        workload.stop();
+        faults.healAll();
+        liveness.awaitSettledCluster();
     }
 
     private void checkLogLine(String line) {

@@ -63,6 +63,11 @@ final class Workload {
             scheduleAction(random.nextInt(1_500), () -> createCustomer(customer));
             scheduleAction(drawLogUniform(random, 500, 30_000), () -> createCustomer(customer));
         }
+        startWorkers();
+    }
+
+    void startWorkers() {
+        stopped = false;
         for (int count = 0; count < load.recordWorkerCount(); count++) {
             runRecordWorker(listIssuers());
         }
@@ -179,7 +184,9 @@ final class Workload {
                 .build();
         // The replay of a key may come from another jurisdiction than the move's source.
         PlacementTracker tracker = cluster.monitor.getTracker(customer);
-        int source = tracker.hasLostHistory() ? drawJurisdiction() : tracker.findMove(reference.getAttempt()).source;
+        int source = tracker.tracksAttempt(reference.getAttempt())
+                ? tracker.findMove(reference.getAttempt()).source
+                : drawJurisdiction();
         if (drawChance(random, load.abortProbability())) {
             Request abort = customer.createRequest().setAbortMove(reference).build();
             scheduleAction(drawLogUniform(random, 10, 1_500) - 10, () -> makeCall(source, customer, abort, call -> {}));
