@@ -1,0 +1,182 @@
+package io.domicile.protocol.codec;
+
+import static io.domicile.protocol.codec.ProtoReader.FIXED64;
+import static io.domicile.protocol.codec.ProtoReader.LENGTH_DELIMITED;
+import static io.domicile.protocol.codec.ProtoReader.VARINT;
+
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Placement;
+import org.jspecify.annotations.Nullable;
+
+/** A reusable {@link CustomerHeader}. It refers to no encoded bytes, so it stays valid after they are reused. */
+public final class HeaderView {
+    private long sequence;
+    private long version;
+    private long watermarkMillis;
+    private long latestRequestMillis;
+    private long clockReading;
+    private int generation;
+    private boolean hasUnfinishedMoves;
+    private @Nullable Placement placement;
+
+    public long getSequence() {
+        return sequence;
+    }
+
+    public HeaderView setSequence(long sequence) {
+        this.sequence = sequence;
+        return this;
+    }
+
+    public long getVersion() {
+        return version;
+    }
+
+    public HeaderView setVersion(long version) {
+        this.version = version;
+        return this;
+    }
+
+    public long getWatermarkMillis() {
+        return watermarkMillis;
+    }
+
+    public HeaderView setWatermarkMillis(long watermarkMillis) {
+        this.watermarkMillis = watermarkMillis;
+        return this;
+    }
+
+    public long getLatestRequestMillis() {
+        return latestRequestMillis;
+    }
+
+    public HeaderView setLatestRequestMillis(long latestRequestMillis) {
+        this.latestRequestMillis = latestRequestMillis;
+        return this;
+    }
+
+    public long getClockReading() {
+        return clockReading;
+    }
+
+    public HeaderView setClockReading(long clockReading) {
+        this.clockReading = clockReading;
+        return this;
+    }
+
+    public int getGeneration() {
+        return generation;
+    }
+
+    public HeaderView setGeneration(int generation) {
+        this.generation = generation;
+        return this;
+    }
+
+    public boolean hasUnfinishedMoves() {
+        return hasUnfinishedMoves;
+    }
+
+    public HeaderView setHasUnfinishedMoves(boolean hasUnfinishedMoves) {
+        this.hasUnfinishedMoves = hasUnfinishedMoves;
+        return this;
+    }
+
+    public boolean hasPlacement() {
+        return placement != null;
+    }
+
+    /** Returns the default instance unless {@link #hasPlacement}. */
+    public Placement getPlacement() {
+        return placement != null ? placement : Placement.getDefaultInstance();
+    }
+
+    public HeaderView setPlacement(@Nullable Placement placement) {
+        this.placement = placement;
+        return this;
+    }
+
+    public HeaderView copyFrom(HeaderView other) {
+        sequence = other.sequence;
+        version = other.version;
+        watermarkMillis = other.watermarkMillis;
+        latestRequestMillis = other.latestRequestMillis;
+        clockReading = other.clockReading;
+        generation = other.generation;
+        hasUnfinishedMoves = other.hasUnfinishedMoves;
+        placement = other.placement;
+        return this;
+    }
+
+    public HeaderView copyFrom(CustomerHeader header) {
+        sequence = header.getSequence();
+        version = header.getVersion();
+        watermarkMillis = header.getWatermarkMillis();
+        latestRequestMillis = header.getLatestRequestMillis();
+        clockReading = header.getClockReading();
+        generation = header.getGeneration();
+        hasUnfinishedMoves = header.getHasUnfinishedMoves();
+        placement = header.hasPlacement() ? header.getPlacement() : null;
+        return this;
+    }
+
+    public HeaderView clear() {
+        return copyFrom(CustomerHeader.getDefaultInstance());
+    }
+
+    /** Merges the remaining fields of {@code reader} into this header. Only a placement allocates. */
+    public void mergeFields(ProtoReader reader) {
+        while (reader.hasRemaining()) {
+            int tag = reader.readTag();
+            switch (tag) {
+                case (CustomerHeader.SEQUENCE_FIELD_NUMBER << 3) | VARINT -> sequence = reader.readVarint();
+                case (CustomerHeader.VERSION_FIELD_NUMBER << 3) | VARINT -> version = reader.readVarint();
+                case (CustomerHeader.WATERMARK_MILLIS_FIELD_NUMBER << 3) | VARINT ->
+                    watermarkMillis = reader.readVarint();
+                case (CustomerHeader.LATEST_REQUEST_MILLIS_FIELD_NUMBER << 3) | VARINT ->
+                    latestRequestMillis = reader.readVarint();
+                case (CustomerHeader.GENERATION_FIELD_NUMBER << 3) | VARINT -> generation = (int) reader.readVarint();
+                case (CustomerHeader.HAS_UNFINISHED_MOVES_FIELD_NUMBER << 3) | VARINT ->
+                    hasUnfinishedMoves = reader.readBool();
+                case (CustomerHeader.PLACEMENT_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> mergePlacement(reader);
+                case (CustomerHeader.CLOCK_READING_FIELD_NUMBER << 3) | FIXED64 -> clockReading = reader.readFixed64();
+                default -> reader.skipField(tag);
+            }
+        }
+    }
+
+    /** Writes this header as field {@code fieldNumber} of an enclosing message. */
+    public void writeTo(ProtoWriter writer, int fieldNumber) {
+        int messageOffset = writer.beginMessage(fieldNumber);
+        writer.writeVarint(CustomerHeader.SEQUENCE_FIELD_NUMBER, sequence);
+        writer.writeVarint(CustomerHeader.VERSION_FIELD_NUMBER, version);
+        writer.writeVarint(CustomerHeader.WATERMARK_MILLIS_FIELD_NUMBER, watermarkMillis);
+        writer.writeVarint(CustomerHeader.LATEST_REQUEST_MILLIS_FIELD_NUMBER, latestRequestMillis);
+        writer.writeVarint(CustomerHeader.GENERATION_FIELD_NUMBER, Integer.toUnsignedLong(generation));
+        writer.writeBool(CustomerHeader.HAS_UNFINISHED_MOVES_FIELD_NUMBER, hasUnfinishedMoves);
+        if (placement != null) {
+            writer.writeMessage(CustomerHeader.PLACEMENT_FIELD_NUMBER, placement);
+        }
+        writer.writeFixed64(CustomerHeader.CLOCK_READING_FIELD_NUMBER, clockReading);
+        writer.endMessage(messageOffset);
+    }
+
+    public CustomerHeader toMessage() {
+        CustomerHeader.Builder header = CustomerHeader.newBuilder()
+                .setSequence(sequence)
+                .setVersion(version)
+                .setWatermarkMillis(watermarkMillis)
+                .setLatestRequestMillis(latestRequestMillis)
+                .setGeneration(generation)
+                .setHasUnfinishedMoves(hasUnfinishedMoves)
+                .setClockReading(clockReading);
+        return (placement != null ? header.setPlacement(placement) : header).build();
+    }
+
+    private void mergePlacement(ProtoReader reader) {
+        Placement parsed = reader.readBytes(new Slice()).parseMessage(Placement.parser());
+        placement = placement == null
+                ? parsed
+                : placement.toBuilder().mergeFrom(parsed).build();
+    }
+}

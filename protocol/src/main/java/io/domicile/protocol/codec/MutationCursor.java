@@ -1,0 +1,32 @@
+package io.domicile.protocol.codec;
+
+import org.jspecify.annotations.Nullable;
+
+/** A reusable cursor over the result of {@link ChangeView#getEncodedMutations}, or a copy of it. */
+public final class MutationCursor {
+    private final ProtoReader reader = new ProtoReader();
+    private final RecordView mutation = new RecordView();
+
+    /** Starts an iteration. The result is valid until the next mutation is read, and null if there is none. */
+    public @Nullable RecordView readFirstMutation(Slice encodedMutations) {
+        reader.wrap(encodedMutations);
+        return readNextMutation();
+    }
+
+    public @Nullable RecordView readNextMutation() {
+        if (!reader.hasRemaining()) {
+            return null;
+        }
+        reader.readTag();
+        int outerLimit = reader.enterMessage();
+        mutation.readFields(reader);
+        reader.exitMessage(outerLimit);
+        return mutation;
+    }
+
+    /** Drops the references to the viewed array. */
+    public void clear() {
+        reader.clear();
+        mutation.clear();
+    }
+}
