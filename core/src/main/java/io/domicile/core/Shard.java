@@ -192,7 +192,6 @@ public final class Shard {
                 localShard,
                 settings,
                 clock,
-                scheduler,
                 counters,
                 network,
                 incarnations,

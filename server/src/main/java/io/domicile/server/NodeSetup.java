@@ -8,6 +8,7 @@ import io.domicile.protocol.wire.Volume;
 import io.domicile.server.NodeConfig.AddressOverride;
 import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.StrictJson;
+import io.domicile.storage.schedule.DeviceSchedule;
 import io.domicile.transport.Identity;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -34,6 +35,9 @@ final class NodeSetup {
     final byte[] clusterSecret;
     final NodeCertificates certificates;
     final Volume volume;
+
+    /** The background writes of all shards to {@link #volume}. */
+    final DeviceSchedule deviceSchedule = new DeviceSchedule(System::nanoTime);
 
     /** Reads the files. A mismatch is an {@link IllegalArgumentException} whose message is for the operator. */
     NodeSetup(NodeConfig config) throws IOException {

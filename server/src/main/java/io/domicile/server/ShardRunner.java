@@ -72,7 +72,12 @@ final class ShardRunner implements ShardInput {
         connections = new ShardConnections(links, setup.applyDialOverrides(topology), auditor, metrics, this);
         long memoryBytes = ((long) setup.config.memoryMib() << 20) / setup.topology.shardCount();
         storage = ShardStorage.open(
-                directory, shardIndex, memoryBytes, this::postEvent, new CommitPacer(loop, this::requestFlush));
+                directory,
+                shardIndex,
+                memoryBytes,
+                setup.deviceSchedule,
+                this::postEvent,
+                new CommitPacer(loop, this::requestFlush));
         try {
             shard = new Shard(
                     new ShardIdentity(
@@ -82,7 +87,8 @@ final class ShardRunner implements ShardInput {
                             directory.getDiskId(),
                             directory.isUntrusted(),
                             directory.getRetiredDiskIds()),
-                    ShardSettings.DEFAULT,
+                    ShardSettings.fitToMemory(
+                            Math.min(memoryBytes, Runtime.getRuntime().maxMemory() / setup.topology.shardCount())),
                     new Host(
                             Clock.SYSTEM,
                             new SplittableRandom(new SecureRandom().nextLong()),

@@ -5,6 +5,7 @@ import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.directory.DataDirectory;
 import io.domicile.storage.disk.FileDisk;
 import io.domicile.storage.disk.WorkQueue;
+import io.domicile.storage.schedule.DeviceSchedule;
 import io.domicile.storage.schedule.Scheduler;
 import io.domicile.storage.segment.SegmentStore;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
@@ -23,13 +24,14 @@ record ShardStorage(WriteAheadLog log, RecordStore store, Scheduler scheduler, W
             DataDirectory directory,
             int shardIndex,
             long memoryBytes,
+            DeviceSchedule deviceSchedule,
             Executor completionExecutor,
             CommitPacer commitPacer) {
         FileDisk logDisk =
                 new FileDisk(directory.getLogDirectory(shardIndex), completionExecutor, FatalErrors::haltProcess);
         FileDisk storeDisk =
                 new FileDisk(directory.getStoreDirectory(shardIndex), completionExecutor, FatalErrors::haltProcess);
-        Scheduler scheduler = new Scheduler(System::nanoTime);
+        Scheduler scheduler = new Scheduler(deviceSchedule);
         WriteAheadLog log = SegmentedLog.open(logDisk, LogSettings.DEFAULT, commitPacer, scheduler);
         try {
             return new ShardStorage(

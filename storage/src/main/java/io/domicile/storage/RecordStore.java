@@ -121,6 +121,12 @@ public interface RecordStore extends AutoCloseable {
     /** Returns the size of the changes that await a checkpoint. */
     long getDirtyBytes();
 
+    /** Returns the fraction of its changes that the running checkpoint has written, or 1 if none is running. */
+    double getCheckpointProgress();
+
+    /** Returns a recent measurement of the free space on the store's disk. */
+    long getUsableBytes();
+
     /** Returns the approximate size of the store's files. */
     long getStoredBytes();
 

@@ -162,6 +162,16 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public double getCheckpointProgress() {
+        return 1;
+    }
+
+    @Override
+    public long getUsableBytes() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
     public long getStoredBytes() {
         return 0;
     }

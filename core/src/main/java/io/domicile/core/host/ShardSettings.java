@@ -23,5 +23,26 @@ public record ShardSettings(
         long homeFollowMillis,
         long scrubIntervalMillis) {
     public static final ShardSettings DEFAULT =
-            new ShardSettings(400, 64 << 20, 64 << 20, 512 << 10, 20_000, 64, 24 * 3_600_000L, 30_000, 1_000);
+            new ShardSettings(400, 256 << 20, 64 << 20, 512 << 10, 20_000, 64, 24 * 3_600_000L, 30_000, 1_000);
+
+    /** A start holds a log of up to twice the checkpoint size in memory, and unsaved changes may reach thrice that size. */
+    private static final int MEMORY_BYTES_PER_CHECKPOINT_BYTE = 8;
+
+    /** Holds several values of the largest size. */
+    private static final long MIN_CHECKPOINT_BYTES = 16 << 20;
+
+    /** Returns the default settings, with checkpoints that fit into the {@code memoryBytes} of one shard. */
+    public static ShardSettings fitToMemory(long memoryBytes) {
+        return new ShardSettings(
+                DEFAULT.supportMillis,
+                Math.clamp(
+                        memoryBytes / MEMORY_BYTES_PER_CHECKPOINT_BYTE, MIN_CHECKPOINT_BYTES, DEFAULT.checkpointBytes),
+                DEFAULT.retainedLogBytes,
+                DEFAULT.chunkBytes,
+                DEFAULT.maxPendingRequests,
+                DEFAULT.maxTransfers,
+                DEFAULT.idempotencyRetentionMillis,
+                DEFAULT.homeFollowMillis,
+                DEFAULT.scrubIntervalMillis);
+    }
 }

@@ -32,8 +32,6 @@ import io.domicile.protocol.wire.MoveStatus;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Volume;
 import io.domicile.storage.DamagedCustomerException;
-import io.domicile.storage.schedule.BackgroundWork;
-import io.domicile.storage.schedule.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -71,7 +69,6 @@ public final class MoveDriver {
     private final LocalShard localShard;
     private final ShardSettings settings;
     private final LocalClock clock;
-    private final Scheduler scheduler;
     private final Counters counters;
     private final Incarnations incarnations;
     private final Partitions partitions;
@@ -95,7 +92,6 @@ public final class MoveDriver {
             LocalShard localShard,
             ShardSettings settings,
             LocalClock clock,
-            Scheduler scheduler,
             Counters counters,
             Network network,
             Incarnations incarnations,
@@ -110,7 +106,6 @@ public final class MoveDriver {
         this.localShard = localShard;
         this.settings = settings;
         this.clock = clock;
-        this.scheduler = scheduler;
         this.counters = counters;
         this.incarnations = incarnations;
         this.partitions = partitions;
@@ -242,11 +237,6 @@ public final class MoveDriver {
 
     /** Takes the scheduled steps. */
     public void runReady() {
-
-        if (ready.isEmpty() || !scheduler.mayStartSlice(BackgroundWork.MOVE)) {
-            return;
-        }
-        long startNanos = scheduler.startSlice();
         while (!ready.isEmpty()) {
             Digest digest = ready.removeFirst();
             try {
@@ -255,7 +245,6 @@ public final class MoveDriver {
                 wake(digest);
             }
         }
-        scheduler.finishSlice(BackgroundWork.MOVE, startNanos);
     }
 
     private void takeStep(Digest digest) {

@@ -45,6 +45,14 @@ public final class Checkpointer {
 
     private static final long MIN_SMALL_COPY_BYTES = 16 << 10;
 
+    /** A checkpoint that has no debt ends after this fraction of the changes for the next one has arrived. */
+    private static final double DURATION_FRACTION = 0.7;
+
+    /** The log and the space that is kept for unsaved changes together take up to six times the checkpoint size. */
+    private static final int USABLE_BYTES_PER_CHECKPOINT_BYTE = 8;
+
+    private static final long MIN_REDUCED_CHECKPOINT_BYTES = 16 << 20;
+
     private record NotedBase(PersistentState state, LogBase base) {}
 
     private final ShardSettings settings;
@@ -74,6 +82,7 @@ public final class Checkpointer {
     private boolean checkpointAwaited;
 
     private long logBytesAtStart;
+    private long dirtyBytesAtStart;
     private boolean purgeRunning;
     private long nextCheckpointMillis;
     private long nextPurgeMillis;
@@ -149,20 +158,33 @@ public final class Checkpointer {
         }
         double debt = computeDebt();
         scheduler.setDebt(BackgroundWork.CHECKPOINT, debt);
-        scheduler.setDebt(BackgroundWork.LOG_TRUNCATION, debt);
+        scheduler.setDebt(BackgroundWork.RUN_MERGE, debt);
+        scheduler.setDebt(BackgroundWork.LOG_MAINTENANCE, debt);
     }
 
-    /** A checkpoint must end before the next one is due. */
+    /** A checkpoint advances at the pace of new changes, so that it ends shortly before the next one is due. */
     private double computeDebt() {
         if (checkpointAwaited || !checkpointWaiters.isEmpty() || !truncationWaiters.isEmpty() || !log.hasCapacity()) {
             return 1;
         }
+        if (!checkpointRunning) {
+            return 0;
+        }
         // The log's size drops when its truncation begins.
         logBytesAtStart = log.getSizeBytes() < logBytesAtStart ? 0 : logBytesAtStart;
-        double threshold = settings.checkpointBytes();
-        double progress = Math.max((double) (log.getSizeBytes() - logBytesAtStart), store.getDirtyBytes() - threshold)
-                / threshold;
-        return progress * progress;
+        long checkpointBytes = computeCheckpointBytes();
+        long newBytes = Math.max(
+                log.getSizeBytes() - Math.min(logBytesAtStart, checkpointBytes),
+                store.getDirtyBytes() - Math.min(dirtyBytesAtStart, checkpointBytes));
+        double lag = (double) newBytes / checkpointBytes - DURATION_FRACTION * store.getCheckpointProgress();
+        return lag / (1 - DURATION_FRACTION);
+    }
+
+    /** Checkpoints become smaller as the disk fills, so that they do not exhaust it. */
+    private long computeCheckpointBytes() {
+        return Math.min(
+                settings.checkpointBytes(),
+                Math.max(MIN_REDUCED_CHECKPOINT_BYTES, store.getUsableBytes() / USABLE_BYTES_PER_CHECKPOINT_BYTE));
     }
 
     /** Copies of replayed entries stay in memory until they are durable, and every vote and commit waits behind them. */
@@ -175,7 +197,7 @@ public final class Checkpointer {
     }
 
     private boolean isCheckpointDue(boolean truncates) {
-        long threshold = settings.checkpointBytes();
+        long threshold = computeCheckpointBytes();
         boolean needsTruncation = !truncationWaiters.isEmpty() || !log.hasCapacity() || log.getSizeBytes() >= threshold;
         boolean requested = !checkpointWaiters.isEmpty() || (truncates && needsTruncation);
         return store.getDirtyBytes() >= threshold || (requested && clock.getNowMillis() >= nextCheckpointMillis);
@@ -226,6 +248,7 @@ public final class Checkpointer {
         }
         checkpointAwaited = !waiters.isEmpty();
         logBytesAtStart = log.getSizeBytes();
+        dirtyBytesAtStart = store.getDirtyBytes();
         Runnable onCompleted = () -> {
             checkpointRunning = false;
             checkpointAwaited = false;

@@ -6,7 +6,7 @@ import io.domicile.storage.WriteAheadLog;
 /** Whether a shard can take more work: the condition of its disk, and whether it is shutting down. */
 public final class ShardHealth {
     /** Unsaved changes, as a multiple of the checkpoint size, at which the shard accepts no more. */
-    private static final int BACKLOG_CHECKPOINTS = 8;
+    private static final int BACKLOG_CHECKPOINTS = 3;
 
     private final WriteAheadLog log;
     private final RecordStore store;

@@ -1,23 +1,23 @@
 package io.domicile.storage.schedule;
 
-/** A kind of background work, with the share of the time that it gets however busy the shard is. */
+/** A kind of background work, with the rate that it gets on a busy shard while it has no debt. */
 public enum BackgroundWork {
-    PURGE(0.5),
-    MOVE(0.3),
-    IMPORT(0.5),
-    CHECKPOINT(0.05),
-    LOG_TRUNCATION(0.05),
-    CLEANING(0.02),
-    RUN_MERGE(0.1),
-    SCRUB(0.05);
+    /** Never waits. */
+    PURGE(Double.POSITIVE_INFINITY),
+    IMPORT(512),
+    CHECKPOINT(4),
+    LOG_MAINTENANCE(64),
+    CLEANING(8),
+    RUN_MERGE(32),
+    SCRUB(64);
 
-    private final double minShare;
+    private final double minBytesPerSecond;
 
-    BackgroundWork(double minShare) {
-        this.minShare = minShare;
+    BackgroundWork(double minMibPerSecond) {
+        minBytesPerSecond = minMibPerSecond * (1 << 20);
     }
 
-    double getMinShare() {
-        return minShare;
+    double getMinBytesPerSecond() {
+        return minBytesPerSecond;
     }
 }

@@ -1,77 +1,87 @@
 package io.domicile.storage.schedule;
 
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when the next slice of each kind of background work may start. While the shard has foreground work, a pause
- * follows each slice, in proportion to the slice's duration. That includes its waits for a core and for the disk, so
- * background work slows down as they get busy. The pauses shrink as the work's debt grows. Only the shard's thread calls it.
+ * Paces one shard's background work by bytes. While the shard has foreground work, a pause in proportion to its bytes
+ * follows each step. The rate grows exponentially with the work's debt, so it settles where the work just keeps up.
+ * Only the shard's thread calls it.
  */
 public final class Scheduler {
     static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     static final long IDLE_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final class Account {
-        final double minShare;
+        final double minBytesPerSecond;
         double debt;
-        long sliceNanos;
-        long sliceEndNanos;
+        double bytesPerSecond;
+        long stepBytes;
+        long stepEndNanos;
 
         @Nullable
         Runnable onDue;
 
-        Account(BackgroundWork work) {
-            minShare = work.getMinShare();
+        Account(BackgroundWork work, long nowNanos) {
+            minBytesPerSecond = work.getMinBytesPerSecond();
+            bytesPerSecond = minBytesPerSecond;
+            stepEndNanos = nowNanos;
         }
     }
 
-    private final LongSupplier nanoClock;
-    private final Account[] accounts =
-            Stream.of(BackgroundWork.values()).map(Account::new).toArray(Account[]::new);
+    private final DeviceSchedule device;
+    private final Account[] accounts;
     private long foregroundCount;
     private long idleFromNanos;
 
-    public Scheduler(LongSupplier nanoClock) {
-        this.nanoClock = nanoClock;
-        idleFromNanos = nanoClock.getAsLong();
+    public Scheduler(DeviceSchedule device) {
+        this.device = device;
+        long nowNanos = device.getNowNanos();
+        idleFromNanos = nowNanos;
+        accounts = Stream.of(BackgroundWork.values())
+                .map(work -> new Account(work, nowNanos))
+                .toArray(Account[]::new);
     }
 
     /** Returns a scheduler that never pauses, for a log or a store outside a shard. */
     public static Scheduler createUnpaced() {
-        return new Scheduler(() -> 0);
+        return new Scheduler(new DeviceSchedule(() -> 0));
     }
 
     /** Sets how far {@code work} is behind: 0 if it is on time, and 1 or more at its limit, where it no longer pauses. */
     public void setDebt(BackgroundWork work, double debt) {
-        getAccount(work).debt = Math.clamp(debt, 0, 1);
+        Account account = getAccount(work);
+        double clampedDebt = Math.clamp(debt, 0, 1);
+        if (clampedDebt != account.debt) {
+            account.debt = clampedDebt;
+            double maxFactor = Math.max(1, DeviceSchedule.MAX_BYTES_PER_SECOND / account.minBytesPerSecond);
+            account.bytesPerSecond = clampedDebt == 1
+                    ? Double.POSITIVE_INFINITY
+                    : account.minBytesPerSecond * StrictMath.pow(maxFactor, clampedDebt);
+        }
     }
 
-    public boolean mayStartSlice(BackgroundWork work) {
-        return isDue(getAccount(work), nanoClock.getAsLong());
+    public boolean mayStartStep(BackgroundWork work) {
+        return isDue(getAccount(work), device.getNowNanos());
     }
 
-    /** Makes {@link #poll} run {@code onDue} once a slice of {@code work} may start. It replaces an earlier action. */
+    /** Makes {@link #poll} run {@code onDue} once a step of {@code work} may start. It replaces an earlier action. */
     public void runWhenDue(BackgroundWork work, Runnable onDue) {
         getAccount(work).onDue = onDue;
     }
 
-    /** Returns the argument for {@link #finishSlice}. */
-    public long startSlice() {
-        return nanoClock.getAsLong();
-    }
-
-    public void finishSlice(BackgroundWork work, long startNanos) {
+    /** Records a step that has just ended, and has transferred {@code byteCount} bytes to or from the device. */
+    public void recordStep(BackgroundWork work, long byteCount) {
         Account account = getAccount(work);
-        account.sliceEndNanos = nanoClock.getAsLong();
-        account.sliceNanos = account.sliceEndNanos - startNanos;
+        account.stepEndNanos = device.getNowNanos();
+        account.stepBytes = byteCount;
+        device.recordBytes(byteCount, account.stepEndNanos);
     }
 
     /** Resumes the work whose pause has ended. The shard is busy while {@code totalForegroundCount} keeps changing. */
     public void poll(long totalForegroundCount) {
-        long nowNanos = nanoClock.getAsLong();
+        long nowNanos = device.getNowNanos();
         if (totalForegroundCount != foregroundCount) {
             foregroundCount = totalForegroundCount;
             idleFromNanos = nowNanos + IDLE_AFTER_NANOS;
@@ -86,9 +96,13 @@ public final class Scheduler {
     }
 
     private boolean isDue(Account account, long nowNanos) {
-        double share = account.minShare + (1 - account.minShare) * account.debt;
-        long pauseNanos = Math.min(MAX_PAUSE_NANOS, Math.round(account.sliceNanos * (1 / share - 1)));
-        return nowNanos - idleFromNanos >= 0 || pauseNanos == 0 || nowNanos - account.sliceEndNanos >= pauseNanos;
+        long pausedNanos = nowNanos - account.stepEndNanos;
+        if (nowNanos - idleFromNanos >= 0
+                || Double.isInfinite(account.bytesPerSecond)
+                || pausedNanos >= MAX_PAUSE_NANOS) {
+            return true;
+        }
+        return pausedNanos * account.bytesPerSecond >= account.stepBytes * 1e9 && !device.isBusy(nowNanos);
     }
 
     @SuppressWarnings("EnumOrdinal") // The array was built from the same enum, and is read at every flush.

@@ -1,4 +1,4 @@
-/** Paces a shard's background work, so that it leaves CPU time and the disk to requests. */
+/** Paces the bytes of background work evenly, so that no commit waits behind a burst. */
 @NullMarked
 package io.domicile.storage.schedule;
 

@@ -78,8 +78,7 @@ public final class SegmentStore implements RecordStore {
         purger = new CheckpointJob(BackgroundWork.PURGE, storage, flusher, spiller, cleaner);
         pipeline = new Pipeline(
                 disk.openQueue("store"),
-                storage.log(),
-                storage.space(),
+                storage,
                 scheduler,
                 List.of(cleaner, spiller, checkpointer, purger, merger, verifier, new SpareAllocator(storage)));
         reader = new RecordReader(
@@ -197,6 +196,7 @@ public final class SegmentStore implements RecordStore {
         boolean clearsDamage = damageCleared;
         startRequest(
                 checkpointer,
+                buffer.getChangedCustomerCount(),
                 buffer.drainChangedCustomers(),
                 null,
                 clearsDamage ? damageMarker::remove : () -> {},
@@ -215,13 +215,29 @@ public final class SegmentStore implements RecordStore {
             throw new IllegalStateException("A purge is already in progress");
         }
         List<Customer> customers = buffer.takeCustomersToErase();
-        startRequest(purger, customers.iterator(), new ExtentEraser(storage, customers), () -> {}, onErased);
+        startRequest(
+                purger,
+                customers.size(),
+                customers.iterator(),
+                new ExtentEraser(storage, customers),
+                () -> {},
+                onErased);
     }
 
     @Override
     public long getDirtyBytes() {
         pipeline.resumeIfStalled();
         return buffer.getDirtyBytes();
+    }
+
+    @Override
+    public double getCheckpointProgress() {
+        return checkpointer.getProgress();
+    }
+
+    @Override
+    public long getUsableBytes() {
+        return storage.space().getUsableBytes();
     }
 
     @Override
@@ -278,12 +294,19 @@ public final class SegmentStore implements RecordStore {
 
     private void startRequest(
             CheckpointJob job,
+            int customerCount,
             Iterator<Customer> customers,
             @Nullable ExtentEraser eraser,
             Runnable afterCommit,
             Runnable onCompleted) {
         job.startRequest(new CheckpointJob.Request(
-                customers, spiller.getQueuedCount(), storage.log().getHeadId(), eraser, afterCommit, () -> {
+                customerCount,
+                customers,
+                spiller.getQueuedCount(),
+                storage.log().getHeadId(),
+                eraser,
+                afterCommit,
+                () -> {
                     cleaningPolicy.advanceHorizon();
                     onCompleted.run();
                 }));

@@ -206,7 +206,7 @@ public final class SegmentedLog implements WriteAheadLog {
         } else if (truncation != null
                 && durablePosition >= truncation.awaitedPosition
                 && (truncationBegun || !commitBlocked)
-                && (needsSpace || scheduler.mayStartSlice(BackgroundWork.LOG_TRUNCATION))) {
+                && (needsSpace || scheduler.mayStartStep(BackgroundWork.LOG_MAINTENANCE))) {
             startTruncationStep(truncation);
         } else if (needsSpace) {
             if (flushesUntilAllocation == 0) {
@@ -236,7 +236,6 @@ public final class SegmentedLog implements WriteAheadLog {
         Manifest oldManifest = manifest;
         long recycleLimitOffset = pendingFrames.getEndOffset() + settings.maxSpareBytes();
         maintenanceInProgress = true;
-        long startNanos = scheduler.startSlice();
         maintenanceQueue.submit(
                 () -> maintenance.truncateLog(
                         oldManifest,
@@ -249,7 +248,7 @@ public final class SegmentedLog implements WriteAheadLog {
                     maintenanceInProgress = false;
                     manifest = newManifest;
                     erasedOffset = toOffset;
-                    scheduler.finishSlice(BackgroundWork.LOG_TRUNCATION, startNanos);
+                    scheduler.recordStep(BackgroundWork.LOG_MAINTENANCE, toOffset - fromOffset);
                     stepOffsets.headSet(toOffset).clear();
                     while (!contentsIndexes.isEmpty()
                             && contentsIndexes.getFirst().getEndOffset() <= toOffset) {

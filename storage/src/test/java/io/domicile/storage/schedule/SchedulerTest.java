@@ -1,6 +1,7 @@
 package io.domicile.storage.schedule;
 
 import static io.domicile.storage.schedule.BackgroundWork.CHECKPOINT;
+import static io.domicile.storage.schedule.BackgroundWork.CLEANING;
 import static io.domicile.storage.schedule.BackgroundWork.PURGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,56 +15,66 @@ class SchedulerTest {
 
     private long nowNanos = -5 * MILLISECOND_NANOS;
     private long requestCount;
-    private final Scheduler scheduler = new Scheduler(() -> nowNanos);
+    private final DeviceSchedule device = new DeviceSchedule(() -> nowNanos);
+    private final Scheduler scheduler = new Scheduler(device);
+    private final Scheduler otherShardScheduler = new Scheduler(device);
 
     @ParameterizedTest
-    @CsvSource({"0, 2, 38", "0.5, 2, 2", "1, 2, 0", "7, 2, 0", "0, 1000, 100"})
-    void pausesByDurationAndDebt(double debt, int sliceMillis, int expectedPauseMillis) {
-        scheduler.setDebt(CHECKPOINT, debt);
-        runSlice(sliceMillis);
-
+    @CsvSource({"-1, 256, 32", "0, 256, 32", "0.5, 256, 4", "1, 256, 0", "7, 256, 0", "0, 100000, 100"})
+    void pausesByBytesAndDebt(double debt, int stepKib, int expectedPauseMillis) {
+        scheduler.setDebt(CLEANING, debt);
+        runStep(stepKib);
         assertThat(measurePauseMillis(1)).isEqualTo(expectedPauseMillis);
     }
 
     @Test
     void endsPauseOnceShardIsIdle() {
-        runSlice(1_000);
-
+        runStep(100_000);
         assertThat(measurePauseMillis(0) * MILLISECOND_NANOS).isEqualTo(Scheduler.IDLE_AFTER_NANOS);
     }
 
     @Test
-    void pausesOnlyTheKindThatRan() {
-        runSlice(2);
+    void pausesOtherKindsOnlyForTheTransferTime() {
+        runStep(256);
+        assertThat(scheduler.mayStartStep(CHECKPOINT)).isFalse();
+        assertThat(scheduler.mayStartStep(PURGE)).isTrue();
+        nowNanos += MILLISECOND_NANOS;
+        assertThat(scheduler.mayStartStep(CHECKPOINT)).isTrue();
+        assertThat(scheduler.mayStartStep(CLEANING)).isFalse();
+    }
 
-        assertThat(scheduler.mayStartSlice(CHECKPOINT)).isFalse();
-        assertThat(scheduler.mayStartSlice(PURGE)).isTrue();
+    @Test
+    void purgeOfAnotherShardDelaysPacedWorkByAtMostTheLongestPause() {
+        runStep(0);
+        long startNanos = nowNanos;
+        do {
+            nowNanos += MILLISECOND_NANOS;
+            otherShardScheduler.recordStep(PURGE, 1 << 20);
+            scheduler.poll(++requestCount);
+        } while (!scheduler.mayStartStep(CLEANING) && nowNanos - startNanos < 2 * Scheduler.MAX_PAUSE_NANOS);
+        assertThat(nowNanos - startNanos).isEqualTo(Scheduler.MAX_PAUSE_NANOS);
     }
 
     @Test
     void resumesWaitingWorkOnce() {
         AtomicInteger resumeCount = new AtomicInteger();
-        runSlice(2);
-        scheduler.runWhenDue(CHECKPOINT, resumeCount::incrementAndGet);
+        runStep(256);
+        scheduler.runWhenDue(CLEANING, resumeCount::incrementAndGet);
         scheduler.poll(++requestCount);
         assertThat(resumeCount).hasValue(0);
-
         measurePauseMillis(1);
         scheduler.poll(++requestCount);
-
         assertThat(resumeCount).hasValue(1);
     }
 
-    private void runSlice(int millis) {
-        long startNanos = scheduler.startSlice();
-        nowNanos += millis * MILLISECOND_NANOS;
-        scheduler.finishSlice(CHECKPOINT, startNanos);
+    private void runStep(int kib) {
+        scheduler.recordStep(CLEANING, kib << 10);
         scheduler.poll(++requestCount);
     }
 
     private int measurePauseMillis(int requestsPerMillisecond) {
         int millis = 0;
-        for (; !scheduler.mayStartSlice(CHECKPOINT); millis++) {
+        for (; !scheduler.mayStartStep(CLEANING); millis++) {
             nowNanos += MILLISECOND_NANOS;
             requestCount += requestsPerMillisecond;
             scheduler.poll(requestCount);

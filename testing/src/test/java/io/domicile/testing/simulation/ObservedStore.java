@@ -96,6 +96,16 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
+    public double getCheckpointProgress() {
+        return delegate.getCheckpointProgress();
+    }
+
+    @Override
+    public long getUsableBytes() {
+        return delegate.getUsableBytes();
+    }
+
+    @Override
     public long getStoredBytes() {
         return delegate.getStoredBytes();
     }

@@ -18,6 +18,7 @@ import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.disk.Disk;
+import io.domicile.storage.schedule.DeviceSchedule;
 import io.domicile.storage.schedule.Scheduler;
 import io.domicile.storage.segment.SegmentStore;
 import io.domicile.storage.wal.LogSettings;
@@ -61,7 +62,7 @@ final class SimulatedShard implements Network {
         sendQueues = new SendQueues(cluster, machine);
         addKnownNodes(identity.topology());
         Monitor monitor = cluster.monitor;
-        Scheduler scheduler = new Scheduler(machine.clock::getMonotonicNanos);
+        Scheduler scheduler = new Scheduler(new DeviceSchedule(machine.clock::getMonotonicNanos));
         log = new ObservedLog(
                 SegmentedLog.open(openDirectory(getLogDirectory(index)), LogSettings.SIMULATION, _ -> true, scheduler),
                 writeNumber -> monitor.observeDurableWrite(machine, writeNumber),

@@ -45,6 +45,10 @@ public final class DiskSpace {
         return usableBytes >= requiredBytes;
     }
 
+    public long getUsableBytes() {
+        return usableBytes;
+    }
+
     public long queryUsableBytes() {
         return disk.getUsableBytes();
     }

@@ -44,6 +44,8 @@ public final class SegmentFiles implements AutoCloseable {
     /** Slots whose file is all zeros. */
     private final BitSet spareSlots = new BitSet();
 
+    private long writtenBytes;
+
     public SegmentFiles(Disk disk) {
         this.disk = disk;
     }
@@ -125,6 +127,21 @@ public final class SegmentFiles implements AutoCloseable {
 
     public int getSpareCount() {
         return spareSlots.cardinality();
+    }
+
+    void writeBytes(int slot, long offset, ByteBuffer source) {
+        writtenBytes += source.remaining();
+        getFile(slot).write(offset, source);
+    }
+
+    public void writeZeros(int slot, long offset, long lengthBytes) {
+        writtenBytes += lengthBytes;
+        getFile(slot).writeZeros(offset, lengthBytes);
+    }
+
+    /** Returns the size of all writes so far. No step may be in progress. */
+    public long getWrittenBytes() {
+        return writtenBytes;
     }
 
     /** Closes a file that is durably zero, and keeps it as a spare or deletes it. */

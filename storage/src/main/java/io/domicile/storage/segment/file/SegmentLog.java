@@ -1,7 +1,6 @@
 package io.domicile.storage.segment.file;
 
 import io.domicile.protocol.Digest;
-import io.domicile.storage.disk.DiskFile;
 import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.Descriptor;
 import io.domicile.storage.segment.format.FooterEntry;
@@ -178,9 +177,12 @@ public final class SegmentLog {
                 syncSegments();
                 unsyncedSlots.set(batch.segment.slot);
             }
-            DiskFile file = files.getFile(batch.segment.slot);
-            writeItems(file, batch.dataOffset, batch.data, batch.dataBytes);
-            writeItems(file, batch.footerEnd - batch.footerBytes, batch.entries.reversed(), batch.footerBytes);
+            writeItems(batch.segment.slot, batch.dataOffset, batch.data, batch.dataBytes);
+            writeItems(
+                    batch.segment.slot,
+                    batch.footerEnd - batch.footerBytes,
+                    batch.entries.reversed(),
+                    batch.footerBytes);
             batches.removeFirst();
         }
         return true;
@@ -255,15 +257,15 @@ public final class SegmentLog {
     }
 
     /** Writes aligned items with one call. The buffer is not reused, so no contents outlive the step. */
-    private static void writeItems(DiskFile file, int offset, List<byte[]> items, int totalBytes) {
+    private void writeItems(int slot, int offset, List<byte[]> items, int totalBytes) {
         if (items.size() == 1) {
-            file.write(offset, ByteBuffer.wrap(items.getFirst()));
+            files.writeBytes(slot, offset, ByteBuffer.wrap(items.getFirst()));
         } else if (!items.isEmpty()) {
             ByteBuffer buffer = ByteBuffer.allocate(totalBytes);
             for (byte[] item : items) {
                 buffer.put(item).position(Address.alignUp(buffer.position()));
             }
-            file.write(offset, buffer.flip());
+            files.writeBytes(slot, offset, buffer.flip());
         }
     }
 }

@@ -91,6 +91,10 @@ public final class ChangeBuffer {
         return changes;
     }
 
+    public int getChangedCustomerCount() {
+        return changedCustomers.size();
+    }
+
     /** Returns the customers that have changed so far, and removes each from the queue as the iterator advances. */
     public Iterator<Customer> drainChangedCustomers() {
         return Stream.generate(this::takeChangedCustomer)

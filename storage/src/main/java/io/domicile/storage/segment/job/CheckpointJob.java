@@ -13,6 +13,7 @@ public final class CheckpointJob implements Job {
     /**
      * One call.
      *
+     * @param customerCount the number of {@code customers}
      * @param customers those whose pending changes must become durable
      * @param spillCount the spill requests up to the call
      * @param headId {@link SegmentLog#getHeadId} at the time of the call
@@ -20,6 +21,7 @@ public final class CheckpointJob implements Job {
      * @param afterCommit runs in the background once the changes are durable
      */
     public record Request(
+            int customerCount,
             Iterator<Customer> customers,
             long spillCount,
             long headId,
@@ -34,6 +36,7 @@ public final class CheckpointJob implements Job {
     private final Cleaner cleaner;
     private @Nullable Request current;
 
+    private int flushedCount;
     private boolean committed;
 
     public CheckpointJob(BackgroundWork kind, Storage storage, Flusher flusher, Spiller spiller, Cleaner cleaner) {
@@ -50,6 +53,12 @@ public final class CheckpointJob implements Job {
 
     public void startRequest(Request request) {
         current = request;
+        flushedCount = 0;
+    }
+
+    /** Returns the fraction of the customers that the current request has written, or 1 if there is none. */
+    public double getProgress() {
+        return current == null ? 1 : (double) flushedCount / Math.max(1, current.customerCount);
     }
 
     /** Another job could retire extents that the last commit still needs, and the eraser would overwrite them. */
@@ -71,6 +80,7 @@ public final class CheckpointJob implements Job {
         }
         List<Changes> batch = flusher.freezeChanges(request.customers);
         if (!batch.isEmpty()) {
+            flushedCount += batch.size();
             return () -> flusher.writeChanges(batch);
         }
         boolean awaitsCleaner = cleaner.hasDamagedSegments();

@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reclaims one segment at a time: copies its live data, commits without it, and overwrites it with zeros. */
 public final class Cleaner implements Job {
-    /** Gives the cleaner about the share of the purge that waits for it. */
-    private static final double EXPEDITED_DEBT = 0.5;
 
     /** A segment to reclaim, with the customers that may still refer to it. */
     private static final class Victim {
@@ -85,7 +83,7 @@ public final class Cleaner implements Job {
 
     /** Speeds up the work on the current segment, because another job waits for it. */
     void expediteSegment() {
-        scheduler.setDebt(BackgroundWork.CLEANING, Math.max(EXPEDITED_DEBT, policy.getDebt()));
+        scheduler.setDebt(BackgroundWork.CLEANING, 1);
     }
 
     @Override
@@ -239,7 +237,7 @@ public final class Cleaner implements Job {
         long fromOffset = victim.zeroedBytes;
         long toOffset =
                 Math.min(file.getSizeBytes(), fromOffset + storage.settings().stepBytes());
-        file.writeZeros(fromOffset, toOffset - fromOffset);
+        storage.files().writeZeros(segment.slot, fromOffset, toOffset - fromOffset);
         file.sync();
         storage.files().verifyZeros(segment.slot, fromOffset, toOffset);
         victim.zeroedBytes = toOffset;

@@ -46,7 +46,7 @@ public final class ExtentEraser {
                 nextIndex < extents.size() && byteCount < storage.settings().stepBytes();
                 nextIndex++) {
             long extent = extents.getLong(nextIndex);
-            files.getFile(Address.getSlot(extent)).writeZeros(Address.getOffset(extent), Address.getLength(extent));
+            files.writeZeros(Address.getSlot(extent), Address.getOffset(extent), Address.getLength(extent));
             slots.set(Address.getSlot(extent));
             byteCount += Address.getLength(extent);
         }

@@ -4,6 +4,7 @@ import io.domicile.storage.disk.WorkQueue;
 import io.domicile.storage.schedule.BackgroundWork;
 import io.domicile.storage.schedule.Scheduler;
 import io.domicile.storage.segment.file.DiskSpace;
+import io.domicile.storage.segment.file.SegmentFiles;
 import io.domicile.storage.segment.file.SegmentLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,23 +16,30 @@ import org.jspecify.annotations.Nullable;
  * is stalled. It has no clock, so it retries when {@link #resumeIfStalled} finds free space.
  */
 public final class Pipeline implements AutoCloseable {
+    /** A step counts as at least this fraction of a full one, for its reads and its CPU time. */
+    private static final int MIN_STEP_DIVISOR = 4;
+
     private record Outcome(Runnable publication, boolean written) {}
 
     private final WorkQueue queue;
+    private final SegmentFiles files;
     private final SegmentLog log;
     private final DiskSpace space;
     private final Scheduler scheduler;
     private final List<Job> jobs;
+    private final int minStepBytes;
     private int lastJobIndex;
     private boolean busy;
     private boolean closed;
     private @Nullable Runnable stalledPublication;
 
-    public Pipeline(WorkQueue queue, SegmentLog log, DiskSpace space, Scheduler scheduler, List<Job> jobs) {
+    public Pipeline(WorkQueue queue, Storage storage, Scheduler scheduler, List<Job> jobs) {
         this.scheduler = scheduler;
         this.queue = queue;
-        this.log = log;
-        this.space = space;
+        this.files = storage.files();
+        this.log = storage.log();
+        this.space = storage.space();
+        this.minStepBytes = storage.settings().stepBytes() / MIN_STEP_DIVISOR;
         this.jobs = jobs;
     }
 
@@ -44,7 +52,7 @@ public final class Pipeline implements AutoCloseable {
         for (int attempt = 0; attempt < jobs.size(); attempt++) {
             int jobIndex = (firstIndex + attempt) % jobs.size();
             Job job = jobs.get(jobIndex);
-            if (!job.isExclusive() && !scheduler.mayStartSlice(job.getKind())) {
+            if (!job.isExclusive() && !scheduler.mayStartStep(job.getKind())) {
                 scheduler.runWhenDue(job.getKind(), this::startNextStep);
                 continue;
             }
@@ -80,9 +88,9 @@ public final class Pipeline implements AutoCloseable {
     private void submitStep(Job.Step step) {
         busy = true;
         BackgroundWork kind = jobs.get(lastJobIndex).getKind();
-        long startNanos = scheduler.startSlice();
+        long startByteCount = files.getWrittenBytes();
         queue.submit(() -> executeStep(step), outcome -> {
-            scheduler.finishSlice(kind, startNanos);
+            scheduler.recordStep(kind, Math.max(minStepBytes, files.getWrittenBytes() - startByteCount));
             completeStep(outcome);
         });
     }
