@@ -10,6 +10,7 @@ import io.domicile.client.internal.SharedTopology;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.Messages;
 import io.domicile.protocol.Requests;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Response;
@@ -17,7 +18,6 @@ import io.domicile.transport.Batches;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
 import io.domicile.transport.Connector;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -153,7 +153,7 @@ final class IoWorker implements ClientNetwork {
     public void sendFrame(ShardAddress address, ByteString frame) {
         Connection connection = connections.get(address);
         if (connection != null) {
-            connection.send(frame);
+            connection.send(Slice.copyOf(frame));
             connection.flush();
         }
     }
@@ -247,7 +247,7 @@ final class IoWorker implements ClientNetwork {
         }
 
         @Override
-        public void receiveFrame(ByteBuf frame) throws IOException {
+        public void receiveFrame(Slice frame) throws IOException {
             if (isCurrent()) {
                 List<byte[]> messages = Batches.splitFrame(frame);
                 List<Response> responses = new ArrayList<>(messages.size());

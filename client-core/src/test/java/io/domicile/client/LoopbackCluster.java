@@ -1,6 +1,7 @@
 package io.domicile.client;
 
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.LeaseRenewal;
 import io.domicile.protocol.wire.PlacementResult;
 import io.domicile.protocol.wire.Request;
@@ -12,9 +13,7 @@ import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
 import io.domicile.transport.Credentials;
 import io.domicile.transport.EventLoops;
-import io.domicile.transport.Frames;
 import io.domicile.transport.TlsContexts;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
@@ -114,10 +113,9 @@ final class LoopbackCluster implements AutoCloseable {
         }
 
         @Override
-        public void receiveFrame(ByteBuf frame) throws IOException {
+        public void receiveFrame(Slice frame) throws IOException {
             ResponseFrame.Builder responses = ResponseFrame.newBuilder();
-            for (Request request :
-                    Frames.parseMessage(RequestFrame.parser(), frame).getRequestsList()) {
+            for (Request request : frame.parseMessage(RequestFrame.parser()).getRequestsList()) {
                 Response.Builder response = request.hasProbe()
                         ? Response.newBuilder().setPlacement(PlacementResult.getDefaultInstance())
                         : request.hasRenewLease()

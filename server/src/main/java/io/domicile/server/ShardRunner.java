@@ -1,6 +1,5 @@
 package io.domicile.server;
 
-import com.google.protobuf.ByteString;
 import io.domicile.core.MalformedFrameException;
 import io.domicile.core.Shard;
 import io.domicile.core.host.DiskListener;
@@ -12,6 +11,7 @@ import io.domicile.protocol.Clock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.ShardStatus;
@@ -185,13 +185,13 @@ final class ShardRunner implements ShardInput {
     }
 
     @Override
-    public boolean receivePeerFrame(int fromNodeId, ByteString frame) {
-        return deliverFrame(() -> shard.receivePeerFrame(fromNodeId, frame));
+    public boolean receivePeerFrame(int fromNodeId, Slice frame) {
+        return deliverFrame(() -> shard.receivePeerFrame(fromNodeId, frame.toByteString()));
     }
 
     @Override
-    public boolean receiveBorderFrame(int fromNodeId, ByteString frame) {
-        return deliverFrame(() -> shard.receiveBorderFrame(fromNodeId, frame));
+    public boolean receiveBorderFrame(int fromNodeId, Slice frame) {
+        return deliverFrame(() -> shard.receiveBorderFrame(fromNodeId, frame.toByteString()));
     }
 
     @Override

@@ -271,14 +271,13 @@ public final class Acceptor {
             }
             // Queued before the listener exists, so that it precedes any frame that the listener sends.
             connection.send(welcome);
-            ChannelHandlerContext context = channel.pipeline().context(this);
             int roundTripMillis = topologySource
                     .getTopology()
                     .getEmulatedRoundTripMillis(
                             tls.getIdentity().region(), connection.getPeer().region());
             try {
                 connection.activate(this, roundTripMillis, listenerFactory);
-                context.flush();
+                connection.flush();
                 // The nodes' certificates expire together, and closing their links would stop the jurisdiction.
                 if (connection.getPeer().role() != Role.NODE) {
                     ExpiryTimer.closeAtExpiry(channel);

@@ -2,7 +2,9 @@ package io.domicile.transport;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
+import io.domicile.protocol.codec.Slice;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,7 +12,7 @@ import java.util.List;
 public final class Batches {
     static final int FIELD_NUMBER = 1;
 
-    private static final int TAG = FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    static final int TAG = FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
     /** Four bytes of a varint, which cover the frame limit. */
     private static final int MAX_LENGTH_BITS = 28;
@@ -24,7 +26,8 @@ public final class Batches {
      * Copies each message of {@code frame} into an array of its own. A receiver can then parse a message just before it
      * uses it, and share the array without retaining the contents of another customer.
      */
-    public static List<byte[]> splitFrame(ByteBuf frame) throws InvalidProtocolBufferException {
+    public static List<byte[]> splitFrame(Slice bytes) throws InvalidProtocolBufferException {
+        ByteBuf frame = Unpooled.wrappedBuffer(bytes.getArray(), bytes.getOffset(), bytes.getLength());
         List<byte[]> messages = new ArrayList<>();
         while (frame.isReadable()) {
             if (frame.readByte() != TAG) {

@@ -1,11 +1,12 @@
 package io.domicile.transport;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Hello;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -25,12 +26,16 @@ public final class Connection {
     private final Channel channel;
     private final Identity peer;
     private final Hello hello;
+    private final FrameWriter writer;
     private @Nullable DelayHandler delayHandler;
+    private boolean needsFlush;
+    private boolean closed;
 
     Connection(Channel channel, Identity peer, Hello hello) {
         this.channel = channel;
         this.peer = peer;
         this.hello = hello;
+        writer = new FrameWriter(channel);
     }
 
     public Channel getChannel() {
@@ -47,16 +52,35 @@ public final class Connection {
 
     /** Queues one frame until {@link #flush}. The caller bounds the queue by checking {@link #isWritable}. */
     public void send(MessageLite message) {
-        writeFrame(Frames.encodeFrame(channel.alloc(), message));
+        Frames.writeMessage(writer.beginFrame(message.getSerializedSize()), message);
+        finishSend();
     }
 
     /** Queues one frame of opaque bytes. */
-    public void send(ByteString bytes) {
-        writeFrame(Frames.encodeFrame(channel.alloc(), bytes));
+    public void send(Slice bytes) {
+        writer.beginFrame(bytes.getLength()).writeBytes(bytes.getArray(), bytes.getOffset(), bytes.getLength());
+        finishSend();
+    }
+
+    /** Queues an element of a {@code RequestFrame} or {@code ResponseFrame}. Successive small ones share a frame. */
+    public void sendBatched(MessageLite message) {
+        Frames.writeMessage(writer.beginBatchedMessage(message.getSerializedSize()), message);
+        finishSend();
+    }
+
+    /** Like {@link #sendBatched(MessageLite)}, for an encoded message. */
+    public void sendBatched(Slice message) {
+        writer.beginBatchedMessage(message.getLength())
+                .writeBytes(message.getArray(), message.getOffset(), message.getLength());
+        finishSend();
     }
 
     public void flush() {
-        channel.flush();
+        if (needsFlush) {
+            needsFlush = false;
+            writer.writeBuffer();
+            channel.flush();
+        }
     }
 
     /** Returns false once the connection is closed, or while about 1 MiB waits for the socket. */
@@ -68,10 +92,11 @@ public final class Connection {
     public long getUnsentBytes() {
         ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
         return (buffer == null ? 0 : buffer.totalPendingWriteBytes())
+                + writer.getBufferedBytes()
                 + (delayHandler == null ? 0 : delayHandler.getHeldBytes());
     }
 
-    /** Calls {@link ConnectionListener#admitFrame} again for the frame that it refused. */
+    /** Calls {@link ConnectionListener#admitFrame} again for the frame that it refused. Not from within a frame. */
     public void retryAdmission() {
         ChannelHandlerContext context = channel.pipeline().context(FrameDecoder.class);
         if (context != null) {
@@ -81,6 +106,7 @@ public final class Connection {
 
     /** Resets the connection. Unsent bytes are discarded, also in the kernel, so that they cannot arrive late. */
     public void close() {
+        writer.discardBuffer();
         resetChannel(channel);
     }
 
@@ -112,17 +138,24 @@ public final class Connection {
             channel.pipeline().addLast(delayHandler);
         }
         ConnectionListener listener = listenerFactory.apply(this);
-        channel.pipeline().get(FrameDecoder.class).setAdmission(listener::admitFrame);
-        channel.pipeline().addLast(new ListenerHandler(listener));
+        ListenerHandler handler = new ListenerHandler(listener);
+        FrameDecoder decoder = channel.pipeline().get(FrameDecoder.class);
+        decoder.setAdmission(listener::admitFrame);
+        decoder.setReceiver(handler::receiveFrame);
+        channel.pipeline().addLast(handler);
         channel.pipeline().remove(handshake);
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports failures to exceptionCaught.
-    void writeFrame(ByteBuf frame) {
-        channel.write(frame, channel.voidPromise());
+    private void finishSend() {
+        if (closed) {
+            writer.discardBuffer();
+        } else {
+            needsFlush = true;
+            writer.writeBufferIfFull();
+        }
     }
 
-    private final class ListenerHandler extends SimpleChannelInboundHandler<ByteBuf> {
+    private final class ListenerHandler extends ChannelInboundHandlerAdapter {
         private final ConnectionListener listener;
         private @Nullable Throwable failure;
 
@@ -130,10 +163,13 @@ public final class Connection {
             this.listener = listener;
         }
 
-        @Override
-        protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws Exception {
-            if (failure == null) {
-                listener.receiveFrame(frame);
+        void receiveFrame(Slice frame) {
+            try {
+                if (failure == null) {
+                    listener.receiveFrame(frame);
+                }
+            } catch (Throwable cause) {
+                closeAfterFailure(cause);
             }
         }
 
@@ -151,11 +187,17 @@ public final class Connection {
 
         @Override
         public void channelInactive(ChannelHandlerContext context) {
+            closed = true;
+            writer.discardBuffer();
             listener.handleClose(failure);
         }
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            closeAfterFailure(cause);
+        }
+
+        private void closeAfterFailure(Throwable cause) {
             if (failure == null) {
                 failure = cause;
                 close();

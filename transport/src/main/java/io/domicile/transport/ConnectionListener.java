@@ -1,6 +1,6 @@
 package io.domicile.transport;
 
-import io.netty.buffer.ByteBuf;
+import io.domicile.protocol.codec.Slice;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the events of one connection, on its event loop. An exception from any method closes the connection. */
@@ -13,8 +13,8 @@ public interface ConnectionListener {
         return true;
     }
 
-    /** Handles one frame, which is released when the method returns. */
-    void receiveFrame(ByteBuf frame) throws Exception;
+    /** Handles one frame, whose bytes are overwritten when the method returns. */
+    void receiveFrame(Slice frame) throws Exception;
 
     /** Called after each batch of received bytes, even if they completed no frame. */
     default void finishRead() {}

@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.protocol.wire.Hello;
 import io.domicile.protocol.wire.Welcome;
@@ -239,8 +240,8 @@ class ConnectionTest {
             throws Exception {
         ConnectionListener listener = new ConnectionListener() {
             @Override
-            public void receiveFrame(ByteBuf frame) {
-                echoedFrames.add(Frames.copyBytes(frame));
+            public void receiveFrame(Slice frame) {
+                echoedFrames.add(frame.toByteString());
             }
 
             @Override
@@ -264,9 +265,9 @@ class ConnectionTest {
         acceptedConnections.add(connection);
         return new ConnectionListener() {
             @Override
-            public void receiveFrame(ByteBuf frame) {
+            public void receiveFrame(Slice frame) {
                 assertThat(shardLoops.get(1).inEventLoop()).isTrue();
-                connection.send(Frames.copyBytes(frame));
+                connection.send(frame);
                 connection.flush();
             }
 
@@ -279,7 +280,7 @@ class ConnectionTest {
 
     private static void sendFrame(Connection connection, ByteString frame) {
         connection.getChannel().eventLoop().execute(() -> {
-            connection.send(frame);
+            connection.send(Slice.copyOf(frame));
             connection.flush();
         });
     }

@@ -1,8 +1,8 @@
 package io.domicile.server.net;
 
-import com.google.protobuf.ByteString;
 import io.domicile.core.host.Network.BorderLane;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
@@ -16,7 +16,7 @@ final class BorderLinks extends LinkSet {
         super(ConnectionKind.CONNECTION_KIND_BORDER, context, topology, borderTls);
     }
 
-    void sendBorderFrame(int nodeId, BorderLane lane, ByteString frame) {
+    void sendBorderFrame(int nodeId, BorderLane lane, Slice frame) {
         sendFrame(nodeId, lane.ordinal(), MAX_UNACKNOWLEDGED_BYTES, frame);
         if (lane == BorderLane.BULK) {
             // A cutover follows, and the customer's writes must not wait for handshakes.

@@ -5,16 +5,15 @@ import io.domicile.core.host.Responder;
 import io.domicile.protocol.Messages;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ResponseFrame;
 import io.domicile.server.limits.ConnectionLimit;
 import io.domicile.server.limits.PortLimits;
-import io.domicile.transport.BatchWriter;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -54,7 +53,6 @@ final class ClientSession implements ConnectionListener {
 
     private final Connection connection;
     private final ClientSessions sessions;
-    private final BatchWriter responses;
     private final ClientMemory memory;
 
     /** Null for another node, whose connections the topology bounds. */
@@ -82,7 +80,6 @@ final class ClientSession implements ConnectionListener {
     ClientSession(Connection connection, ClientSessions sessions, PortLimits limits) {
         this.connection = connection;
         this.sessions = sessions;
-        responses = new BatchWriter(connection);
         memory = new ClientMemory(connection, limits);
         limitEntry = connection.getPeer().role() == Role.NODE
                 ? null
@@ -103,7 +100,7 @@ final class ClientSession implements ConnectionListener {
     }
 
     @Override
-    public void receiveFrame(ByteBuf bytes) throws IOException {
+    public void receiveFrame(Slice bytes) throws IOException {
         idleTicks = 0;
         hasPartialFrame = false;
         List<byte[]> requests;
@@ -161,7 +158,6 @@ final class ClientSession implements ConnectionListener {
 
     void flush() {
         isQueuedToFlush = false;
-        responses.finishFrame();
         if (hasPing && canWrite()) {
             connection.send(ResponseFrame.getDefaultInstance());
         }
@@ -265,7 +261,7 @@ final class ClientSession implements ConnectionListener {
                     .build();
         }
         bytesSinceWritable += admitted.getSerializedSize();
-        responses.addMessage(admitted);
+        connection.sendBatched(admitted);
         queueToFlush();
     }
 

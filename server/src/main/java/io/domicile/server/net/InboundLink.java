@@ -1,11 +1,9 @@
 package io.domicile.server.net;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UInt64Value;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
-import io.domicile.transport.Frames;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.epoll.EpollChannelOption;
 import java.net.ProtocolException;
 import java.util.function.Predicate;
@@ -26,7 +24,7 @@ final class InboundLink implements ConnectionListener {
     private static final Logger LOG = LoggerFactory.getLogger(InboundLink.class);
 
     private final Connection connection;
-    private final Predicate<ByteString> receiver;
+    private final Predicate<Slice> receiver;
     private final LinkCounters counters;
     private long receivedCount;
     private boolean hasProgress;
@@ -35,7 +33,7 @@ final class InboundLink implements ConnectionListener {
     private boolean closed;
 
     /** Creates a link whose {@code receiver} returns false for a malformed frame. */
-    InboundLink(Connection connection, Predicate<ByteString> receiver, LinkCounters counters) {
+    InboundLink(Connection connection, Predicate<Slice> receiver, LinkCounters counters) {
         this.connection = connection;
         this.receiver = receiver;
         this.counters = counters;
@@ -48,15 +46,15 @@ final class InboundLink implements ConnectionListener {
     }
 
     @Override
-    public void receiveFrame(ByteBuf frame) throws ProtocolException {
+    public void receiveFrame(Slice frame) throws ProtocolException {
         receivedCount++;
-        unacknowledgedBytes += frame.readableBytes();
-        if (!receiver.test(Frames.copyBytes(frame))) {
+        unacknowledgedBytes += frame.getLength();
+        if (!receiver.test(frame)) {
             counters.malformedFrames++;
             LOG.warn(
                     "Closing a connection of node {} after a malformed frame of {} bytes",
                     connection.getPeer().name(),
-                    frame.readableBytes());
+                    frame.getLength());
             throw new ProtocolException("malformed frame");
         }
         if (unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES) {

@@ -1,8 +1,8 @@
 package io.domicile.server.net;
 
-import com.google.protobuf.ByteString;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
@@ -56,7 +56,7 @@ abstract sealed class LinkSet permits PeerLinks, BorderLinks {
     }
 
     /** Drops {@code frame} if the node is unknown or removed. */
-    void sendFrame(int nodeId, int lane, long maxPendingBytes, ByteString frame) {
+    void sendFrame(int nodeId, int lane, long maxPendingBytes, Slice frame) {
         OutboundLink link = findLink(nodeId, lane, maxPendingBytes);
         if (link == null) {
             counters.droppedFrames++;
@@ -99,7 +99,7 @@ abstract sealed class LinkSet permits PeerLinks, BorderLinks {
     }
 
     /** Accepts a connection. The sender's id comes from its certificate, which the acceptor has checked. */
-    ConnectionListener acceptConnection(Connection connection, BiPredicate<Integer, ByteString> receiver) {
+    ConnectionListener acceptConnection(Connection connection, BiPredicate<Integer, Slice> receiver) {
         if (connection.getHello().getKind() != kind) {
             throw new IllegalArgumentException(
                     "expected a " + kind + ", not a " + connection.getHello().getKind());

@@ -1,13 +1,10 @@
 package io.domicile.server.net;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UInt64Value;
 import io.domicile.protocol.Clock;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
-import io.domicile.transport.Frames;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.util.concurrent.Future;
@@ -49,7 +46,7 @@ final class OutboundLink {
         Future<Connection> dial(Function<Connection, ConnectionListener> listenerFactory);
     }
 
-    private record QueuedFrame(ByteString bytes, long submittedNanos) {}
+    private record QueuedFrame(Slice bytes, long submittedNanos) {}
 
     private record SentFrame(int byteCount, long submittedNanos) {}
 
@@ -87,15 +84,15 @@ final class OutboundLink {
     }
 
     /** Sends {@code frame} at the next {@link #flush}, or drops it if too many bytes are unacknowledged. */
-    void sendFrame(ByteString frame) {
+    void sendFrame(Slice frame) {
         if (pendingBytes >= maxPendingBytes) {
             counters.droppedFrames++;
             return;
         }
-        pendingBytes += frame.size();
+        pendingBytes += frame.getLength();
         long nowNanos = clock.getMonotonicNanos();
         if (connection == null) {
-            queuedFrames.add(new QueuedFrame(frame, nowNanos));
+            queuedFrames.add(new QueuedFrame(new Slice().wrap(frame.toByteArray()), nowNanos));
             dialIfDue();
         } else {
             writeFrame(connection, frame, nowNanos);
@@ -163,10 +160,10 @@ final class OutboundLink {
         }
     }
 
-    private void writeFrame(Connection target, ByteString frame, long submittedNanos) {
-        unacknowledgedFrames.add(new SentFrame(frame.size(), submittedNanos));
+    private void writeFrame(Connection target, Slice frame, long submittedNanos) {
+        unacknowledgedFrames.add(new SentFrame(frame.getLength(), submittedNanos));
         counters.sentFrames++;
-        counters.sentBytes += frame.size();
+        counters.sentBytes += frame.getLength();
         needsFlush = true;
         target.send(frame);
     }
@@ -174,7 +171,7 @@ final class OutboundLink {
     private void dropExpiredFrames() {
         while (!queuedFrames.isEmpty()
                 && getMillisSince(queuedFrames.element().submittedNanos()) >= QUEUE_TIMEOUT_MILLIS) {
-            pendingBytes -= queuedFrames.remove().bytes().size();
+            pendingBytes -= queuedFrames.remove().bytes().getLength();
             counters.droppedFrames++;
         }
     }
@@ -284,10 +281,9 @@ final class OutboundLink {
         }
 
         @Override
-        public void receiveFrame(ByteBuf frame) throws InvalidProtocolBufferException {
+        public void receiveFrame(Slice frame) {
             if (source.equals(connection)) {
-                receiveAcknowledgement(
-                        Frames.parseMessage(UInt64Value.parser(), frame).getValue());
+                receiveAcknowledgement(frame.parseMessage(UInt64Value.parser()).getValue());
             }
         }
 

@@ -1,8 +1,8 @@
 package io.domicile.server.net;
 
-import com.google.protobuf.ByteString;
 import io.domicile.core.host.Network.Lane;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
@@ -17,7 +17,7 @@ final class PeerLinks extends LinkSet {
                 context.tls().local());
     }
 
-    void sendPeerFrame(int nodeId, Lane lane, ByteString frame) {
+    void sendPeerFrame(int nodeId, Lane lane, Slice frame) {
         // The second number bounds the unacknowledged bytes.
         switch (lane) {
             case HEARTBEAT -> sendFrame(nodeId, 0, 2 << 20, frame);

@@ -3,9 +3,9 @@ package io.domicile.server.net;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Request;
 import io.domicile.transport.Batches;
-import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.List;
 
@@ -16,8 +16,8 @@ final class RequestFrames {
 
     private RequestFrames() {}
 
-    static List<byte[]> splitFrame(ByteBuf frame) throws IOException {
-        boolean isLarge = frame.readableBytes() > MAX_FIELD_COUNT * MIN_FIELD_BYTES;
+    static List<byte[]> splitFrame(Slice frame) throws IOException {
+        boolean isLarge = frame.getLength() > MAX_FIELD_COUNT * MIN_FIELD_BYTES;
         List<byte[]> requests = Batches.splitFrame(frame);
         int fieldCount = requests.size();
         for (int index = 0; isLarge && index < requests.size(); index++) {

@@ -3,6 +3,7 @@ package io.domicile.server.net;
 import com.google.protobuf.ByteString;
 import io.domicile.core.host.Network;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.server.audit.RequestAuditor;
 import io.domicile.server.limits.PortLimits;
@@ -41,12 +42,12 @@ public final class ShardConnections implements Network {
 
     @Override
     public void sendPeerFrame(int nodeId, Lane lane, ByteString frame) {
-        peers.sendPeerFrame(nodeId, lane, frame);
+        peers.sendPeerFrame(nodeId, lane, Slice.copyOf(frame));
     }
 
     @Override
     public void sendBorderFrame(int nodeId, BorderLane lane, ByteString frame) {
-        getBorder().sendBorderFrame(nodeId, lane, frame);
+        getBorder().sendBorderFrame(nodeId, lane, Slice.copyOf(frame));
     }
 
     @Override

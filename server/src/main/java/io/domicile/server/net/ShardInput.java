@@ -1,9 +1,9 @@
 package io.domicile.server.net;
 
-import com.google.protobuf.ByteString;
 import io.domicile.core.host.Responder;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Role;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Request;
 import java.util.List;
 
@@ -15,10 +15,10 @@ public interface ShardInput {
     void receiveRequest(Request request, Role role, Responder responder);
 
     /** Returns false if the frame is malformed. */
-    boolean receivePeerFrame(int fromNodeId, ByteString frame);
+    boolean receivePeerFrame(int fromNodeId, Slice frame);
 
     /** Returns false if the frame is malformed. */
-    boolean receiveBorderFrame(int fromNodeId, ByteString frame);
+    boolean receiveBorderFrame(int fromNodeId, Slice frame);
 
     /** Asks for one run of the shard's flush after the current batch of events. */
     void requestFlush();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.Request;
@@ -17,8 +18,6 @@ import io.domicile.server.TestCluster;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
 import io.domicile.transport.Connector;
-import io.domicile.transport.Frames;
-import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -148,8 +147,8 @@ class ClientSessionTest implements ConnectionListener {
     }
 
     @Override
-    public void receiveFrame(ByteBuf frame) throws IOException {
-        frames.add(Frames.parseMessage(ResponseFrame.parser(), frame));
+    public void receiveFrame(Slice frame) throws IOException {
+        frames.add(frame.parseMessage(ResponseFrame.parser()));
     }
 
     @Override
@@ -174,7 +173,7 @@ class ClientSessionTest implements ConnectionListener {
 
     private void sendBytes(ByteString frame) {
         client.runOnLoop(() -> {
-            connection.send(frame);
+            connection.send(Slice.copyOf(frame));
             connection.flush();
         });
     }

@@ -8,6 +8,7 @@ import io.domicile.core.host.Network.BorderLane;
 import io.domicile.core.host.Network.Lane;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.server.TestCluster;
 import io.domicile.transport.Connection;
@@ -231,7 +232,7 @@ class LinkTest implements Clock {
 
     private void sendFrame(String text) {
         sender.runOnLoop(() -> {
-            link.sendFrame(ByteString.copyFromUtf8(text));
+            link.sendFrame(Slice.copyOf(ByteString.copyFromUtf8(text)));
             link.flush();
         });
     }

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.protocol.Messages;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestFrame;
 import io.domicile.protocol.wire.Transaction;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -39,7 +39,7 @@ class RequestFramesFuzzTest {
 
     private static RequestFrame splitAndParse(byte[] bytes) throws IOException {
         RequestFrame.Builder frame = RequestFrame.newBuilder();
-        for (byte[] request : RequestFrames.splitFrame(Unpooled.wrappedBuffer(bytes))) {
+        for (byte[] request : RequestFrames.splitFrame(new Slice().wrap(bytes))) {
             frame.addRequests(Messages.parseShared(Request.parser(), request));
         }
         return frame.build();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.domicile.core.host.Responder;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ScanResult;
@@ -99,14 +100,15 @@ final class TestNode implements ShardInput, AutoCloseable {
     }
 
     @Override
-    public boolean receivePeerFrame(int fromNodeId, ByteString frame) {
-        receivedFrames.add("peer " + fromNodeId + " " + frame.toStringUtf8());
-        return !frame.equals(MALFORMED);
+    public boolean receivePeerFrame(int fromNodeId, Slice frame) {
+        receivedFrames.add("peer " + fromNodeId + " " + frame.toByteString().toStringUtf8());
+        return !frame.toByteString().equals(MALFORMED);
     }
 
     @Override
-    public boolean receiveBorderFrame(int fromNodeId, ByteString frame) {
-        return receivedFrames.add("border " + fromNodeId + " " + frame.toStringUtf8());
+    public boolean receiveBorderFrame(int fromNodeId, Slice frame) {
+        return receivedFrames.add(
+                "border " + fromNodeId + " " + frame.toByteString().toStringUtf8());
     }
 
     @Override

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.testing.harness.Marker;
 import io.domicile.transport.Connection;
@@ -147,7 +148,7 @@ class HealthyClusterIT {
         String expectedState = readState(customerId);
         var expectedNodes = CLUSTER.readStatus().required("nodes");
 
-        assertConnectionCloses(connection -> connection.send(ByteString.fromHex("0aff")));
+        assertConnectionCloses(connection -> connection.send(Slice.copyOf(ByteString.fromHex("0aff"))));
         assertConnectionCloses(connection -> connection.getChannel().write(Unpooled.copyInt(Integer.MAX_VALUE)));
 
         assertThat(readState(customerId)).isEqualTo(expectedState);

@@ -3,6 +3,7 @@ package io.domicile.testing.acceptance;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Digester;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
@@ -142,7 +143,7 @@ final class StalledConnections implements AutoCloseable {
     /** Discards the frames of a connection. */
     static final class IgnoringListener implements ConnectionListener {
         @Override
-        public void receiveFrame(ByteBuf frame) {}
+        public void receiveFrame(Slice frame) {}
 
         @Override
         public void handleClose(Throwable cause) {}
