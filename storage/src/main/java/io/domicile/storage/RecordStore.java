@@ -2,6 +2,8 @@ package io.domicile.storage;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.ChangeView;
+import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import java.util.List;
@@ -85,11 +87,21 @@ public interface RecordStore extends AutoCloseable {
             Predicate<StoredRecord> visitor);
 
     /**
-     * Atomically sets the header and applies mutations, in order.
-     *
-     * @param clear remove all earlier records first; always true if the header raises the generation
+     * Atomically sets the header and applies the mutations, in order. The header of the view is the customer's whole
+     * header. A change that raises the generation is always {@link ChangeView#isClear}.
      */
-    void apply(Digest digest, CustomerHeader header, boolean clear, List<StoredRecord> mutations);
+    void apply(ChangeView change);
+
+    /** Encodes a change, and applies it. */
+    default void apply(Digest digest, CustomerHeader header, boolean clear, List<StoredRecord> mutations) {
+        apply(ChangeView.copyOf(Change.newBuilder()
+                .setDigestHigh(digest.high())
+                .setDigestLow(digest.low())
+                .setHeader(header)
+                .setClear(clear)
+                .addAllMutations(mutations)
+                .build()));
+    }
 
     /** Starts an import. A customer has at most one, which the caller ends before the generation passes it. */
     Import beginImport(Digest digest, int generation);

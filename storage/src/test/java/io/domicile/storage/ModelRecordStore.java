@@ -2,6 +2,7 @@ package io.domicile.storage;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import java.util.ArrayList;
@@ -83,6 +84,15 @@ public final class ModelRecordStore implements RecordStore {
                 return;
             }
         }
+    }
+
+    @Override
+    public void apply(ChangeView change) {
+        apply(
+                change.getDigest(),
+                change.getHeader().toMessage(),
+                change.isClear(),
+                change.toMessage().getMutationsList());
     }
 
     @Override

@@ -1,6 +1,9 @@
 package io.domicile.storage.segment;
 
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.ChangeView;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
@@ -43,14 +46,14 @@ final class RecordWriter {
         this.pipeline = pipeline;
     }
 
-    void apply(Digest digest, CustomerHeader header, boolean clear, List<StoredRecord> mutations) {
-        mutations.forEach(EncodedRecord::checkSize);
-        Customer customer = index.findOrAdd(digest);
-        if (clear) {
-            replacePending(buffer.createChanges(customer, header.getGeneration(), true));
+    void apply(ChangeView change) {
+        EncodedRecord.checkSizes(change);
+        Customer customer = index.findOrAdd(change.getDigest());
+        if (change.isClear()) {
+            replacePending(buffer.createChanges(customer, change.getHeader().getGeneration(), true));
         }
-        buffer.applyMutations(customer, mutations);
-        setHeader(customer, header);
+        buffer.applyMutations(customer, change);
+        setHeader(customer, change.getHeader());
     }
 
     Import beginImport(Digest digest, int generation) {
@@ -96,7 +99,7 @@ final class RecordWriter {
         buffer.setPending(changes);
     }
 
-    private void setHeader(Customer customer, CustomerHeader header) {
+    private void setHeader(Customer customer, HeaderView header) {
         // A new customer is included if its generation is above 0, because the caller relies on that fence being
         // durable.
         boolean erases = Integer.compareUnsigned(header.getGeneration(), customer.generation) > 0
@@ -105,9 +108,9 @@ final class RecordWriter {
             buffer.queueErasure(customer);
         }
 
-        headerCache.putHeader(customer, header);
+        headerCache.putHeader(customer, header.toMessage());
 
-        if (header.getHasUnfinishedMoves()) {
+        if (header.hasUnfinishedMoves()) {
             unfinishedMoves.add(customer.getDigest());
         } else if (!unfinishedMoves.isEmpty()) {
             unfinishedMoves.remove(customer.getDigest());
@@ -125,8 +128,10 @@ final class RecordWriter {
         @Override
         public void add(List<StoredRecord> mutations) {
             Changes open = getOpenChanges();
-            mutations.forEach(EncodedRecord::checkSize);
-            buffer.addMutations(open, mutations);
+            ChangeView change = ChangeView.copyOf(
+                    Change.newBuilder().addAllMutations(mutations).build());
+            EncodedRecord.checkSizes(change);
+            buffer.addMutations(open, change);
             if (open.memtable.getMemoryBytes() >= spillBytes) {
                 spiller.queueSpill(open);
                 pipeline.startNextStep();
@@ -138,7 +143,7 @@ final class RecordWriter {
             Changes installed = endImport();
             replacePending(installed);
             installed.installed = true;
-            setHeader(installed.customer, header);
+            setHeader(installed.customer, new HeaderView().copyFrom(header));
         }
 
         @Override

@@ -2,6 +2,7 @@ package io.domicile.storage.segment;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
@@ -153,8 +154,8 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
-    public void apply(Digest digest, CustomerHeader header, boolean clear, List<StoredRecord> mutations) {
-        writer.apply(digest, header, clear, mutations);
+    public void apply(ChangeView change) {
+        writer.apply(change);
     }
 
     @Override
@@ -194,6 +195,7 @@ public final class SegmentStore implements RecordStore {
         }
         writer.spillOpenImports();
         boolean clearsDamage = damageCleared;
+        Runnable releaseNodes = buffer.prepareRelease();
         startRequest(
                 checkpointer,
                 buffer.getChangedCustomerCount(),
@@ -201,6 +203,7 @@ public final class SegmentStore implements RecordStore {
                 null,
                 clearsDamage ? damageMarker::remove : () -> {},
                 () -> {
+                    releaseNodes.run();
                     if (clearsDamage) {
                         damaged = false;
                         damageCleared = false;

@@ -3,11 +3,11 @@ package io.domicile.storage.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.RecordCursor;
 import io.domicile.storage.segment.memtable.Memtable;
-import io.domicile.storage.segment.memtable.Page;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -31,7 +31,7 @@ class MemtableTest {
             expected.put(
                     key,
                     TestRecords.createRecord(key, Integer.toString(step % 10).repeat(valueBytes)));
-            memtable.putRecord(Page.encodeRecord(expected.get(key)));
+            memtable.putRecord(RecordView.copyOf(expected.get(key)));
 
             String probeKey = Integer.toString(random.nextInt(300));
             byte[] probeBytes = ByteString.copyFromUtf8(probeKey).toByteArray();
@@ -44,13 +44,14 @@ class MemtableTest {
                             expected.headMap(probeKey, false).descendingMap().values()));
         }
         long encodedBytes = expected.values().stream()
+                .map(RecordView::copyOf)
                 .mapToLong(EncodedRecord::computeLengthBytes)
                 .sum();
         assertThat(memtable.getEncodedBytes()).isEqualTo(encodedBytes);
         assertThat(memtable.getMemoryBytes()).isBetween(encodedBytes, 4 * encodedBytes);
     }
 
-    private static List<StoredRecord> readRecords(RecordCursor cursor) {
+    static List<StoredRecord> readRecords(RecordCursor cursor) {
         List<StoredRecord> records = new ArrayList<>();
         for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
             records.add(record.decode());

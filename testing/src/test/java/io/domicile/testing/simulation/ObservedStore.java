@@ -2,6 +2,7 @@ package io.domicile.testing.simulation;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
@@ -20,10 +21,13 @@ import java.util.function.Predicate;
 record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> observer, BooleanSupplier allowsGaps)
         implements RecordStore {
     @Override
-    public void apply(Digest digest, CustomerHeader header, boolean clear, List<StoredRecord> mutations) {
+    public void apply(ChangeView change) {
+        Digest digest = change.getDigest();
+        CustomerHeader header = change.getHeader().toMessage();
+        boolean clear = change.isClear();
         checkOrder(digest, header, clear);
         observer.accept(digest, header);
-        delegate.apply(digest, header, clear, mutations);
+        delegate.apply(change);
     }
 
     @Override

@@ -25,6 +25,10 @@ public final class Bytes {
         return (long) LONGS.get(bytes, offset);
     }
 
+    public static void putLong(byte[] bytes, int offset, long value) {
+        LONGS.set(bytes, offset, value);
+    }
+
     public static int computeChecksum(byte[] bytes, int fromOffset, int toOffset) {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes, fromOffset, toOffset - fromOffset);

@@ -2,6 +2,9 @@ package io.domicile.storage.segment.format;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.domicile.protocol.codec.ChangeView;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.StoredRecord;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -33,37 +36,44 @@ public final class EncodedRecord {
         this.lengthBytes = lengthBytes;
     }
 
-    /** Throws if the format cannot hold {@code mutation}. */
-    public static void checkSize(StoredRecord mutation) {
-        if (mutation.getKey().size() > MAX_KEY_BYTES || mutation.getValue().size() > MAX_VALUE_BYTES) {
-            throw new IllegalArgumentException("A key of " + mutation.getKey().size() + " bytes with a value of "
-                    + mutation.getValue().size() + " bytes exceeds the limits of " + MAX_KEY_BYTES + " and "
-                    + MAX_VALUE_BYTES);
+    /** Throws if the format cannot hold a mutation of {@code change}. */
+    public static void checkSizes(ChangeView change) {
+        if (change.getEncoded().getLength() <= MAX_KEY_BYTES) {
+            return;
+        }
+        for (RecordView each = change.readFirstMutation(); each != null; each = change.readNextMutation()) {
+            if (each.getKey().getLength() > MAX_KEY_BYTES || each.getValue().getLength() > MAX_VALUE_BYTES) {
+                throw new IllegalArgumentException("A key of " + each.getKey().getLength() + " bytes with a value of "
+                        + each.getValue().getLength() + " bytes exceeds the limits of " + MAX_KEY_BYTES + " and "
+                        + MAX_VALUE_BYTES);
+            }
         }
     }
 
-    public static int computeLengthBytes(StoredRecord mutation) {
-        int keyEnd = KEY_OFFSET + mutation.getKey().size();
-        return mutation.getDeleted()
+    public static int computeLengthBytes(RecordView mutation) {
+        int keyEnd = KEY_OFFSET + mutation.getKey().getLength();
+        return mutation.isDeleted()
                 ? keyEnd
                 : keyEnd
                         + (mutation.getExpiresAtMillis() != 0 ? 2 : 1) * Long.BYTES
-                        + mutation.getValue().size();
+                        + mutation.getValue().getLength();
     }
 
     /** Writes {@link #computeLengthBytes} bytes. */
-    public static void encode(StoredRecord mutation, byte[] target, int targetOffset) {
-        ByteBuffer buffer = ByteBuffer.wrap(target).position(targetOffset);
+    public static void encode(RecordView mutation, byte[] target, int targetOffset) {
+        int keyBytes = mutation.getKey().getLength();
         boolean expiring = mutation.getExpiresAtMillis() != 0;
-        buffer.putShort((short) mutation.getKey().size())
-                .put((byte) (mutation.getDeleted() ? DELETED : expiring ? EXPIRING : 0));
-        mutation.getKey().copyTo(buffer);
-        if (!mutation.getDeleted()) {
-            buffer.putLong(mutation.getVersion());
+        target[targetOffset] = (byte) (keyBytes >>> Byte.SIZE);
+        target[targetOffset + 1] = (byte) keyBytes;
+        target[targetOffset + FLAGS_OFFSET] = (byte) (mutation.isDeleted() ? DELETED : expiring ? EXPIRING : 0);
+        mutation.getKey().copyTo(target, targetOffset + KEY_OFFSET);
+        if (!mutation.isDeleted()) {
+            int keyEnd = targetOffset + KEY_OFFSET + keyBytes;
+            Bytes.putLong(target, keyEnd, mutation.getVersion());
             if (expiring) {
-                buffer.putLong(mutation.getExpiresAtMillis());
+                Bytes.putLong(target, keyEnd + Long.BYTES, mutation.getExpiresAtMillis());
             }
-            mutation.getValue().copyTo(buffer);
+            mutation.getValue().copyTo(target, keyEnd + (expiring ? 2 : 1) * Long.BYTES);
         }
     }
 
@@ -120,6 +130,11 @@ public final class EncodedRecord {
 
     public int compareKey(byte[] key) {
         return Arrays.compareUnsigned(bytes, offset + KEY_OFFSET, getKeyEnd(), key, 0, key.length);
+    }
+
+    public int compareKey(Slice key) {
+        return Arrays.compareUnsigned(
+                bytes, offset + KEY_OFFSET, getKeyEnd(), key.getArray(), key.getOffset(), key.getEndOffset());
     }
 
     public int compareKey(EncodedRecord other) {

@@ -1,11 +1,13 @@
 package io.domicile.storage.segment.index;
 
-import io.domicile.protocol.wire.StoredRecord;
-import io.domicile.storage.segment.format.EncodedRecord;
+import io.domicile.protocol.codec.ChangeView;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.storage.segment.format.Bytes;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
+import io.domicile.storage.segment.memtable.ChangeRing;
+import io.domicile.storage.segment.memtable.ChangeSorter;
 import io.domicile.storage.segment.memtable.Memtable;
-import io.domicile.storage.segment.memtable.Page;
-import io.domicile.storage.segment.memtable.PagePool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -15,15 +17,31 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds, on the shard's thread, what awaits the next checkpoint and the next purge. A customer's pending changes stay in
- * one pooled page while they fit, and become a {@link Changes} object when they outgrow it or are written.
+ * Holds, on the shard's thread, what awaits the next checkpoint and the next purge. A small change is appended to
+ * the {@link ChangeRing}. It is sorted into its customer's {@link Changes} only if a read may need it or many have
+ * accumulated, and otherwise by the step that writes it.
  */
 public final class ChangeBuffer {
     /** The descriptor and the extent metadata that a checkpoint writes for one customer. */
-    public static final int CHANGES_OVERHEAD_BYTES = 256;
+    static final int CHANGES_OVERHEAD_BYTES = 256;
+
+    private static final int MAX_NODE_PAGES = 4;
+
+    /** Bounds the work of the read that sorts a customer's nodes. */
+    private static final int MAX_UNSORTED_PAGES = 16;
+
+    private static final int SLAB_PAGES = 64;
+    private static final long FULL_KEY_FILTER = -1;
+    private static final Slice NO_MUTATIONS = new Slice();
 
     private final int maxPageBytes;
-    private final PagePool pool;
+    private final ChangeRing ring;
+    private final ChangeSorter sorter;
+
+    /** Only steps use these two. */
+    private final ChangeSorter stepSorter;
+
+    private final Memtable stepMemtable;
 
     /** The customers in the order of their first change. A purge may have written their changes since. */
     private final Queue<Customer> changedCustomers = new ArrayDeque<>();
@@ -33,7 +51,10 @@ public final class ChangeBuffer {
 
     public ChangeBuffer(SegmentStoreSettings settings) {
         maxPageBytes = settings.getPageBytes();
-        pool = new PagePool(maxPageBytes);
+        ring = new ChangeRing(SLAB_PAGES * maxPageBytes);
+        sorter = new ChangeSorter(ring);
+        stepSorter = new ChangeSorter(ring);
+        stepMemtable = new Memtable(SLAB_PAGES * maxPageBytes);
     }
 
     public Changes createChanges(Customer customer, int generation, boolean cleared) {
@@ -47,52 +68,111 @@ public final class ChangeBuffer {
     /** Replaces the customer's pending changes. The caller abandons a {@link Customer#pending} that it replaces. */
     public void setPending(Changes changes) {
         markChanged(changes.customer);
-        releasePage(changes.customer);
+        eraseUnsortedNodes(changes.customer);
+        changes.customer.changedKeyFilter = FULL_KEY_FILTER;
         changes.customer.pending = changes;
     }
 
     /** Adds mutations to the customer's pending changes, which exist afterwards even if there are no mutations. */
-    public void applyMutations(Customer customer, List<StoredRecord> mutations) {
-        if (!customer.hasPendingChanges()) {
-            markChanged(customer);
-            growPage(
-                    customer,
-                    mutations.isEmpty() ? 0 : mutations.getFirst().getValue().size());
+    public void applyMutations(Customer customer, ChangeView change) {
+        if (!change.hasMutations()) {
+            markPending(customer);
+            return;
         }
-        for (StoredRecord mutation : mutations) {
-            Page source = Page.encodeRecord(mutation);
-            EncodedRecord record = source.getRecord(0);
-            while (customer.pending == null && !tryPutInPage(customer, record)) {
-                growPage(customer, Page.computeSizeBytes(record));
-            }
-            if (customer.pending != null) {
-                putRecord(customer.pending.memtable, source);
-            }
+        markChanged(customer);
+        RecordView mutation = change.readFirstMutation();
+        for (; mutation != null && customer.changedKeyFilter != FULL_KEY_FILTER; mutation = change.readNextMutation()) {
+            customer.changedKeyFilter |= selectFilterBits(mutation.getKey());
+        }
+        Slice mutations = change.getEncodedMutations();
+        if (mutations.getLength() <= MAX_NODE_PAGES * maxPageBytes
+                && customer.unsortedBytes < MAX_UNSORTED_PAGES * maxPageBytes) {
+            appendNode(customer, mutations);
+        } else {
+            insertMutations(sortPending(customer).memtable, mutations);
+        }
+    }
+
+    /** Makes the next checkpoint write the customer, even if none of its records has changed. */
+    public void markPending(Customer customer) {
+        markChanged(customer);
+        if (!customer.hasPendingChanges()) {
+            appendNode(customer, NO_MUTATIONS);
         }
     }
 
     /** Adds mutations to an import. */
-    public void addMutations(Changes changes, List<StoredRecord> mutations) {
-        mutations.forEach(mutation -> putRecord(changes.memtable, Page.encodeRecord(mutation)));
+    public void addMutations(Changes changes, ChangeView change) {
+        insertMutations(changes.memtable, change.getEncodedMutations());
     }
 
-    /** Returns the customer's pending changes if they are in a pooled page. */
-    public @Nullable Page findPage(Customer customer) {
-        return customer.pendingPage == PagePool.NO_PAGE ? null : pool.getPage(customer.pendingPage);
-    }
-
-    /** Removes and returns the customer's pending changes, if it has any. They still count as dirty. */
-    public @Nullable Changes takePending(Customer customer) {
-        if (customer.pendingPage != PagePool.NO_PAGE) {
-            return convertPage(customer);
+    /**
+     * Returns false if only the customer's extents can have {@code key}. Otherwise it completes the layers that can.
+     * It never changes a memtable for which {@link #prepareScan} was called since the customer's last change.
+     */
+    public boolean prepareLookup(Customer customer, Slice key) {
+        if (customer.flushing == null
+                && (customer.changedKeyFilter == 0 || (selectFilterBits(key) & ~customer.changedKeyFilter) != 0)) {
+            return false;
         }
-        Changes changes = customer.pending;
+        prepareScan(customer);
+        return true;
+    }
+
+    /** Sorts all the customer's changes into the memtables of its layers. */
+    public void prepareScan(Customer customer) {
+        if (customer.unsortedBytes != 0) {
+            sortPending(customer);
+        }
+        Changes frozen = customer.flushing;
+        if (frozen != null && frozen.unsorted != null && frozen.memtable.equals(frozen.unsorted.older())) {
+            frozen.memtable = sortInto(createMemtable(), frozen.unsorted, sorter);
+        }
+    }
+
+    /** Removes and returns the pending changes, if any, of a customer that no step is writing. They still count as dirty. */
+    public @Nullable Changes takePending(Customer customer) {
+        if (!customer.hasPendingChanges()) {
+            return null;
+        }
+        Changes changes = getOrCreatePending(customer);
+        // The step would copy a large memtable to add the nodes.
+        if (changes.cleared || changes.memtable.getMemoryBytes() > (long) MAX_UNSORTED_PAGES * maxPageBytes) {
+            sortPending(customer);
+        } else if (customer.unsortedBytes != 0) {
+            changes.unsorted =
+                    new Changes.Unsorted(changes.memtable, customer.lastChangePosition, customer.unsortedBytes);
+        }
+        if (changes.cleared) {
+            // A step may have been reading these nodes when the records were cleared.
+            ring.eraseNodes(customer.lastChangePosition, Long.MAX_VALUE);
+            customer.lastChangePosition = ChangeRing.NO_POSITION;
+        }
         customer.pending = null;
+        customer.unsortedBytes = 0;
+        customer.changedKeyFilter = 0;
         return changes;
     }
 
     public int getChangedCustomerCount() {
         return changedCustomers.size();
+    }
+
+    /** Returns, in a step, all records of a result of {@link #takePending}. The step then calls {@link #clearSorted}. */
+    public Memtable sortFrozen(Changes changes) {
+        clearSorted();
+        return changes.unsorted == null ? changes.memtable : sortInto(stepMemtable, changes.unsorted, stepSorter);
+    }
+
+    /** Zeroes, in a step, the copy that {@link #sortFrozen} has made. */
+    public void clearSorted() {
+        stepMemtable.clear();
+    }
+
+    /** Returns the action that frees the space of the present nodes, for when all changed customers have been written. */
+    public Runnable prepareRelease() {
+        long endPosition = ring.getEndPosition();
+        return () -> ring.releaseNodes(endPosition);
     }
 
     /** Returns the customers that have changed so far, and removes each from the queue as the iterator advances. */
@@ -117,8 +197,9 @@ public final class ChangeBuffer {
         return customers;
     }
 
+    /** Nodes that were sorted, erased or written take space until the checkpoint ends. */
     public long getDirtyBytes() {
-        return dirtyBytes;
+        return Math.max(dirtyBytes, ring.getUnreleasedBytes());
     }
 
     public void releaseBytes(long byteCount) {
@@ -141,53 +222,50 @@ public final class ChangeBuffer {
         return customer;
     }
 
-    private void putRecord(Memtable memtable, Page source) {
+    /** A shift uses the lowest six bits of its distance. */
+    private static long selectFilterBits(Slice key) {
+        int hash = Bytes.computeChecksum(key.getArray(), key.getOffset(), key.getEndOffset());
+        return (1L << hash) | (1L << (hash >>> Byte.SIZE));
+    }
+
+    private static Memtable sortInto(Memtable target, Changes.Unsorted unsorted, ChangeSorter threadSorter) {
+        target.copyRecords(unsorted.older());
+        threadSorter.insertNodes(unsorted.lastPosition(), unsorted.byteCount(), target);
+        return target;
+    }
+
+    private void appendNode(Customer customer, Slice mutations) {
+        int nodeBytes = ChangeRing.NODE_HEADER_BYTES + mutations.getLength();
+        customer.lastChangePosition = ring.appendNode(customer.lastChangePosition, mutations);
+        customer.unsortedBytes += nodeBytes;
+        dirtyBytes += nodeBytes;
+    }
+
+    private void insertMutations(Memtable memtable, Slice mutations) {
         dirtyBytes -= memtable.getMemoryBytes();
-        memtable.putRecord(source);
+        sorter.insertMutations(mutations, memtable);
         dirtyBytes += memtable.getMemoryBytes();
     }
 
-    private boolean tryPutInPage(Customer customer, EncodedRecord record) {
-        Page page = pool.getPage(customer.pendingPage);
-        return page.tryPutRecord(page.searchKey(record.copyKey()), record);
+    private Changes getOrCreatePending(Customer customer) {
+        if (customer.pending == null) {
+            customer.pending = createChanges(customer, customer.generation, false);
+        }
+        return customer.pending;
     }
 
-    /** Moves the customer's records to a page with {@code freeBytes} to spare, or else out of the pool. */
-    private void growPage(Customer customer, int freeBytes) {
-        Page oldPage = findPage(customer);
-        int handle = pool.allocatePage(
-                (long) freeBytes + (oldPage == null ? Page.HEADER_BYTES : oldPage.computeLiveBytes()));
-        if (handle == PagePool.NO_PAGE) {
-            customer.pending = convertPage(customer);
-            return;
-        }
-        Page page = pool.getPage(handle);
-        for (int index = 0; oldPage != null && index < oldPage.getRecordCount(); index++) {
-            page.appendRecord(oldPage.getRecord(index));
-        }
-        releasePage(customer);
-        customer.pendingPage = handle;
-        dirtyBytes += page.getCapacityBytes();
-    }
-
-    /** Releases the customer's page, if any, and returns its records as an object. */
-    private Changes convertPage(Customer customer) {
-        Changes changes = createChanges(customer, customer.generation, false);
-        Page page = findPage(customer);
-        if (page != null) {
-            changes.memtable.addPage(page);
-            dirtyBytes += changes.memtable.getMemoryBytes();
-            releasePage(customer);
-        }
+    private Changes sortPending(Customer customer) {
+        Changes changes = getOrCreatePending(customer);
+        dirtyBytes -= changes.memtable.getMemoryBytes();
+        sorter.insertNodes(customer.lastChangePosition, customer.unsortedBytes, changes.memtable);
+        dirtyBytes += changes.memtable.getMemoryBytes();
+        eraseUnsortedNodes(customer);
         return changes;
     }
 
-    private void releasePage(Customer customer) {
-        Page page = findPage(customer);
-        if (page != null) {
-            dirtyBytes -= page.getCapacityBytes();
-            pool.freePage(customer.pendingPage);
-            customer.pendingPage = PagePool.NO_PAGE;
-        }
+    private void eraseUnsortedNodes(Customer customer) {
+        customer.lastChangePosition = ring.eraseNodes(customer.lastChangePosition, customer.unsortedBytes);
+        dirtyBytes -= customer.unsortedBytes;
+        customer.unsortedBytes = 0;
     }
 }

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A layer of one customer's state that no descriptor covers yet: applied mutations, or an import. */
 public final class Changes {
+    /** The immutable input of the step that sorts frozen changes: a memtable, and newer nodes of the ring. */
+    record Unsorted(Memtable older, long lastPosition, int byteCount) {}
+
     public final Customer customer;
     public final int generation;
     /** This layer hides all older ones. */
@@ -22,6 +25,10 @@ public final class Changes {
     public boolean damaged;
 
     public Memtable memtable;
+
+    /** Set only while a step has these changes. {@link #memtable} lacks the nodes until a read needs them. */
+    @Nullable
+    Unsorted unsorted;
 
     /** The part of an import that the running step writes out. It is older than {@link #memtable}. */
     public @Nullable Memtable spillingMemtable;
@@ -41,6 +48,17 @@ public final class Changes {
         this.customer = customer;
         this.generation = generation;
         this.cleared = cleared;
+    }
+
+    /** Returns the approximate size of the records in memory. */
+    public long estimateEncodedBytes() {
+        return unsorted == null ? memtable.getEncodedBytes() : unsorted.older.getEncodedBytes() + unsorted.byteCount;
+    }
+
+    /** Returns the size that frozen changes add to {@link ChangeBuffer#getDirtyBytes}. */
+    public long getDirtyBytes() {
+        return ChangeBuffer.CHANGES_OVERHEAD_BYTES
+                + (unsorted == null ? memtable.getMemoryBytes() : unsorted.older.getMemoryBytes() + unsorted.byteCount);
     }
 
     public @Nullable EncodedRecord findRecord(ExtentReader reader, byte[] key) {

@@ -5,14 +5,14 @@ import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.Runs;
-import io.domicile.storage.segment.memtable.PagePool;
+import io.domicile.storage.segment.memtable.ChangeRing;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.MergingCursor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The index entry of one customer. Its records are in three layers, from newest to oldest: {@link #pendingPage} or {@link #pending},
- * {@link #flushing} and {@link #extents}.
+ * The index entry of one customer. Its records are in three layers, from newest to oldest: {@link #pending},
+ * {@link #flushing} and {@link #extents}. The {@link ChangeBuffer} completes the first two before a read.
  */
 public final class Customer {
     final long digestHigh;
@@ -33,8 +33,14 @@ public final class Customer {
     @Nullable
     CustomerHeader headerTemplate;
 
-    /** The handle of the pending changes while they are in the {@link PagePool}. {@link #pending} is null meanwhile. */
-    public int pendingPage = PagePool.NO_PAGE;
+    /** The customer's newest node in the {@link ChangeRing}. Its list continues with nodes that were written already. */
+    long lastChangePosition = ChangeRing.NO_POSITION;
+
+    /** The size of the nodes that are newer than {@link #pending}. */
+    int unsortedBytes;
+
+    /** A Bloom filter of the keys of those nodes and of {@link #pending}. */
+    long changedKeyFilter;
 
     public @Nullable Changes pending;
 
@@ -71,10 +77,10 @@ public final class Customer {
     }
 
     boolean hasPendingChanges() {
-        return pending != null || pendingPage != PagePool.NO_PAGE;
+        return pending != null || unsortedBytes != 0;
     }
 
-    /** Returns the newest record or deletion of {@code key}, apart from {@link #pendingPage}. */
+    /** Returns the newest record or deletion of {@code key}. */
     public @Nullable EncodedRecord findRecord(ExtentReader reader, byte[] key) {
         for (Changes layer = getNewestLayer(); layer != null; layer = getOlderLayer(layer)) {
             EncodedRecord record = layer.findRecord(reader, key);

@@ -69,7 +69,7 @@ public final class DamageTracker {
     /** Makes the customer's next flush write a descriptor from memory. */
     public void queueDescriptor(Customer customer) {
         CustomerHeader header = customer.present ? headerCache.loadHeader(customer, salvageReader) : null;
-        buffer.applyMutations(customer, List.of());
+        buffer.markPending(customer);
         if (header != null) {
             headerCache.putHeader(customer, header);
         }

@@ -64,10 +64,10 @@ public final class Flusher {
             changes.damaged = customer.damaged;
             batch.add(changes);
             estimatedBytes += Math.max(
-                    changes.memtable.getEncodedBytes(),
+                    changes.estimateEncodedBytes(),
                     Math.min(
                             computeMaxInputBytes(changes),
-                            changes.memtable.getEncodedBytes() + Runs.sumBytes(customer.extents)));
+                            changes.estimateEncodedBytes() + Runs.sumBytes(customer.extents)));
         }
         return batch;
     }
@@ -79,8 +79,9 @@ public final class Flusher {
         long memoryBytes = 0;
         for (Changes changes : batch) {
             publications.add(writeCustomer(changes, reader));
-            memoryBytes += ChangeBuffer.CHANGES_OVERHEAD_BYTES + changes.memtable.getMemoryBytes();
+            memoryBytes += changes.getDirtyBytes();
         }
+        buffer.clearSorted();
         long releasedBytes = memoryBytes;
         return () -> {
             publications.forEach(Runnable::run);
@@ -98,7 +99,7 @@ public final class Flusher {
     /** A large change may absorb as much as its own size, which saves writing an overwritten value twice. */
     private long computeMaxInputBytes(Changes changes) {
         SegmentStoreSettings settings = storage.settings();
-        return settings.extentBytes() + 2 * Math.min(changes.memtable.getEncodedBytes(), settings.stepBytes());
+        return settings.extentBytes() + 2 * Math.min(changes.estimateEncodedBytes(), settings.stepBytes());
     }
 
     private Runnable writeCustomer(Changes changes, ExtentReader reader) {
@@ -115,8 +116,9 @@ public final class Flusher {
         }
         Digest digest = customer.getDigest();
         CustomerHeader header = changes.header;
-        if (header != null && !changes.memtable.isEmpty()) {
-            NewRun run = writeRun(changes, header, extents, shadowedBytes, reader);
+        Memtable memtable = buffer.sortFrozen(changes);
+        if (header != null && !memtable.isEmpty()) {
+            NewRun run = writeRun(changes, memtable, header, extents, shadowedBytes, reader);
             int firstIndex = run.firstIndex;
             replaced = Runs.concatenate(replaced, Arrays.copyOfRange(extents, firstIndex, extents.length));
             extents = Runs.replaceRange(extents, firstIndex, extents.length, run.extents);
@@ -131,23 +133,28 @@ public final class Flusher {
 
     /** Writes the memtable, merged with the newest of {@code extents} unless some of them are damaged. */
     private NewRun writeRun(
-            Changes changes, CustomerHeader header, long[] extents, long oldShadowedBytes, ExtentReader reader) {
+            Changes changes,
+            Memtable memtable,
+            CustomerHeader header,
+            long[] extents,
+            long oldShadowedBytes,
+            ExtentReader reader) {
         RunWriter writer = null;
         try {
             long shadowedBytes = oldShadowedBytes;
             int firstIndex = extents.length;
             if (!changes.damaged) {
-                shadowedBytes += measureShadowedBytes(changes.memtable, extents, reader);
+                shadowedBytes += measureShadowedBytes(memtable, extents, reader);
                 firstIndex = MergePolicy.selectFirstExtent(
                         storage.settings(),
                         extents,
                         shadowedBytes,
                         merger.getLockedExtentCount(changes.customer),
-                        changes.memtable.getEncodedBytes(),
+                        memtable.getEncodedBytes(),
                         computeMaxInputBytes(changes));
             }
             MergingCursor cursor = new MergingCursor(reader, MergingCursor.MIN_KEY, false);
-            cursor.addMemtable(changes.memtable);
+            cursor.addMemtable(memtable);
             cursor.addRuns(extents, firstIndex, extents.length);
             RunWriter.Target target = new RunWriter.Target(
                     changes.customer.getDigest(),
@@ -160,7 +167,7 @@ public final class Flusher {
         } catch (CorruptDataException _) {
             storage.retireExtents(changes.customer, writer == null ? Runs.EMPTY : writer.abandonRun());
             changes.damaged = true;
-            return writeRun(changes, header, extents, oldShadowedBytes, reader);
+            return writeRun(changes, memtable, header, extents, oldShadowedBytes, reader);
         }
     }
 

@@ -1,5 +1,7 @@
 package io.domicile.storage.segment.memtable;
 
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.RecordCursor;
 import java.util.ArrayList;
@@ -11,10 +13,16 @@ public final class Memtable {
     /** The page's object, its array's header and its list element. */
     private static final int PAGE_OVERHEAD_BYTES = 48;
 
+    /** The first page has at least this fraction of the largest size. */
+    private static final int FIRST_PAGE_DIVISOR = 8;
+
     private final int maxPageBytes;
 
     /** In key order. None is empty. */
     private final List<Page> pages = new ArrayList<>(1);
+
+    /** An empty page that {@link #clear} has kept. */
+    private @Nullable Page sparePage;
 
     private long encodedBytes;
     private long memoryBytes;
@@ -23,25 +31,41 @@ public final class Memtable {
         this.maxPageBytes = maxPageBytes;
     }
 
-    /** Adds a copy of {@code page} to an empty memtable. */
-    public void addPage(Page page) {
-        if (page.getRecordCount() > 0) {
-            insertPage(0, page.copyPage());
-            for (int index = 0; index < page.getRecordCount(); index++) {
-                encodedBytes += page.getRecord(index).getLengthBytes();
+    /** Adds copies of all records of {@code source} to an empty memtable, whose pages are at least as large. */
+    public void copyRecords(Memtable source) {
+        if (source.memoryBytes > maxPageBytes) {
+            source.pages.forEach(page -> insertPage(pages.size(), page.copyPage()));
+        } else if (!source.isEmpty()) {
+            Page target = addFirstPage((int) source.memoryBytes);
+            for (Page page : source.pages) {
+                for (int index = 0; index < page.getRecordCount(); index++) {
+                    target.appendRecord(page.getRecord(index));
+                }
             }
         }
+        encodedBytes = source.encodedBytes;
     }
 
-    /** Adds or replaces a record, given as a result of {@link Page#encodeRecord}. A large one is never copied. */
-    public void putRecord(Page source) {
-        EncodedRecord record = source.getRecord(0);
-        encodedBytes += record.getLengthBytes();
+    /** Removes all records. One page is zeroed and kept for the next ones. */
+    public void clear() {
+        if (!pages.isEmpty() && !isLarge(pages.getFirst())) {
+            sparePage = pages.getFirst();
+            sparePage.clearPage();
+        }
+        pages.clear();
+        encodedBytes = 0;
+        memoryBytes = 0;
+    }
+
+    /** Adds or replaces a record. */
+    public void putRecord(RecordView mutation) {
+        int lengthBytes = EncodedRecord.computeLengthBytes(mutation);
+        encodedBytes += lengthBytes;
         if (pages.isEmpty()) {
-            insertPage(0, source);
+            addFirstPage(Page.HEADER_BYTES + lengthBytes + Page.SLOT_BYTES).tryPutRecord(-1, mutation);
             return;
         }
-        byte[] key = record.copyKey();
+        Slice key = mutation.getKey();
         int pageIndex = PageCursor.findPage(pages, key);
         int searchResult = pages.get(pageIndex).searchKey(key);
         if (searchResult >= 0) {
@@ -51,16 +75,17 @@ public final class Memtable {
             pageIndex += searchResult == -1 ? 0 : 1;
             searchResult = -1;
             if (pageIndex == pages.size() || isLarge(pages.get(pageIndex))) {
-                insertPage(pageIndex, source);
+                insertPage(pageIndex, Page.encodeRecord(mutation));
                 return;
             }
         }
-        if (isLarge(pages.get(pageIndex)) || !pages.get(pageIndex).tryPutRecord(searchResult, record)) {
-            rebuildPage(pageIndex, searchResult, source);
+        if (isLarge(pages.get(pageIndex)) || !pages.get(pageIndex).tryPutRecord(searchResult, mutation)) {
+            rebuildPage(pageIndex, searchResult, Page.encodeRecord(mutation));
         }
     }
 
-    public @Nullable EncodedRecord findRecord(byte[] key) {
+    public @Nullable EncodedRecord findRecord(byte[] keyBytes) {
+        Slice key = new Slice().wrap(keyBytes);
         return pages.isEmpty()
                 ? null
                 : pages.get(PageCursor.findPage(pages, key)).findRecord(key);
@@ -68,7 +93,7 @@ public final class Memtable {
 
     /** Opens a cursor over a memtable that is not empty. The arguments are those of {@link PageCursor}. */
     public RecordCursor openCursor(byte @Nullable [] startKey, boolean reverse) {
-        return new PageCursor(pages, startKey, reverse);
+        return new PageCursor(pages, startKey == null ? null : new Slice().wrap(startKey), reverse);
     }
 
     public boolean isEmpty() {
@@ -89,6 +114,15 @@ public final class Memtable {
 
     public long getMemoryBytes() {
         return memoryBytes;
+    }
+
+    private Page addFirstPage(int minBytes) {
+        Page page = sparePage != null && sparePage.getCapacityBytes() >= minBytes
+                ? sparePage
+                : new Page(Math.max(minBytes, maxPageBytes / FIRST_PAGE_DIVISOR));
+        sparePage = null;
+        insertPage(0, page);
+        return page;
     }
 
     private boolean isLarge(Page page) {

@@ -1,12 +1,13 @@
 package io.domicile.storage.segment.memtable;
 
+import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.RecordCursor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor over pages with ascending, disjoint key ranges. The pages must not change while it is in use. */
-public final class PageCursor implements RecordCursor {
+final class PageCursor implements RecordCursor {
     private final List<Page> pages;
     private final boolean reverse;
     private int pageIndex;
@@ -15,7 +16,7 @@ public final class PageCursor implements RecordCursor {
     private int position;
 
     /** Starts just before {@code key} in ascending order. A null key is the end. There is at least one page. */
-    public PageCursor(List<Page> pages, byte @Nullable [] key, boolean reverse) {
+    PageCursor(List<Page> pages, @Nullable Slice key, boolean reverse) {
         this.pages = pages;
         this.reverse = reverse;
         pageIndex = key == null ? pages.size() - 1 : findPage(pages, key);
@@ -26,7 +27,7 @@ public final class PageCursor implements RecordCursor {
     }
 
     /** Returns the index of the last page that does not start after {@code key}, or 0. Only the first may be empty. */
-    public static int findPage(List<Page> pages, byte[] key) {
+    public static int findPage(List<Page> pages, Slice key) {
         int low = 0;
         int high = pages.size() - 1;
         while (low < high) {

@@ -2,17 +2,15 @@ package io.domicile.storage.segment.read;
 
 import io.domicile.protocol.Digest;
 import io.domicile.storage.segment.format.Extent;
-import io.domicile.storage.segment.index.ChangeBuffer;
 import io.domicile.storage.segment.index.Customer;
 import io.domicile.storage.segment.index.CustomerIndex;
-import io.domicile.storage.segment.memtable.Page;
 import io.domicile.storage.segment.run.ExtentReader;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads the index entries, pending changes and extent metadata of several customers into the CPU cache.
+ * Loads the index entries and extent metadata of several customers into the CPU cache.
  *
  * <p>One lookup is a chain of dependent cache misses. Each loop here takes one step of that chain for all customers, so
  * the processor overlaps their misses.
@@ -21,20 +19,20 @@ final class Prefetcher {
     private static final int CACHE_LINE_BYTES = 64;
 
     private final CustomerIndex index;
-    private final ChangeBuffer buffer;
+
     private final ExtentReader reader;
 
     /** Keeps the compiler from removing the loads. */
     @SuppressWarnings("UnusedVariable")
     private long sink;
 
-    Prefetcher(CustomerIndex index, ChangeBuffer buffer, ExtentReader reader) {
-        this.buffer = buffer;
+    Prefetcher(CustomerIndex index, ExtentReader reader) {
+
         this.index = index;
         this.reader = reader;
     }
 
-    /** Loads the index entries and the pending changes, and returns the entries. */
+    /** Loads the index entries , and returns them. */
     List<Customer> prefetchChanges(List<Digest> digests) {
         List<Customer> customers = new ArrayList<>(digests.size());
         for (Digest digest : digests) {
@@ -46,12 +44,9 @@ final class Prefetcher {
         // Without a branch on the loaded values, whose misprediction would cancel the later loads.
         long sum = 0;
         for (Customer customer : customers) {
-            sum += customer.digestLow + customer.pendingPage + customer.extents.length;
+            sum += customer.digestLow + customer.extents.length;
         }
-        for (Customer customer : customers) {
-            Page page = buffer.findPage(customer);
-            sum += page == null ? 0 : page.prefetchLines();
-        }
+
         sink = sum;
         return customers;
     }

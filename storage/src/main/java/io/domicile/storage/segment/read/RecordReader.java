@@ -2,6 +2,7 @@ package io.domicile.storage.segment.read;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
@@ -14,7 +15,6 @@ import io.domicile.storage.segment.index.Customer;
 import io.domicile.storage.segment.index.CustomerIndex;
 import io.domicile.storage.segment.index.DamageTracker;
 import io.domicile.storage.segment.index.HeaderCache;
-import io.domicile.storage.segment.memtable.Page;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.ExtentSource.MissException;
 import io.domicile.storage.segment.run.MergingCursor;
@@ -48,7 +48,7 @@ public final class RecordReader implements AutoCloseable {
         this.extentReader = extentReader;
         this.salvageReader = salvageReader;
         this.loader = loader;
-        prefetcher = new Prefetcher(index, buffer, extentReader);
+        prefetcher = new Prefetcher(index, extentReader);
     }
 
     public void prefetchCustomers(List<Digest> digests) {
@@ -75,16 +75,15 @@ public final class RecordReader implements AutoCloseable {
         }
         checkIntact(customer);
         byte[] keyBytes = key.toByteArray();
-        Page page = buffer.findPage(customer);
-        EncodedRecord record = page == null ? null : page.findRecord(keyBytes);
-        if (record == null) {
-            try {
-                record = customer.findRecord(extentReader, keyBytes);
-            } catch (MissException miss) {
-                loader.addMiss(customer, miss, false);
-            } catch (CorruptDataException e) {
-                throw markDamaged(customer, e);
-            }
+        EncodedRecord record = null;
+        try {
+            record = buffer.prepareLookup(customer, new Slice().wrap(keyBytes))
+                    ? customer.findRecord(extentReader, keyBytes)
+                    : extentReader.findRecord(customer.extents, 0, customer.extents.length, keyBytes);
+        } catch (MissException miss) {
+            loader.addMiss(customer, miss, false);
+        } catch (CorruptDataException e) {
+            throw markDamaged(customer, e);
         }
         return record == null || record.isDeleted() ? null : record.decode();
     }
@@ -103,10 +102,7 @@ public final class RecordReader implements AutoCloseable {
         byte[] lowerBound = fromKey.toByteArray();
         byte[] upperBound = toKey == null ? null : toKey.toByteArray();
         MergingCursor cursor = new MergingCursor(extentReader, reverse ? upperBound : lowerBound, reverse);
-        Page page = buffer.findPage(customer);
-        if (page != null) {
-            cursor.addPage(page);
-        }
+        buffer.prepareScan(customer);
         try {
             customer.addSourcesTo(cursor);
             for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {

@@ -4,8 +4,6 @@ import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.RecordCursor;
 import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.memtable.Memtable;
-import io.domicile.storage.segment.memtable.Page;
-import io.domicile.storage.segment.memtable.PageCursor;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +36,6 @@ public final class MergingCursor implements RecordCursor {
         this.reader = reader;
         this.startKey = startKey;
         this.reverse = reverse;
-    }
-
-    public void addPage(Page page) {
-        sources.add(new Source(new PageCursor(List.of(page), startKey, reverse)));
     }
 
     public void addMemtable(Memtable memtable) {
