@@ -318,6 +318,15 @@ public final class SimulatedDisk {
         }
     }
 
+    /** Runs a test's own {@code inspection}, whose reads neither fail nor count for {@link #failReadsAfter}. */
+    public <T> T callWithoutReadFailures(Supplier<T> inspection) {
+        long remainingCount = failingReadCount;
+        failingReadCount = 0;
+        T result = inspection.get();
+        failingReadCount = remainingCount;
+        return result;
+    }
+
     void beginRead() throws IOException {
         if (failingReadCount > 0 && readsUntilOutage-- <= 0) {
             failingReadCount--;

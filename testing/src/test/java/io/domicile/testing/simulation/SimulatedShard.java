@@ -130,7 +130,7 @@ final class SimulatedShard implements Network {
     }
 
     ShardStatus getStatus() {
-        return shard.getStatus();
+        return node.getDevice().disk.callWithoutReadFailures(shard::getStatus);
     }
 
     int getUnansweredCount() {
