@@ -1,47 +1,59 @@
 package io.domicile.server;
 
-import io.netty.util.concurrent.EventExecutor;
+import io.domicile.storage.wal.CommitCycle;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongPredicate;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /**
- * Spaces a busy log's commits, since each one costs several context switches and a padded block whatever its size.
- * After a commit of few records the next starts at once, so a lone writer is not delayed.
+ * Spaces a busy log's commits, since each one costs two device requests and a padded block whatever its size. After a
+ * commit of few records the next starts at once, so a lone writer is not delayed.
  */
-final class CommitPacer implements LongPredicate {
-    static final long INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(800);
+final class CommitPacer implements CommitCycle {
+    static final long INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1_000);
     static final int MIN_RECORD_COUNT = 3;
 
-    private final EventExecutor loop;
-    private final Runnable requestFlush;
-    private long nextCommitNanos;
-    private boolean isFlushScheduled;
+    private final Runnable wakeLoop;
+    private final LongConsumer commitNanosRecorder;
+    private final LongSupplier nanoClock;
+    private final LongConsumer sleeper;
+    private long startNanos;
 
-    /** {@code requestFlush} runs on {@code loop} when a deferred commit is due. */
-    CommitPacer(EventExecutor loop, Runnable requestFlush) {
-        this.loop = loop;
-        this.requestFlush = requestFlush;
-        nextCommitNanos = loop.ticker().nanoTime();
+    /**
+     * Both arguments are called on the log's commit thread.
+     *
+     * @param wakeLoop makes the shard flush soon
+     * @param commitNanosRecorder receives the duration of each commit
+     */
+    CommitPacer(Runnable wakeLoop, LongConsumer commitNanosRecorder) {
+        this(wakeLoop, commitNanosRecorder, System::nanoTime, LockSupport::parkNanos);
     }
 
-    /** Returns whether a commit of {@code recordCount} records may start now. */
+    CommitPacer(Runnable wakeLoop, LongConsumer commitNanosRecorder, LongSupplier nanoClock, LongConsumer sleeper) {
+        this.wakeLoop = wakeLoop;
+        this.commitNanosRecorder = commitNanosRecorder;
+        this.nanoClock = nanoClock;
+        this.sleeper = sleeper;
+    }
+
     @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // The task cannot fail.
-    public boolean test(long recordCount) {
-        long nowNanos = loop.ticker().nanoTime();
-        if (nowNanos - nextCommitNanos >= 0) {
-            nextCommitNanos = nowNanos + (recordCount >= MIN_RECORD_COUNT ? INTERVAL_NANOS : 0);
-            return true;
-        }
-        if (!isFlushScheduled) {
-            isFlushScheduled = true;
-            loop.schedule(this::runScheduledFlush, nextCommitNanos - nowNanos, TimeUnit.NANOSECONDS);
-        }
-        return false;
+    public void beginCommit() {
+        startNanos = nanoClock.getAsLong();
     }
 
-    private void runScheduledFlush() {
-        isFlushScheduled = false;
-        requestFlush.run();
+    @Override
+    public boolean finishCommit(int recordCount, boolean hasPendingRecords) {
+        long commitNanos = nanoClock.getAsLong() - startNanos;
+        commitNanosRecorder.accept(commitNanos);
+        boolean isBusy = recordCount >= MIN_RECORD_COUNT;
+        if (!isBusy && !hasPendingRecords) {
+            return false;
+        }
+        wakeLoop.run();
+        if (isBusy && commitNanos < INTERVAL_NANOS) {
+            sleeper.accept(INTERVAL_NANOS - commitNanos);
+        }
+        return true;
     }
 }

@@ -77,7 +77,7 @@ final class ShardRunner implements ShardInput {
                 memoryBytes,
                 setup.deviceSchedule,
                 this::postEvent,
-                new CommitPacer(loop, this::requestFlush));
+                new CommitPacer(() -> postEvent(() -> {}), _ -> {}));
         try {
             shard = new Shard(
                     new ShardIdentity(

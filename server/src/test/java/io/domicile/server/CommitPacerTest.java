@@ -2,56 +2,47 @@ package io.domicile.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.channel.embedded.EmbeddedChannel;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CommitPacerTest {
-    private final EmbeddedChannel channel = new EmbeddedChannel();
-    private final AtomicInteger flushCount = new AtomicInteger();
-    private final CommitPacer pacer = new CommitPacer(channel.eventLoop(), flushCount::incrementAndGet);
-
-    @BeforeEach
-    void freezeTime() {
-        channel.freezeTime();
-    }
+    private final List<Long> wakeTimes = new ArrayList<>();
+    private final List<Long> commitDurations = new ArrayList<>();
+    private long nowNanos;
+    private final CommitPacer pacer = new CommitPacer(
+            () -> wakeTimes.add(nowNanos), commitDurations::add, () -> nowNanos, nanos -> nowNanos += nanos);
 
     @Test
     void neverDelaysSmallCommits() {
-        for (int index = 0; index < 3; index++) {
-            assertThat(pacer.test(CommitPacer.MIN_RECORD_COUNT - 1)).isTrue();
-        }
+        assertThat(runCommit(100, CommitPacer.MIN_RECORD_COUNT - 1, true)).isTrue();
+        assertThat(runCommit(100, CommitPacer.MIN_RECORD_COUNT - 1, false)).isFalse();
+
+        assertThat(nowNanos).isEqualTo(200);
+        assertThat(wakeTimes).containsExactly(100L);
     }
 
     @Test
-    void defersCommitAfterLargeOneAndRequestsOneFlush() {
-        assertThat(pacer.test(CommitPacer.MIN_RECORD_COUNT)).isTrue();
-        assertThat(pacer.test(1)).isFalse();
-
-        advanceTime(CommitPacer.INTERVAL_NANOS - 1);
-        assertThat(pacer.test(1)).isFalse();
-        assertThat(flushCount).hasValue(0);
-
-        advanceTime(1);
-        assertThat(flushCount).hasValue(1);
-        assertThat(pacer.test(1)).isTrue();
-        assertThat(pacer.test(1)).isTrue();
+    void defersCommitAfterLargeOneAndWakesTheLoopFirst() {
+        for (int count = 1; count <= 2; count++) {
+            assertThat(runCommit(100, CommitPacer.MIN_RECORD_COUNT, false)).isTrue();
+            assertThat(nowNanos).isEqualTo(count * CommitPacer.INTERVAL_NANOS);
+        }
+        assertThat(wakeTimes).containsExactly(100L, CommitPacer.INTERVAL_NANOS + 100);
     }
 
     @Test
-    void requestsFlushForEveryDeferral() {
-        for (int count = 1; count <= 3; count++) {
-            assertThat(pacer.test(CommitPacer.MIN_RECORD_COUNT)).isTrue();
-            assertThat(pacer.test(CommitPacer.MIN_RECORD_COUNT)).isFalse();
-            advanceTime(CommitPacer.INTERVAL_NANOS);
-            assertThat(flushCount).hasValue(count);
-        }
+    void addsNoDelayAfterSlowCommit() {
+        assertThat(runCommit(2 * CommitPacer.INTERVAL_NANOS, CommitPacer.MIN_RECORD_COUNT, true))
+                .isTrue();
+
+        assertThat(nowNanos).isEqualTo(2 * CommitPacer.INTERVAL_NANOS);
+        assertThat(commitDurations).containsExactly(nowNanos);
     }
 
-    private void advanceTime(long nanos) {
-        channel.advanceTimeBy(nanos, TimeUnit.NANOSECONDS);
-        channel.runScheduledPendingTasks();
+    private boolean runCommit(long durationNanos, int recordCount, boolean hasPendingRecords) {
+        pacer.beginCommit();
+        nowNanos += durationNanos;
+        return pacer.finishCommit(recordCount, hasPendingRecords);
     }
 }

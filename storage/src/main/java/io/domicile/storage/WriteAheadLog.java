@@ -2,9 +2,9 @@ package io.domicile.storage;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.Slice;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's log of opaque records, shared by all its Raft groups, with one sync per batch.
@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * 1, which continue across truncations and restarts. A crash keeps a prefix that includes every durable record.
  */
 public interface WriteAheadLog extends AutoCloseable {
-    /** The part of a record that {@link #eraseContents} can overwrite: data of one generation of one customer. */
-    record Contents(Digest owner, int generation, ByteString bytes) {}
-
     /** Passes every record that has not been truncated to {@code consumer}, in order. Called once, before any append. */
     void replay(Consumer<ByteString> consumer);
 
@@ -25,50 +22,52 @@ public interface WriteAheadLog extends AutoCloseable {
      */
     boolean isDamaged();
 
-    /** Buffers a record that has no contents, and returns its position. */
-    default long append(ByteString record) {
-        return append(record, null);
-    }
+    /** Copies a record that has no contents, and returns its position. */
+    long append(Slice record);
 
     /**
-     * Buffers a record and returns its position. Replay yields {@code record} followed by the bytes of {@code contents},
-     * or {@code record} alone once their erasure has begun.
+     * Copies a record and returns its position. Replay yields {@code record}, {@code contentsPrefix} and {@code
+     * contents} in one piece, or {@code record} alone once {@link #eraseContents} has begun to overwrite the other two.
+     * Those are data of one generation of one customer.
      */
-    long append(ByteString record, @Nullable Contents contents);
+    long append(Slice record, long digestHigh, long digestLow, int generation, Slice contentsPrefix, Slice contents);
 
-    /** Starts to write and sync the buffered records, unless a batch is in progress. It never blocks. */
+    /** Passes the appended records to the commit thread, and wakes it if it is idle. It never blocks. */
     void flush();
 
     /** Returns the position of the last appended record. */
     long getLastPosition();
 
-    /** Returns the position of the last durable record. It advances in a task on the shard's thread. */
+    /** Returns the position of the last durable record. It can advance at any time, and a flush follows then. */
     long getDurablePosition();
 
-    /** Starts a new segment, and returns the position that its first record will have. */
+    /** Marks a point at which the log can be truncated, and returns the position that the next record will have. */
     long roll();
 
     /**
-     * Waits until every record appended so far is durable, then atomically removes the records before {@code position}
-     * and overwrites every byte of them, including the remains of torn writes and interrupted truncations. The caller
-     * has at most one truncation in progress, and keeps calling {@link #flush}.
+     * Waits until every record appended so far is durable, then atomically removes the records before {@code position}.
+     * Their bytes stay on the disk until their space is reused. The caller has at most one truncation in progress, and
+     * keeps calling {@link #flush}.
      *
      * @param position a result of {@link #roll}
      */
-    void truncate(long position, Runnable onErased);
+    void truncate(long position, Runnable onTruncated);
+
+    /**
+     * Does the same as {@link #truncate}, then overwrites and reads back every byte that any truncation has removed,
+     * before a restart too.
+     */
+    void truncateAndErase(long position, Runnable onErased);
 
     /**
      * Waits until every record appended so far is durable, then overwrites the contents whose generation is below their
-     * owner's in {@code generations}. It covers only records that were appended since the log was opened. The caller
-     * has at most one erasure in progress, and keeps calling {@link #flush}.
+     * owner's in {@code generations}. It covers the records that were appended since the log was opened, truncated
+     * ones included. The caller has at most one erasure in progress, and keeps calling {@link #flush}.
      */
     void eraseContents(Map<Digest, Integer> generations, Runnable onErased);
 
-    /** Returns the size of the records that have not been truncated. */
+    /** Returns the size of the durable records that have not been truncated. */
     long getSizeBytes();
-
-    /** Returns the size of the records that are not durable yet. */
-    long getPendingBytes();
 
     /** Returns false while the disk is too full for more than the records of a checkpoint. */
     boolean hasCapacity();

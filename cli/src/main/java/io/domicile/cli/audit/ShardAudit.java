@@ -58,17 +58,22 @@ final class ShardAudit {
     private long checkLog(Path logDirectory) {
         LogScanner.Visitor visitor = new LogScanner.Visitor() {
             @Override
-            public void visitRecord(ByteString record, boolean isLive) {
+            public void visitRecord(ByteString record, boolean isListed) {
                 try {
                     addChange(
                             Entry.parseFrom(LogRecord.parseFrom(record)
                                             .getEntry()
                                             .getEntry())
                                     .getChange(),
-                            isLive);
+                            isListed);
                 } catch (InvalidProtocolBufferException e) {
                     addUnattributedFinding(logDirectory, "a record of " + record.size() + " bytes does not decode");
                 }
+            }
+
+            @Override
+            public void visitContents(Digest owner, int generation) {
+                loggedData.add(new Generation(owner, generation));
             }
 
             @Override
@@ -82,9 +87,9 @@ final class ShardAudit {
         return scannedBytes;
     }
 
-    private void addChange(Change change, boolean isLive) {
+    private void addChange(Change change, boolean isListed) {
         Digest digest = new Digest(change.getDigestHigh(), change.getDigestLow());
-        if (isLive) {
+        if (isListed) {
             rules.addLoggedHeader(digest, change.getHeader());
         }
         if (change.getMutationsCount() > 0) {

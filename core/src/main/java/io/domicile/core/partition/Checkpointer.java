@@ -242,6 +242,7 @@ public final class Checkpointer {
         counters.count(Counter.CHECKPOINTS);
         List<Runnable> waiters = new ArrayList<>(checkpointWaiters);
         checkpointWaiters.clear();
+        boolean erasesLog = !truncationWaiters.isEmpty();
         if (truncates) {
             waiters.addAll(truncationWaiters);
             truncationWaiters.clear();
@@ -255,13 +256,14 @@ public final class Checkpointer {
             waiters.forEach(Runnable::run);
         };
         if (truncates) {
-            saveStoreAndTruncateLog(onCompleted);
+            saveStoreAndTruncateLog(erasesLog, onCompleted);
         } else {
             store.checkpoint(onCompleted);
         }
     }
 
-    private void saveStoreAndTruncateLog(Runnable onCompleted) {
+    /** {@code erasesLog} says that a purge needs all truncated space of the log to be zero. */
+    private void saveStoreAndTruncateLog(boolean erasesLog, Runnable onCompleted) {
         long firstKeptPosition = log.roll();
         List<NotedBase> bases = new ArrayList<>();
         for (Partition partition : partitions.getAll()) {
@@ -276,7 +278,11 @@ public final class Checkpointer {
         steadyClock.persistRanges();
         store.checkpoint(() -> {
             bases.forEach(noted -> noted.state().persistBase(noted.base()));
-            log.truncate(firstKeptPosition, onCompleted);
+            if (erasesLog) {
+                log.truncateAndErase(firstKeptPosition, onCompleted);
+            } else {
+                log.truncate(firstKeptPosition, onCompleted);
+            }
         });
     }
 }

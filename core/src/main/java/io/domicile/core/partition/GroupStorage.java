@@ -10,6 +10,7 @@ import io.domicile.core.raft.LogStorage;
 import io.domicile.core.raft.PersistentState;
 import io.domicile.core.runtime.Durability;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.HardState;
 import io.domicile.protocol.wire.Holder;
@@ -17,7 +18,6 @@ import io.domicile.protocol.wire.IndexedEntry;
 import io.domicile.protocol.wire.LogBase;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.Membership;
-import io.domicile.storage.WriteAheadLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -78,9 +78,7 @@ public final class GroupStorage implements LogStorage {
         if (owner == null) {
             durability.append(record);
         } else {
-            durability.append(
-                    record,
-                    new WriteAheadLog.Contents(owner, entry.getGeneration(), encodeOverride(entry.getEncoded())));
+            durability.append(record, owner, entry.getGeneration(), Slice.copyOf(encodeOverride(entry.getEncoded())));
         }
     }
 

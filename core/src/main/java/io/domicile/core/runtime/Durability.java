@@ -1,5 +1,7 @@
 package io.domicile.core.runtime;
 
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.storage.WriteAheadLog;
 import java.util.ArrayDeque;
@@ -25,12 +27,13 @@ public final class Durability {
     }
 
     public void append(LogRecord record) {
-        log.append(record.toByteString());
+        log.append(new Slice().wrap(record.toByteArray()));
     }
 
     /** Appends a record whose {@code contents} are merged into it at replay, unless they have been erased. */
-    public void append(LogRecord record, WriteAheadLog.Contents contents) {
-        log.append(record.toByteString(), contents);
+    public void append(LogRecord record, Digest owner, int generation, Slice contents) {
+        log.append(
+                new Slice().wrap(record.toByteArray()), owner.high(), owner.low(), generation, new Slice(), contents);
     }
 
     /** Runs {@code action} in a later {@link #runDueActions}, in the order of registration. */

@@ -1,104 +1,163 @@
 package io.domicile.storage.wal;
 
 import io.domicile.protocol.Digest;
-import io.domicile.storage.wal.ContentsIndex.Range;
-import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
-import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Overwrites contents inside durable frames with zeros, syncs and reads back. Only the maintenance queue calls it.
+ * Overwrites contents inside current and stale blocks with zeros, syncs and reads back. Only the maintenance queue
+ * calls it.
  *
- * <p>Each sector is rewritten with a new checksum and with its other bytes unchanged, so a crash leaves it valid in
- * either version. Contents that are partly overwritten fail their own checksum, and count as erased.
+ * <p>The indexes only select the blocks to read. The owner and generation in each fragment decide what is erased. Each
+ * sector is rewritten with a new checksum and with its other bytes unchanged, so a crash leaves it valid in either
+ * version. Contents that are partly overwritten fail their own checksum, and count as erased.
  */
 final class ContentsEraser {
+    /** Blocks within this distance share a transfer, since a device request costs about as much as that many blocks. */
+    private static final int MAX_GAP_BLOCK_COUNT = 8;
+
+    private record Range(long startOffset, long endOffset, boolean isStale) {}
+
     private final SegmentFiles files;
     private final LogSettings settings;
+    private final WriteFrontier frontier;
+    private final SegmentIndexes indexes;
     private final Sectors sectors;
+    private final Block block;
 
-    ContentsEraser(SegmentFiles files, LogSettings settings) {
+    /** All zero between transfers, so that it keeps no contents in memory. */
+    private final ByteBuffer buffer;
+
+    ContentsEraser(LogSettings settings, SegmentFiles files, WriteFrontier frontier, SegmentIndexes indexes) {
         this.files = files;
         this.settings = settings;
-        this.sectors = new Sectors(settings.sectorBytes());
+        this.frontier = frontier;
+        this.indexes = indexes;
+        this.sectors = new Sectors(settings);
+        this.block = new Block(settings);
+        this.buffer = ByteBuffer.allocate(settings.getTransferBytes());
     }
 
-    /** Erases the contents from {@code logStartOffset} on that {@code generations} supersedes. */
-    void eraseContents(List<ContentsIndex> indexes, Map<Digest, Integer> generations, long logStartOffset) {
-        List<Range> ranges = new ArrayList<>();
-        for (ContentsIndex index : indexes) {
-            index.visitSuperseded(generations, range -> {
-                if (range.startOffset() >= logStartOffset) {
-                    ranges.add(range);
+    /** Erases the durable contents that {@code generations} supersedes. */
+    void eraseContents(Map<Digest, Integer> generations) {
+        List<Range> changedRanges = new ArrayList<>();
+        for (Range range : findRanges(generations)) {
+            accessRange(range, (startOffset, endOffset) -> {
+                if (readAndClearBlocks(startOffset, endOffset, range.isStale, generations)) {
+                    files.write(startOffset, buffer.rewind());
+                    changedRanges.add(range);
                 }
             });
         }
-        List<List<Range>> transfers = groupByTransfer(ranges);
-        LongSortedSet segmentOffsets = new LongAVLTreeSet();
-        for (List<Range> transfer : transfers) {
-            long offset = getBlockStart(transfer.getFirst().startOffset());
-            ByteBuffer blocks = readBlocks(transfer);
-            clearRanges(transfer, blocks);
-            files.write(offset, blocks);
-            segmentOffsets.add(settings.getSegmentStart(offset));
-        }
-        segmentOffsets.forEach((long offset) -> files.syncRange(offset, offset + settings.segmentBytes()));
-        for (List<Range> transfer : transfers) {
-            if (clearRanges(transfer, readBlocks(transfer))) {
-                throw new UncheckedIOException(new IOException("The log is not zero after erasure, near offset "
-                        + transfer.getFirst().startOffset()));
-            }
-        }
-    }
-
-    /** Splits and groups ascending ranges so that each group lies in adjacent blocks of one aligned transfer. */
-    private List<List<Range>> groupByTransfer(List<Range> ranges) {
-        int transferBytes = settings.getTransferBytes();
-        List<List<Range>> transfers = new ArrayList<>();
-        long previousEndOffset = -1;
-        for (Range range : ranges) {
-            for (long offset = range.startOffset(); offset < range.endOffset(); offset = previousEndOffset) {
-                long transferOffset = offset - offset % transferBytes;
-                if (previousEndOffset <= transferOffset
-                        || settings.alignToBlock(previousEndOffset) < getBlockStart(offset)) {
-                    transfers.add(new ArrayList<>());
+        changedRanges.stream()
+                .mapToLong(range -> settings.getSegmentStart(range.startOffset))
+                .distinct()
+                .forEach(offset -> files.syncRange(offset, offset + settings.segmentBytes()));
+        for (Range range : changedRanges) {
+            accessRange(range, (startOffset, endOffset) -> {
+                if (readAndClearBlocks(startOffset, endOffset, range.isStale, generations)) {
+                    throw new UncheckedIOException(
+                            new IOException("The log is not zero after erasure, near offset " + startOffset));
                 }
-                previousEndOffset = Math.min(range.endOffset(), transferOffset + transferBytes);
-                transfers.getLast().add(new Range(offset, previousEndOffset));
+            });
+        }
+    }
+
+    private List<Range> findRanges(Map<Digest, Integer> generations) {
+        List<Range> ranges = new ArrayList<>();
+        if (generations.isEmpty()) {
+            return ranges;
+        }
+        LongSet ownerHashes = OwnerIndex.hashOwners(generations.keySet());
+        long durableOffset = frontier.getDurableOffset();
+        indexes.current().headMap(durableOffset).forEach((offset, index) -> {
+            int durableCount = (int) Math.min(durableOffset - offset, settings.segmentBytes()) / settings.blockBytes();
+            addRanges(offset, index.findBlocks(ownerHashes).get(0, durableCount), false, ranges);
+        });
+        indexes.stale()
+                .tailMap(settings.getSegmentStart(durableOffset))
+                .forEach((offset, index) -> addRanges(offset, index.findBlocks(ownerHashes), true, ranges));
+        return ranges;
+    }
+
+    /** Groups the blocks of one segment into ranges of at most one transfer. */
+    private void addRanges(long segmentOffset, BitSet blockIndexes, boolean isStale, List<Range> ranges) {
+        long blockBytes = settings.blockBytes();
+        for (int nextIndex = blockIndexes.nextSetBit(0); nextIndex >= 0; ) {
+            int firstIndex = nextIndex;
+            int endIndex;
+            do {
+                endIndex = nextIndex + 1;
+                nextIndex = blockIndexes.nextSetBit(endIndex);
+            } while (nextIndex >= 0
+                    && nextIndex - endIndex <= MAX_GAP_BLOCK_COUNT
+                    && (nextIndex - firstIndex) * blockBytes < buffer.capacity());
+            ranges.add(
+                    new Range(segmentOffset + firstIndex * blockBytes, segmentOffset + endIndex * blockBytes, isStale));
+        }
+    }
+
+    private void accessRange(Range range, WriteFrontier.RangeTask task) {
+        if (range.isStale) {
+            frontier.accessStaleRange(range.startOffset, range.endOffset, task);
+        } else {
+            task.run(range.startOffset, range.endOffset);
+        }
+        Arrays.fill(buffer.array(), 0, (int) (range.endOffset - range.startOffset), (byte) 0);
+        block.clear();
+    }
+
+    /** Reads a range into the buffer, zeroes the superseded contents there, and returns whether there were any. */
+    private boolean readAndClearBlocks(
+            long startOffset, long endOffset, boolean isStale, Map<Digest, Integer> generations) {
+        files.read(startOffset, buffer.clear().limit((int) (endOffset - startOffset)));
+        boolean changed = false;
+        for (int index = 0; index < buffer.limit(); index += settings.blockBytes()) {
+            changed |= clearBlock(index, startOffset + index, isStale, generations);
+        }
+        return changed;
+    }
+
+    private boolean clearBlock(int index, long offset, boolean isStale, Map<Digest, Integer> generations) {
+        block.copyFromSectors(buffer, index);
+        boolean hasFragments = sectors.classifyBlock(buffer, index, offset).hasFragments();
+        boolean changed = false;
+        while (hasFragments && block.nextFragment()) {
+            if (block.hasFlag(Block.CONTENTS) && isSuperseded(generations) && !block.areContentsErased()) {
+                block.eraseContents();
+                changed = true;
             }
         }
-        return transfers;
-    }
-
-    private ByteBuffer readBlocks(List<Range> transfer) {
-        long offset = getBlockStart(transfer.getFirst().startOffset());
-        ByteBuffer blocks = ByteBuffer.allocate(
-                (int) (settings.alignToBlock(transfer.getLast().endOffset()) - offset));
-        files.read(offset, blocks);
-        return blocks.flip();
-    }
-
-    /** Zeroes the ranges in {@code blocks}, and returns whether any of their bytes was not zero. */
-    private boolean clearRanges(List<Range> transfer, ByteBuffer blocks) {
-        long blocksOffset = getBlockStart(transfer.getFirst().startOffset());
-        int sectorBytes = settings.sectorBytes();
-        boolean changed = false;
-        for (Range range : transfer) {
-            int fromIndex = (int) (range.startOffset() - blocksOffset);
-            int toIndex = (int) (range.endOffset() - blocksOffset);
-            for (int index = fromIndex - fromIndex % sectorBytes; index < toIndex; index += sectorBytes) {
-                changed |= sectors.clearRange(blocks, index, blocksOffset + index, fromIndex, toIndex);
+        if (!block.isRemainderZero()) {
+            clearCorruptBlock(index, isStale);
+            return true;
+        }
+        if (changed) {
+            block.copyToSectors(buffer, index);
+            for (int distance = 0; distance < settings.blockBytes(); distance += settings.sectorBytes()) {
+                sectors.updateChecksum(buffer, index + distance, offset + distance);
             }
         }
         return changed;
     }
 
-    private long getBlockStart(long offset) {
-        return offset - offset % settings.blockBytes();
+    /** The owners of a corrupt block are unknown, and none of its records can replay. Their loss must stay visible. */
+    private void clearCorruptBlock(int index, boolean isStale) {
+        Arrays.fill(buffer.array(), index, index + settings.blockBytes(), (byte) 0);
+        for (int distance = 0; !isStale && distance < settings.blockBytes(); distance += settings.sectorBytes()) {
+            Sectors.markCorrupt(buffer, index + distance);
+        }
+    }
+
+    private boolean isSuperseded(Map<Digest, Integer> generations) {
+        Integer generation = generations.get(new Digest(block.getDigestHigh(), block.getDigestLow()));
+        return generation != null && Integer.compareUnsigned(block.getGeneration(), generation) < 0;
     }
 }

@@ -1,70 +1,157 @@
 package io.domicile.storage.wal;
 
 import io.domicile.storage.disk.Disk;
+import java.util.Objects;
 
-/** Moves the two ends of a log. Only the maintenance queue calls it. Each method returns the new durable manifest. */
+/** Moves the two ends of a log, and zeroes the space outside them on request. Only the maintenance queue calls it. */
 final class LogMaintenance {
+    /**
+     * A request to make the log start at {@code startOffset}.
+     *
+     * @param erases everything that this and earlier truncations removed is zeroed and read back
+     */
+    record Truncation(long startOffset, long startPosition, boolean erases) {}
+
+    /** The durable manifest after a step of a truncation, the bytes that the step zeroed, and whether it was the last. */
+    record Progress(Manifest manifest, long zeroedBytes, boolean isComplete) {}
+
+    private static final int TRANSFERS_PER_STEP = 4;
+
     private final Disk disk;
     private final LogSettings settings;
     private final SegmentFiles files;
     private final ManifestFiles manifestFiles;
+    private final WriteFrontier frontier;
+    private final SegmentIndexes indexes;
+    private Manifest manifest;
 
-    LogMaintenance(Disk disk, LogSettings settings, SegmentFiles files, ManifestFiles manifestFiles) {
+    /** It lies in the first segment that has not been recycled or deleted, which is zero before it. */
+    private long removedOffset;
+
+    /** Stale segments are zero before it. */
+    private long staleOffset;
+
+    LogMaintenance(
+            Disk disk,
+            LogSettings settings,
+            SegmentFiles files,
+            ManifestFiles manifestFiles,
+            WriteFrontier frontier,
+            SegmentIndexes indexes,
+            Manifest manifest) {
         this.disk = disk;
         this.settings = settings;
         this.files = files;
         this.manifestFiles = manifestFiles;
+        this.frontier = frontier;
+        this.indexes = indexes;
+        this.manifest = manifest;
+        this.removedOffset = manifest.startOffset();
     }
 
-    /** Appends segments until the log reaches {@code targetOffset} or the disk is full. */
-    Manifest extendLog(Manifest manifest, long targetOffset) {
+    /** Appends segments until the log reaches {@code targetOffset} or the disk is full. Returns the durable manifest. */
+    Manifest extendLog(long targetOffset) {
         long endOffset = manifest.endOffset();
         while (endOffset < targetOffset && files.allocateSegment(endOffset)) {
             endOffset += settings.segmentBytes();
         }
-        return publishEndOffset(manifest, endOffset);
+        publishEndOffset(endOffset);
+        return manifest;
     }
 
     /**
-     * Makes the log start at {@code startOffset}, and erases the part of the removed range from {@code fromOffset} to {@code toOffset}. The manifest changes first, so recovery finishes the erasure after a
-     * crash and never mistakes it for corruption.
+     * Does the next step of a truncation. The manifest changes first, so recovery removes the rest after a crash, and
+     * never mistakes it for corruption.
      *
-     * @param recycleLimitOffset emptied segments are appended to the log while it ends before this offset
+     * @param recycleLimitOffset removed segments are appended to the log while it ends before this offset, and are
+     *     otherwise zeroed and deleted
      */
-    Manifest truncateLog(
-            Manifest manifest,
-            long startOffset,
-            long startPosition,
-            long fromOffset,
-            long toOffset,
-            long recycleLimitOffset) {
-        Manifest truncatedManifest = new Manifest(startOffset, startPosition, manifest.endOffset(), false);
-        if (!truncatedManifest.equals(manifest)) {
-            manifestFiles.writeManifest(truncatedManifest);
-        }
-        files.eraseRange(fromOffset, toOffset);
+    Progress continueTruncation(Truncation truncation, long recycleLimitOffset) {
+        writeManifest(manifest.withStart(truncation.startOffset, truncation.startPosition));
+        indexes.stale()
+                .headMap(settings.getSegmentStart(frontier.getDurableOffset()))
+                .clear();
 
-        long endOffset = manifest.endOffset();
-        for (long offset = settings.getSegmentStart(fromOffset);
-                offset < settings.getSegmentStart(toOffset);
-                offset += settings.segmentBytes()) {
-            if (endOffset < recycleLimitOffset) {
-                files.recycleSegment(offset, endOffset);
-                endOffset += settings.segmentBytes();
-            } else {
-                files.deleteSegment(offset);
-            }
+        // The sectors of older formats would not be recognized as stale.
+        boolean zeroesAll = truncation.erases || removedOffset < manifest.legacyEndOffset();
+        long targetOffset = zeroesAll ? truncation.startOffset : settings.getSegmentStart(truncation.startOffset);
+        if (!zeroesAll) {
+            recycleStaleSegments(targetOffset, recycleLimitOffset);
         }
-        return publishEndOffset(truncatedManifest, endOffset);
+        long zeroedBytes = 0;
+        if (removedOffset < targetOffset) {
+            zeroedBytes = zeroRemovedRange(targetOffset, truncation.erases, recycleLimitOffset);
+        } else if (truncation.erases && !indexes.stale().isEmpty()) {
+            zeroedBytes = eraseStaleRange();
+        }
+        boolean isComplete = removedOffset >= targetOffset
+                && (!truncation.erases || indexes.stale().isEmpty());
+        return new Progress(manifest, zeroedBytes, isComplete);
     }
 
-    private Manifest publishEndOffset(Manifest manifest, long endOffset) {
-        if (endOffset == manifest.endOffset()) {
-            return manifest;
+    private void recycleStaleSegments(long targetOffset, long recycleLimitOffset) {
+        long endOffset = manifest.endOffset();
+        for (; removedOffset < targetOffset && endOffset < recycleLimitOffset; endOffset += settings.segmentBytes()) {
+            long segmentOffset = settings.getSegmentStart(removedOffset);
+            files.recycleSegment(segmentOffset, endOffset);
+            indexes.stale()
+                    .put(
+                            endOffset,
+                            Objects.requireNonNullElseGet(indexes.current().remove(segmentOffset), OwnerIndex::new));
+            removedOffset = segmentOffset + settings.segmentBytes();
         }
-        Manifest extendedManifest = manifest.withEndOffset(endOffset);
-        disk.syncDirectory();
-        manifestFiles.writeManifest(extendedManifest);
-        return extendedManifest;
+        publishEndOffset(endOffset);
+    }
+
+    private long zeroRemovedRange(long targetOffset, boolean readsBack, long recycleLimitOffset) {
+        long startOffset = removedOffset;
+        long segmentOffset = settings.getSegmentStart(startOffset);
+        removedOffset = Math.min(targetOffset, getStepEnd(startOffset));
+        if (readsBack) {
+            files.eraseRange(startOffset, removedOffset);
+        } else {
+            files.zeroRange(startOffset, removedOffset);
+        }
+        if (removedOffset == segmentOffset + settings.segmentBytes()) {
+            indexes.current().remove(segmentOffset);
+            if (manifest.endOffset() < recycleLimitOffset) {
+                files.recycleSegment(segmentOffset, manifest.endOffset());
+                publishEndOffset(manifest.endOffset() + settings.segmentBytes());
+            } else {
+                files.deleteSegment(segmentOffset);
+            }
+        }
+        return removedOffset - startOffset;
+    }
+
+    private long eraseStaleRange() {
+        long segmentOffset = indexes.stale().firstKey();
+        long startOffset = Math.max(staleOffset, segmentOffset);
+        staleOffset = getStepEnd(startOffset);
+        frontier.accessStaleRange(startOffset, staleOffset, files::eraseRange);
+        if (staleOffset == segmentOffset + settings.segmentBytes()) {
+            indexes.stale().remove(segmentOffset);
+        }
+        return staleOffset - startOffset;
+    }
+
+    private long getStepEnd(long startOffset) {
+        return Math.min(
+                startOffset + (long) TRANSFERS_PER_STEP * settings.getTransferBytes(),
+                settings.getSegmentStart(startOffset) + settings.segmentBytes());
+    }
+
+    private void publishEndOffset(long endOffset) {
+        if (endOffset != manifest.endOffset()) {
+            disk.syncDirectory();
+            writeManifest(manifest.withEndOffset(endOffset));
+        }
+    }
+
+    private void writeManifest(Manifest newManifest) {
+        if (!newManifest.equals(manifest)) {
+            manifestFiles.writeManifest(newManifest);
+            manifest = newManifest;
+        }
     }
 }

@@ -2,15 +2,26 @@ package io.domicile.storage.wal;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
- * Restores the invariants of a log when it is opened: its intact frames are durable, and every other byte is zero.
+ * Restores the invariants of a log when it is opened: its intact records are durable, and every other block is zero or stale.
  * Damage is recorded in the manifest before its evidence is repaired, so a crash at any step cannot hide it.
  */
 final class LogRecovery {
-    /** The recovered log, whose next frame will start at {@code nextOffset} with record {@code nextPosition}. */
-    record Result(Manifest manifest, long nextOffset, long nextPosition) {}
+    /** The recovered log, whose next batch will start at {@code nextOffset} with record {@code nextPosition}. */
+    record Result(Manifest manifest, long nextOffset, long nextPosition, Set<Long> staleSegmentOffsets) {}
+
+    /**
+     * What follows the intact records.
+     *
+     * @param invalidBlockIndexes the blocks that are neither zero nor stale, counted from the end of the records
+     * @param corrupt a torn write cannot explain them
+     */
+    private record Tail(BitSet invalidBlockIndexes, Set<Long> staleSegmentOffsets, boolean corrupt) {}
 
     private final LogSettings settings;
     private final SegmentFiles files;
@@ -42,18 +53,61 @@ final class LogRecovery {
         }
         files.eraseRange(firstSegmentOffset, manifest.startOffset());
 
-        FrameReader reader = new FrameReader(files, settings, manifest);
-        Frame frame;
-        do {
-            frame = reader.readFrame();
-        } while (frame != null);
-        FrameReader.Tail tail = reader.scanTail();
-        if (tail.corrupt()) {
+        SectorReader sectors = new SectorReader(files, settings, manifest.endOffset());
+        LogReader reader = new LogReader(sectors, settings, manifest);
+        reader.readRecords(null);
+        long nextOffset = reader.getNextOffset();
+        Tail tail = scanTail(sectors, nextOffset);
+        if (reader.hasFoundCorruption() || tail.corrupt) {
             manifest = manifest.withDamage();
             manifestFiles.writeManifest(manifest);
         }
-        files.eraseRange(reader.getNextOffset(), tail.endOffset());
-        return new Result(manifest, reader.getNextOffset(), reader.getNextPosition());
+        eraseBlocks(nextOffset, tail.invalidBlockIndexes);
+        if (nextOffset < manifest.legacyEndOffset()) {
+            manifest = manifest.withLegacyEndOffset(nextOffset);
+            manifestFiles.writeManifest(manifest);
+        }
+        return new Result(manifest, nextOffset, reader.getNextPosition(), tail.staleSegmentOffsets);
+    }
+
+    private Tail scanTail(SectorReader reader, long tailOffset) {
+        BitSet invalidBlockIndexes = new BitSet();
+        Set<Long> staleSegmentOffsets = new TreeSet<>();
+        boolean corrupt = false;
+        boolean foundUnwrittenSector = false;
+        for (long blockOffset = tailOffset; blockOffset < reader.getEndOffset(); blockOffset += settings.blockBytes()) {
+            Sectors.State blockState = reader.classifyBlock(blockOffset);
+            if (blockState == Sectors.State.STALE) {
+                staleSegmentOffsets.add(settings.getSegmentStart(blockOffset));
+            }
+            if (blockState == Sectors.State.STALE || blockState == Sectors.State.ZERO) {
+                foundUnwrittenSector = true;
+                continue;
+            }
+            invalidBlockIndexes.set(Math.toIntExact((blockOffset - tailOffset) / settings.blockBytes()));
+            for (long offset = blockOffset;
+                    offset < blockOffset + settings.blockBytes();
+                    offset += settings.sectorBytes()) {
+                switch (reader.classifySector(offset)) {
+                    case ZERO, STALE -> foundUnwrittenSector = true;
+                    case CURRENT, LEGACY -> corrupt |= reader.getBatchOffset(offset) > tailOffset;
+                    // No durable record lies beyond an unwritten sector, so an unreadable sector there has lost
+                    // nothing.
+                    case UNREADABLE -> corrupt |= !foundUnwrittenSector;
+                    case CORRUPT -> corrupt = true;
+                }
+            }
+        }
+        return new Tail(invalidBlockIndexes, staleSegmentOffsets, corrupt);
+    }
+
+    private void eraseBlocks(long tailOffset, BitSet blockIndexes) {
+        long blockBytes = settings.blockBytes();
+        for (int fromIndex = blockIndexes.nextSetBit(0); fromIndex >= 0; ) {
+            int toIndex = blockIndexes.nextClearBit(fromIndex);
+            files.eraseRange(tailOffset + fromIndex * blockBytes, tailOffset + toIndex * blockBytes);
+            fromIndex = blockIndexes.nextSetBit(toIndex);
+        }
     }
 
     /** Returns the stored manifest, marked as damaged if a segment is missing or short, or else an empty damaged one. */
@@ -63,7 +117,7 @@ final class LogRecovery {
             long unusedOffset = segmentOffsets.isEmpty()
                     ? 0
                     : settings.getSegmentStart(segmentOffsets.getLast()) + settings.segmentBytes();
-            return new Manifest(unusedOffset, 1, unusedOffset, true);
+            return Manifest.createEmpty(unusedOffset, true);
         }
         long firstSegmentOffset = settings.getSegmentStart(manifest.startOffset());
         for (long offset = firstSegmentOffset; offset < manifest.endOffset(); offset += settings.segmentBytes()) {

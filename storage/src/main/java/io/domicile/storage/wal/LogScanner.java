@@ -1,26 +1,31 @@
 package io.domicile.storage.wal;
 
 import com.google.protobuf.ByteString;
+import io.domicile.protocol.Digest;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * Accounts for every sector of every file in a log's directory, truncated and preallocated space included. It recognizes
- * frames by their checksums, and does not rely on the manifest to find them. It writes nothing.
+ * records by their checksums, and does not rely on the manifest to find them. It writes nothing.
  *
- * <p>The log must not be open. After a crash, torn frames are unattributed until the log has been opened again.
+ * <p>The log must not be open. After a crash, torn blocks are unattributed until the log has been opened again.
  */
 public final class LogScanner {
     /** Receives the results of a scan. */
     public interface Visitor {
-        /** {@code isLive} says that the manifest covers the record, so the node would replay it. */
-        void visitRecord(ByteString record, boolean isLive);
+        /** {@code isListed} says that the manifest lists the record's segment, so this log wrote it. */
+        void visitRecord(ByteString record, boolean isListed);
 
-        /** Receives a sector that is not zero and belongs to no intact frame or manifest, or partly erased contents. */
+        /** Receives the owner of each fragment of contents, even if the rest of its record has been overwritten. */
+        void visitContents(Digest owner, int generation);
+
+        /** Receives a sector that is not zero and belongs to no intact block or manifest, or partly erased contents. */
         void visitUnattributed(String fileName, long offset, int lengthBytes);
     }
 
@@ -50,7 +55,7 @@ public final class LogScanner {
         return totalBytes;
     }
 
-    /** Scans each sequence of adjacent segments as one range, since a frame may span them. Returns their names. */
+    /** Scans each sequence of adjacent segments as one range, since a record may span them. Returns their names. */
     private List<String> scanSegments() {
         try (SegmentFiles files = new SegmentFiles(disk, settings)) {
             List<Long> offsets = files.listSegments().stream()
@@ -72,23 +77,69 @@ public final class LogScanner {
     }
 
     private void scanRange(SegmentFiles files, long startOffset, long endOffset) {
-        FrameReader reader = new FrameReader(files, settings, new Manifest(startOffset, 1, endOffset, false));
         Manifest manifest = new ManifestFiles(disk, settings).readManifest();
+        LongPredicate isListed = offset -> manifest != null
+                && offset >= settings.getSegmentStart(manifest.startOffset())
+                && offset < manifest.endOffset();
+        SectorReader reader = new SectorReader(files, settings, endOffset);
+        LegacyFrameReader frames = new LegacyFrameReader(reader, settings);
+        Block block = new Block(settings);
+        RecordAssembler assembler = new RecordAssembler();
+        long nextWrittenOffset = -1;
         long frameEndOffset = startOffset;
-        for (long offset = startOffset; offset < endOffset; offset += settings.sectorBytes()) {
-            if (reader.isZeroSector(offset)) {
-                continue;
-            }
-            Frame frame =
-                    offset >= frameEndOffset && offset % settings.blockBytes() == 0 ? reader.readFrameAt(offset) : null;
-            if (frame != null) {
-                boolean isLive = manifest != null && offset >= manifest.startOffset() && offset < manifest.endOffset();
-                frame.records().forEach(record -> visitor.visitRecord(record.bytes(), isLive));
-                if (reader.getPartlyErasedBytes() > 0) {
-                    reportUnattributed(offset, reader.getPartlyErasedBytes());
+        for (long offset = startOffset; offset < endOffset; offset += settings.blockBytes()) {
+            Sectors.State state = reader.classifyBlock(offset);
+            if (state.hasFragments()) {
+                if (reader.getWrittenOffset(offset) != nextWrittenOffset) {
+                    assembler.discardRecord();
                 }
-                frameEndOffset = frame.endOffset();
-            } else if (offset >= frameEndOffset || !reader.isValidSector(offset)) {
+                nextWrittenOffset = reader.getWrittenOffset(offset) + settings.blockBytes();
+                reader.readBlock(offset, block);
+                scanFragments(block, offset, assembler, isListed.test(offset));
+            } else if (state != Sectors.State.ZERO) {
+                if (offset >= frameEndOffset) {
+                    frameEndOffset = scanLegacyFrame(frames, offset, isListed.test(offset));
+                }
+                reportNonzeroSectors(reader, offset, offset < frameEndOffset);
+            }
+        }
+    }
+
+    private void scanFragments(Block block, long offset, RecordAssembler assembler, boolean isListed) {
+        while (block.nextFragment()) {
+            if (block.hasFlag(Block.CONTENTS) && block.areContentsIntact()) {
+                visitor.visitContents(new Digest(block.getDigestHigh(), block.getDigestLow()), block.getGeneration());
+            } else if (block.hasFlag(Block.CONTENTS) && !block.areContentsErased()) {
+                reportUnattributed(offset, block.getDataBytes());
+            }
+            if (assembler.addFragment(block)) {
+                visitor.visitRecord(assembler.copyRecord(), isListed);
+            }
+        }
+        if (!block.isRemainderZero()) {
+            reportUnattributed(offset, settings.blockBytes());
+        }
+    }
+
+    /** Returns the end of the intact frame at {@code offset}, or {@code offset} if there is none. */
+    private long scanLegacyFrame(LegacyFrameReader frames, long offset, boolean isListed) {
+        LegacyFrameReader.Frame frame = frames.readFrame(offset);
+        if (frame == null) {
+            return offset;
+        }
+        frame.records().forEach(record -> visitor.visitRecord(record, isListed));
+        if (frame.partlyErasedBytes() > 0) {
+            reportUnattributed(offset, frame.partlyErasedBytes());
+        }
+        return frame.endOffset();
+    }
+
+    private void reportNonzeroSectors(SectorReader reader, long blockOffset, boolean isInLegacyFrame) {
+        for (long offset = blockOffset;
+                offset < blockOffset + settings.blockBytes();
+                offset += settings.sectorBytes()) {
+            Sectors.State state = reader.classifySector(offset);
+            if (state != Sectors.State.ZERO && !(isInLegacyFrame && state == Sectors.State.LEGACY)) {
                 reportUnattributed(offset, settings.sectorBytes());
             }
         }

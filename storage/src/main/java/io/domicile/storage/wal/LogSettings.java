@@ -5,7 +5,7 @@ package io.domicile.storage.wal;
  *
  * @param sectorBytes the unit that has its own checksum; the device must write it atomically, or a torn tail may be
  *     reported as damage
- * @param blockBytes the alignment of frames; a commit never writes a block that holds durable records
+ * @param blockBytes the alignment of batches; a commit never writes a block that holds durable records
  * @param segmentBytes the size of one file
  * @param reserveBytes the preallocated space that a full disk leaves for the records of checkpoints
  * @param headroomBytes the space that is preallocated beyond the reserve, so that commits do not wait for allocation
@@ -13,9 +13,9 @@ package io.domicile.storage.wal;
  */
 public record LogSettings(
         int sectorBytes, int blockBytes, int segmentBytes, long reserveBytes, long headroomBytes, long maxSpareBytes) {
-    private static final int MIN_SECTOR_BYTES = 32;
+    private static final int MIN_SECTOR_BYTES = 64;
 
-    public static final LogSettings DEFAULT = new LogSettings(512, 4096, 4 << 20, 8 << 20, 16 << 20, 128 << 20);
+    public static final LogSettings DEFAULT = new LogSettings(512, 4096, 4 << 20, 8 << 20, 16 << 20, 384 << 20);
 
     /** Small enough for many simulated nodes, and for every run to cross segment boundaries. */
     public static final LogSettings SIMULATION = new LogSettings(64, 128, 8192, 8192, 8192, 32_768);
@@ -31,6 +31,10 @@ public record LogSettings(
                     "sectorBytes " + sectorBytes + ", blockBytes " + blockBytes + " and segmentBytes " + segmentBytes
                             + " must be ascending powers of two from " + MIN_SECTOR_BYTES);
         }
+        if (blockBytes > Block.MAX_BLOCK_BYTES || segmentBytes / blockBytes > 1 << OwnerIndex.BLOCK_INDEX_BITS) {
+            throw new IllegalArgumentException("blockBytes " + blockBytes + " must be at most " + Block.MAX_BLOCK_BYTES
+                    + ", and segmentBytes " + segmentBytes + " at most 2^" + OwnerIndex.BLOCK_INDEX_BITS + " blocks");
+        }
         if (reserveBytes < 0 || headroomBytes < 0 || maxSpareBytes < reserveBytes + headroomBytes) {
             throw new IllegalArgumentException("reserveBytes " + reserveBytes + " and headroomBytes " + headroomBytes
                     + " must not be negative, nor their sum exceed maxSpareBytes " + maxSpareBytes);
@@ -39,13 +43,26 @@ public record LogSettings(
 
     /** Returns the size of the buffers for bulk reads and writes. */
     int getTransferBytes() {
-        return Math.clamp(1 << 20, blockBytes, segmentBytes);
+        return Math.clamp(256 << 10, blockBytes, segmentBytes);
     }
 
-    /** Returns the space that a frame takes, with its header, checksums and padding. */
-    long getFrameBytes(long payloadBytes) {
-        long sectorCount = Math.ceilDiv(Frame.HEADER_BYTES + payloadBytes, sectorBytes - Sectors.HEADER_BYTES);
-        return alignToBlock(sectorCount * sectorBytes);
+    int getQueueChunkBytes() {
+        return getTransferBytes() / 4;
+    }
+
+    int getBlockPayloadBytes() {
+        return blockBytes - blockBytes / sectorBytes * Sectors.HEADER_BYTES;
+    }
+
+    /**
+     * Returns an upper bound of the space that one batch of {@code queuedBytes} takes. Each block boundary costs at most
+     * the header of one more fragment.
+     */
+    long getMaxEncodedBytes(long queuedBytes, boolean hasContents) {
+        long blockCount = Math.ceilDiv(
+                queuedBytes - Block.CONTENTS_HEADER_BYTES,
+                getBlockPayloadBytes() - Block.getHeaderBytes(hasContents ? Block.CONTENTS : 0));
+        return Math.max(0, blockCount) * blockBytes;
     }
 
     long alignToBlock(long offset) {
@@ -53,6 +70,6 @@ public record LogSettings(
     }
 
     long getSegmentStart(long offset) {
-        return offset - offset % segmentBytes;
+        return offset & -segmentBytes;
     }
 }

@@ -19,15 +19,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class ManifestFiles {
     /** It covers the schema of the records too. */
-    static final int FORMAT_VERSION = 3;
+    static final int FORMAT_VERSION = 4;
 
-    /** Version 2 has the same layout, and a subset of the record types and fields. */
+    /** Versions 2 and 3 have the frames of {@link LegacyFrameReader}, and a subset of the record types and fields. */
     private static final int OLDEST_FORMAT_VERSION = 2;
 
     private static final List<String> FILE_NAMES = List.of("manifest-0", "manifest-1");
     private static final int MAGIC = 0x444D574C;
     private static final int FILE_BYTES = 64;
     private static final int MAX_FILE_BYTES = 4096;
+
+    /** It shares 8 bytes with the legacy end offset. */
+    private static final long DAMAGED_FLAG = Manifest.UNKNOWN_OFFSET + 1;
 
     private record Copy(long revision, Manifest manifest) {}
 
@@ -97,7 +100,7 @@ final class ManifestFiles {
                 .putLong(manifest.startOffset())
                 .putLong(manifest.startPosition())
                 .putLong(manifest.endOffset())
-                .put((byte) (manifest.damaged() ? 1 : 0));
+                .putLong((manifest.damaged() ? DAMAGED_FLAG : 0) | manifest.legacyEndOffset());
         return buffer.putInt(fileBytes - Integer.BYTES, computeChecksum(buffer)).clear();
     }
 
@@ -124,9 +127,15 @@ final class ManifestFiles {
             throw new IllegalStateException("The write-ahead log has sector, block and segment sizes " + storedSizes
                     + ", but the settings have " + expectedSizes);
         }
+        long copyRevision = buffer.getLong();
+        long startOffset = buffer.getLong();
+        long startPosition = buffer.getLong();
+        long endOffset = buffer.getLong();
+        long packed = buffer.getLong();
+        long legacyEndOffset = formatVersion < FORMAT_VERSION ? Manifest.UNKNOWN_OFFSET : packed & ~DAMAGED_FLAG;
         return new Copy(
-                buffer.getLong(),
-                new Manifest(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.get() != 0));
+                copyRevision,
+                new Manifest(startOffset, startPosition, endOffset, (packed & DAMAGED_FLAG) != 0, legacyEndOffset));
     }
 
     private static int computeChecksum(ByteBuffer buffer) {

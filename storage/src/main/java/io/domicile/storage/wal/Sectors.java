@@ -2,78 +2,125 @@ package io.domicile.storage.wal;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
- * Encodes and classifies sectors, for one thread. A sector starts with its checksum and its ordinal (from 1) in the
- * batch that wrote it.
+ * Encodes and classifies sectors, for one thread. A sector starts with its checksum, its ordinal (from 1) in the batch
+ * that wrote it, and the number that its segment had then. Formats 2 and 3 lack the segment number.
  *
- * <p>A torn write leaves each sector either zero or valid, and only in the last batch. So a sector that is neither, or
- * a valid one from a batch after a gap, proves corruption.
+ * <p>A torn write leaves each sector zero, stale or current, and only in the last batch. So any other sector, or a
+ * current one from a batch after a gap, proves corruption.
  */
 final class Sectors {
-    static final int HEADER_BYTES = 2 * Integer.BYTES;
+    /** What a sector holds. A block has the state that all its sectors share, and is otherwise {@link #CORRUPT}. */
+    enum State {
+        ZERO,
+        /** It was written at its present offset. */
+        CURRENT,
+        /** It was written at a lower offset, before its segment was recycled. */
+        STALE,
+        /** It was written at its present offset, in format 2 or 3. */
+        LEGACY,
+        UNREADABLE,
+        CORRUPT;
 
-    /** Stands for each byte of an unreadable sector, which is then neither zero nor valid. */
+        boolean hasFragments() {
+            return this == CURRENT || this == STALE;
+        }
+    }
+
+    static final int HEADER_BYTES = 3 * Integer.BYTES;
+    static final int LEGACY_HEADER_BYTES = 2 * Integer.BYTES;
+
+    /** Stands for each byte of an unreadable sector. */
     static final byte UNREADABLE_BYTE = -1;
 
+    private static final int ORDINAL_INDEX = Integer.BYTES;
+    private static final int SEGMENT_NUMBER_INDEX = 2 * Integer.BYTES;
+
+    /** Distinguishes the checksums of this format from those of formats 2 and 3. */
+    private static final int CHECKSUM_MASK = 0xD0A1_0004;
+
     private final CRC32C checksum = new CRC32C();
-    private final byte[] zeros;
+    private final LogSettings settings;
     private final int sectorBytes;
 
-    Sectors(int sectorBytes) {
-        this.sectorBytes = sectorBytes;
-        this.zeros = new byte[sectorBytes];
+    Sectors(LogSettings settings) {
+        this.settings = settings;
+        this.sectorBytes = settings.sectorBytes();
     }
 
     /** Writes the header of the sector at {@code index} in {@code buffer}, which will be stored at {@code offset}. */
     void writeHeader(ByteBuffer buffer, int index, long offset, long batchOffset) {
-        buffer.putInt(index + Integer.BYTES, Math.toIntExact((offset - batchOffset) / sectorBytes + 1));
-        buffer.putInt(index, computeChecksum(buffer, index, offset));
+        buffer.putInt(index + ORDINAL_INDEX, Math.toIntExact((offset - batchOffset) / sectorBytes + 1));
+        buffer.putInt(index + SEGMENT_NUMBER_INDEX, (int) (offset / settings.segmentBytes()));
+        updateChecksum(buffer, index, offset);
     }
 
-    /**
-     * Zeroes the part of the sector's payload that lies from {@code fromIndex} to {@code toIndex} of {@code buffer}, and
-     * updates the checksum. A corrupt sector stays invalid. Returns whether any of those bytes was not zero.
-     */
-    boolean clearRange(ByteBuffer buffer, int index, long offset, int fromIndex, int toIndex) {
-        int startIndex = Math.max(fromIndex, index + HEADER_BYTES);
-        int endIndex = Math.min(toIndex, index + sectorBytes);
-        if (startIndex >= endIndex
-                || Arrays.equals(buffer.array(), startIndex, endIndex, zeros, 0, endIndex - startIndex)) {
-            return false;
+    /** Makes a current or stale sector valid again after a change of its payload. */
+    void updateChecksum(ByteBuffer buffer, int index, long offset) {
+        buffer.putInt(index, computeChecksum(buffer, index) ^ getChecksumMask(getWrittenOffset(buffer, index, offset)));
+    }
+
+    /** Gives a sector a header that is neither zero nor valid. */
+    static void markCorrupt(ByteBuffer buffer, int index) {
+        buffer.putInt(index + ORDINAL_INDEX, -1);
+    }
+
+    State classifySector(ByteBuffer buffer, int index, long offset) {
+        if (buffer.getInt(index + ORDINAL_INDEX) <= 0) {
+            if (isFilledWith(buffer.array(), index, index + sectorBytes, (byte) 0)) {
+                return State.ZERO;
+            }
+            return isFilledWith(buffer.array(), index, index + sectorBytes, UNREADABLE_BYTE)
+                    ? State.UNREADABLE
+                    : State.CORRUPT;
         }
-        boolean valid = isValid(buffer, index, offset);
-        Arrays.fill(buffer.array(), startIndex, endIndex, (byte) 0);
-        int newChecksum = computeChecksum(buffer, index, offset);
-        buffer.putInt(index, valid ? newChecksum : ~newChecksum);
-        return true;
+        int mask = buffer.getInt(index) ^ computeChecksum(buffer, index);
+        long writtenOffset = getWrittenOffset(buffer, index, offset);
+        if (writtenOffset >= 0 && writtenOffset <= offset && mask == getChecksumMask(writtenOffset)) {
+            return writtenOffset == offset ? State.CURRENT : State.STALE;
+        }
+        return mask == Long.hashCode(offset) ? State.LEGACY : State.CORRUPT;
     }
 
-    boolean isZero(ByteBuffer buffer, int index) {
-        return Arrays.equals(buffer.array(), index, index + sectorBytes, zeros, 0, sectorBytes);
+    State classifyBlock(ByteBuffer buffer, int index, long offset) {
+        State state = classifySector(buffer, index, offset);
+        int segmentNumber = buffer.getInt(index + SEGMENT_NUMBER_INDEX);
+        for (int distance = sectorBytes; distance < settings.blockBytes(); distance += sectorBytes) {
+            if (classifySector(buffer, index + distance, offset + distance) != state
+                    || (state == State.STALE
+                            && buffer.getInt(index + distance + SEGMENT_NUMBER_INDEX) != segmentNumber)) {
+                return State.CORRUPT;
+            }
+        }
+        return state;
     }
 
-    boolean isUnreadable(ByteBuffer buffer, int index) {
-        return IntStream.range(index, index + sectorBytes)
-                .allMatch(byteIndex -> buffer.get(byteIndex) == UNREADABLE_BYTE);
+    /** Returns the offset that a current or stale sector had when it was written. Segment numbers wrap around. */
+    long getWrittenOffset(ByteBuffer buffer, int index, long offset) {
+        int ageInSegments = (int) (offset / settings.segmentBytes()) - buffer.getInt(index + SEGMENT_NUMBER_INDEX);
+        return offset - (long) ageInSegments * settings.segmentBytes();
     }
 
-    boolean isValid(ByteBuffer buffer, int index, long offset) {
-        return buffer.getInt(index + Integer.BYTES) > 0
-                && buffer.getInt(index) == computeChecksum(buffer, index, offset);
-    }
-
-    /** Returns the offset at which the batch of a valid sector started. */
+    /** Returns the offset at which the batch of a current or legacy sector started. */
     long getBatchOffset(ByteBuffer buffer, int index, long offset) {
-        return offset - (buffer.getInt(index + Integer.BYTES) - 1L) * sectorBytes;
+        return offset - (buffer.getInt(index + ORDINAL_INDEX) - 1L) * sectorBytes;
     }
 
-    /** Includes the offset, so that a misdirected write or a swapped file is invalid. */
-    private int computeChecksum(ByteBuffer buffer, int index, long offset) {
+    /** All bytes of a nonempty range equal {@code value} if the first one does, and each equals its successor. */
+    static boolean isFilledWith(byte[] bytes, int fromIndex, int toIndex, byte value) {
+        return bytes[fromIndex] == value && Arrays.equals(bytes, fromIndex, toIndex - 1, bytes, fromIndex + 1, toIndex);
+    }
+
+    /** Includes the offset, so that a misdirected write is invalid. */
+    private static int getChecksumMask(long writtenOffset) {
+        return Long.hashCode(writtenOffset) ^ CHECKSUM_MASK;
+    }
+
+    private int computeChecksum(ByteBuffer buffer, int index) {
         checksum.reset();
-        checksum.update(buffer.array(), index + Integer.BYTES, sectorBytes - Integer.BYTES);
-        return (int) checksum.getValue() ^ Long.hashCode(offset);
+        checksum.update(buffer.array(), index + ORDINAL_INDEX, sectorBytes - ORDINAL_INDEX);
+        return (int) checksum.getValue();
     }
 }

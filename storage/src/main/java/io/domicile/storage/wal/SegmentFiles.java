@@ -66,13 +66,13 @@ final class SegmentFiles implements AutoCloseable {
         openFiles.put(segmentOffset, disk.openFile(getFileName(segmentOffset)));
     }
 
-    /** Moves an erased segment to another offset. */
+    /** Moves a segment to another offset. */
     void recycleSegment(long oldOffset, long newOffset) {
         disk.renameFile(getFileName(oldOffset), getFileName(newOffset));
         openFiles.put(newOffset, Objects.requireNonNull(openFiles.remove(oldOffset)));
     }
 
-    /** Deletes an erased segment. */
+    /** Deletes a segment that is durably zero. */
     void deleteSegment(long segmentOffset) {
         Objects.requireNonNull(openFiles.remove(segmentOffset)).close();
         disk.deleteFile(getFileName(segmentOffset));
@@ -105,6 +105,11 @@ final class SegmentFiles implements AutoCloseable {
         visitRanges(startOffset, endOffset, (file, _, _) -> file.sync());
     }
 
+    /** Overwrites a range with zeros and syncs it. */
+    void zeroRange(long startOffset, long endOffset) {
+        visitRanges(startOffset, endOffset, this::zeroFileRange);
+    }
+
     /** Overwrites a range with zeros, syncs it and reads it back. */
     void eraseRange(long startOffset, long endOffset) {
         visitRanges(startOffset, endOffset, this::eraseFileRange);
@@ -134,15 +139,21 @@ final class SegmentFiles implements AutoCloseable {
         }
     }
 
-    private void eraseFileRange(DiskFile file, long fileOffset, int lengthBytes) {
-        file.writeZeros(fileOffset, lengthBytes);
+    /** Writes one transfer at a time, since a commit waits in the device's queue behind each request. */
+    private void zeroFileRange(DiskFile file, long fileOffset, int lengthBytes) {
+        for (int zeroedBytes = 0; zeroedBytes < lengthBytes; zeroedBytes += settings.getTransferBytes()) {
+            file.writeZeros(fileOffset + zeroedBytes, Math.min(settings.getTransferBytes(), lengthBytes - zeroedBytes));
+        }
         file.sync();
+    }
+
+    private void eraseFileRange(DiskFile file, long fileOffset, int lengthBytes) {
+        zeroFileRange(file, fileOffset, lengthBytes);
         byte[] bytes = new byte[Math.min(lengthBytes, settings.getTransferBytes())];
         for (int verifiedBytes = 0; verifiedBytes < lengthBytes; verifiedBytes += bytes.length) {
             int byteCount = Math.min(bytes.length, lengthBytes - verifiedBytes);
             file.readFromDevice(fileOffset + verifiedBytes, ByteBuffer.wrap(bytes, 0, byteCount));
-            // All bytes are zero if the first one is, and each equals its successor.
-            if (bytes[0] != 0 || !Arrays.equals(bytes, 0, byteCount - 1, bytes, 1, byteCount)) {
+            if (!Sectors.isFilledWith(bytes, 0, byteCount, (byte) 0)) {
                 throw new UncheckedIOException(new IOException(
                         "A log segment is not zero after erasure, near file offset " + (fileOffset + verifiedBytes)));
             }

@@ -1,9 +1,10 @@
 /**
  * Owns the write-ahead log.
  *
- * <p>The log is one stream of bytes, addressed by <em>offset</em> and stored in consecutive zero-filled segment files.
- * Records are packed into frames, and frames into checksummed sectors. A manifest names the range of offsets that must
- * exist. Everything outside the records of that range is zero.
+ * <p>The log is one stream of blocks, addressed by <em>offset</em> and stored in consecutive preallocated segment files.
+ * Records are split into fragments that fill the blocks, and a block consists of checksummed sectors. A manifest names
+ * the range of offsets that must exist. After the records, each block is zero or <em>stale</em>: it still holds truncated
+ * records from before its segment was recycled.
  */
 @NullMarked
 package io.domicile.storage.wal;

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.storage.disk.ShardThread;
 import io.domicile.storage.segment.SegmentStore;
@@ -59,7 +60,7 @@ class SystemCallFailureTest {
         dataDirectory = temporaryDirectory.resolve("data");
         DataDirectory.format(dataDirectory, STAMP);
         openShard(dataDirectory, (thread, log, store) -> {
-            log.append(RECORD);
+            log.append(Slice.copyOf(RECORD));
             store.apply(
                     new Digest(1, 1), CustomerHeader.newBuilder().setSequence(1).build(), false, List.of());
             AtomicBoolean saved = new AtomicBoolean();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
-import io.domicile.storage.WriteAheadLog.Contents;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.ManualScheduler;
 import io.domicile.storage.disk.SimulatedDisk;
@@ -29,20 +28,6 @@ class ContentsEraserTest {
 
     private static final byte[] SUPERSEDED_MARKER = "~~~~~~".getBytes(UTF_8);
 
-    private record Written(ByteString record, Contents contents) {
-        boolean isSuperseded() {
-            return contents.generation() < GENERATIONS.getOrDefault(contents.owner(), 0);
-        }
-
-        ByteString getWholeRecord() {
-            return record.concat(contents.bytes());
-        }
-
-        ByteString getErasedRecord() {
-            return isSuperseded() ? record : getWholeRecord();
-        }
-    }
-
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void erasureOverwritesOnlySupersededContents(long seed) {
@@ -55,8 +40,9 @@ class ContentsEraserTest {
         assertThat(scenario.eraseContents()).isTrue();
 
         assertThat(scenario.replayAfterCrash())
-                .isEqualTo(
-                        scenario.written.stream().map(Written::getErasedRecord).toList());
+                .isEqualTo(scenario.written.stream()
+                        .map(record -> record.getReplayedBytes(GENERATIONS))
+                        .toList());
         assertThat(scenario.device.containsBytes(SUPERSEDED_MARKER)).isFalse();
         assertThat(scenario.countUnattributedBytes()).isZero();
     }
@@ -86,8 +72,8 @@ class ContentsEraserTest {
             assertThat(replayed)
                     .zipSatisfy(
                             scenario.written,
-                            (actual, written) -> assertThat(
-                                            List.of(written.getWholeRecord(), written.getErasedRecord()))
+                            (actual, written) -> assertThat(List.of(
+                                            written.getReplayedBytes(Map.of()), written.getReplayedBytes(GENERATIONS)))
                                     .contains(actual));
             tornCount += scenario.countUnattributedBytes() > 0 ? 1 : 0;
         }
@@ -100,9 +86,11 @@ class ContentsEraserTest {
         scenario.appendRecords();
         scenario.flushUntilIdle();
         AtomicBoolean truncated = new AtomicBoolean();
-        scenario.log.truncate(scenario.log.roll(), () -> truncated.set(true));
-        scenario.log.flush();
-        scenario.scheduler.runUntilIdle();
+        scenario.log.truncateAndErase(scenario.log.roll(), () -> truncated.set(true));
+        while (scenario.log.getSizeBytes() > 0) {
+            scenario.log.flush();
+            scenario.scheduler.runUntilIdle();
+        }
         assertThat(scenario.countUnattributedBytes()).as("after the first step").isZero();
         assertThat(scenario.device.containsBytes(SUPERSEDED_MARKER)).isTrue();
 
@@ -119,10 +107,9 @@ class ContentsEraserTest {
     @Test
     void erasureDoesNotHideCorruptionOfItsSector() {
         Scenario scenario = new Scenario(1);
-        scenario.log.append(
-                ByteString.copyFromUtf8("record"), new Contents(OWNERS.get(0), 0, ByteString.copyFromUtf8("secret")));
+        new LoggedRecord("record", OWNERS.get(0), 0, "secret").appendTo(scenario.log);
         scenario.flushUntilIdle();
-        int recordOffset = Sectors.HEADER_BYTES + Frame.HEADER_BYTES + Integer.BYTES;
+        int recordOffset = Sectors.HEADER_BYTES + Block.RECORD_HEADER_BYTES;
         scenario.device.corruptBit("log/" + SegmentFiles.getFileName(0), recordOffset);
 
         assertThat(scenario.eraseContents()).isTrue();
@@ -132,14 +119,13 @@ class ContentsEraserTest {
         assertThat(scenario.log.isDamaged()).isTrue();
     }
 
-    private static final class Scenario implements LogScanner.Visitor {
+    private static final class Scenario {
         final ManualScheduler scheduler = new ManualScheduler();
-        final List<Written> written = new ArrayList<>();
+        final List<LoggedRecord> written = new ArrayList<>();
         final SplittableRandom random;
         final SimulatedDisk device;
         SegmentedLog log;
         boolean crashed;
-        private long unattributedBytes;
 
         Scenario(long seed) {
             random = new SplittableRandom(seed);
@@ -157,12 +143,9 @@ class ContentsEraserTest {
                 Digest owner = OWNERS.get(random.nextInt(OWNERS.size()));
                 int generation = random.nextInt(3);
                 String character = generation < GENERATIONS.getOrDefault(owner, 0) ? "~" : "+";
-                ByteString bytes = ByteString.copyFromUtf8(
-                        character.repeat(1 + random.nextInt(random.nextInt(8) == 0 ? 2500 : 150)));
-                Written record =
-                        new Written(ByteString.copyFromUtf8("record-" + index), new Contents(owner, generation, bytes));
-                written.add(record);
-                log.append(record.record(), record.contents());
+                String contents = character.repeat(1 + random.nextInt(random.nextInt(8) == 0 ? 2500 : 150));
+                written.add(new LoggedRecord("record-" + index, owner, generation, contents));
+                written.getLast().appendTo(log);
             }
         }
 
@@ -189,19 +172,9 @@ class ContentsEraserTest {
         }
 
         long countUnattributedBytes() {
-            unattributedBytes = 0;
-            new LogScanner(openDirectory(), SETTINGS, this).scanDirectory();
-            return unattributedBytes;
-        }
-
-        @Override
-        public void visitRecord(ByteString record, boolean isLive) {
-            assertThat(record.toStringUtf8()).startsWith("record-");
-        }
-
-        @Override
-        public void visitUnattributed(String fileName, long offset, int lengthBytes) {
-            unattributedBytes += lengthBytes;
+            ScanResult scan = ScanResult.scanLog(openDirectory(), SETTINGS);
+            assertThat(scan.records).allMatch(record -> record.toStringUtf8().startsWith("record-"));
+            return scan.unattributedBytes;
         }
 
         private Disk openDirectory() {

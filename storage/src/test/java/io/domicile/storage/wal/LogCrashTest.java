@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.ManualScheduler;
 import io.domicile.storage.disk.SimulatedDisk;
@@ -96,14 +97,14 @@ class LogCrashTest {
             String marker = "<<<<%1$d:%1$d>".formatted(nextRecordId++);
             ByteString record = ByteString.copyFromUtf8(marker.repeat(repeatCount));
             records.add(record);
-            assertThat(log.append(record)).isEqualTo(records.size());
+            assertThat(log.append(Slice.copyOf(record))).isEqualTo(records.size());
         }
 
         private void startTruncation(long position) {
             truncationInProgress = true;
             requestedStart = position;
             long awaitedPosition = log.getLastPosition();
-            log.truncate(position, () -> {
+            log.truncateAndErase(position, () -> {
                 assertThat(log.getDurablePosition()).isGreaterThanOrEqualTo(awaitedPosition);
                 assertErased(erasedStart, position);
                 truncationInProgress = false;

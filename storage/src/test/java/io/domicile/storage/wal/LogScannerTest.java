@@ -3,6 +3,7 @@ package io.domicile.storage.wal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.ManualScheduler;
 import io.domicile.storage.disk.SimulatedDisk;
@@ -11,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class LogScannerTest implements LogScanner.Visitor {
+class LogScannerTest {
     private static final LogSettings SETTINGS = new LogSettings(64, 128, 1024, 1024, 1024, 4096);
 
     private final ManualScheduler scheduler = new ManualScheduler();
@@ -20,20 +21,7 @@ class LogScannerTest implements LogScanner.Visitor {
         throw new AssertionError(error);
     });
     private final List<ByteString> writtenRecords = new ArrayList<>();
-    private final List<ByteString> foundRecords = new ArrayList<>();
-    private long unattributedBytes;
-    private int liveRecordCount;
-
-    @Override
-    public void visitRecord(ByteString record, boolean isLive) {
-        liveRecordCount += isLive ? 1 : 0;
-        foundRecords.add(record);
-    }
-
-    @Override
-    public void visitUnattributed(String fileName, long offset, int lengthBytes) {
-        unattributedBytes += lengthBytes;
-    }
+    private ScanResult scan;
 
     @BeforeEach
     void writeLog() {
@@ -42,7 +30,7 @@ class LogScannerTest implements LogScanner.Visitor {
             log.replay(_ -> {});
             for (int index = 0; index < 6; index++) {
                 writtenRecords.add(ByteString.copyFromUtf8(("record-" + index).repeat(1 + 10 * index)));
-                log.append(writtenRecords.getLast());
+                log.append(Slice.copyOf(writtenRecords.getLast()));
                 while (log.getDurablePosition() < log.getLastPosition()) {
                     log.flush();
                     scheduler.runUntilIdle();
@@ -54,36 +42,34 @@ class LogScannerTest implements LogScanner.Visitor {
     @Test
     void findsRecordsAcrossSegmentsWithoutManifest() {
         scanDirectory();
-        assertThat(liveRecordCount).isEqualTo(writtenRecords.size());
+        assertThat(scan.listedRecordCount).isEqualTo(writtenRecords.size());
         disk.deleteFile("manifest-0");
         disk.deleteFile("manifest-1");
 
         assertThat(scanDirectory()).isEqualTo(device.getUsedBytes());
-        assertThat(foundRecords).isEqualTo(writtenRecords);
-        assertThat(liveRecordCount).isZero();
-        assertThat(unattributedBytes).isZero();
+        assertThat(scan.records).isEqualTo(writtenRecords);
+        assertThat(scan.listedRecordCount).isZero();
+        assertThat(scan.unattributedBytes).isZero();
     }
 
     @Test
     void reportsEveryFlippedBitAsUnattributed() {
         SimulatedDisk.Snapshot snapshot = device.takeSnapshot();
         scanDirectory();
-        assertThat(unattributedBytes).isZero();
+        assertThat(scan.unattributedBytes).isZero();
         for (String path : device.listPaths()) {
             for (int offset = 0; offset < device.getFileSizeBytes(path); offset += 7) {
                 device.corruptBit(path, offset);
                 scanDirectory();
-                assertThat(unattributedBytes).as("%s at %d", path, offset).isPositive();
-                assertThat(foundRecords).hasSizeGreaterThanOrEqualTo(writtenRecords.size() - 1);
+                assertThat(scan.unattributedBytes).as("%s at %d", path, offset).isPositive();
+                assertThat(scan.records).hasSizeGreaterThanOrEqualTo(writtenRecords.size() - 1);
                 device.restoreSnapshot(snapshot);
             }
         }
     }
 
     private long scanDirectory() {
-        foundRecords.clear();
-        liveRecordCount = 0;
-        unattributedBytes = 0;
-        return new LogScanner(device.openDirectory("log", Runnable::run, _ -> {}), SETTINGS, this).scanDirectory();
+        scan = ScanResult.scanLog(device.openDirectory("log", Runnable::run, _ -> {}), SETTINGS);
+        return scan.scannedBytes;
     }
 }

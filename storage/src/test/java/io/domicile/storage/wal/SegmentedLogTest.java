@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.ByteSearch;
-import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
 import io.domicile.storage.disk.ManualScheduler;
@@ -46,19 +46,18 @@ class SegmentedLogTest {
     void recordsAppendedDuringCommitShareOneWriteAndOneSync() {
         commitRecords(1);
         long mutationCount = device.getMutationCount();
-        log.append(createRecord(0));
+        log.append(Slice.copyOf(createRecord(0)));
         log.flush();
+        scheduler.runUntil(() -> log.getDurablePosition() == 2);
         for (int index = 0; index < 5; index++) {
-            log.append(createRecord(index));
+            log.append(Slice.copyOf(createRecord(index)));
             log.flush();
         }
-        assertThat(log.getPendingBytes()).isEqualTo(6L * createRecord(0).size());
 
         flushUntilIdle();
 
         assertThat(device.getMutationCount() - mutationCount).isEqualTo(4);
         assertThat(log.getDurablePosition()).isEqualTo(7);
-        assertThat(log.getPendingBytes()).isZero();
     }
 
     @Test
@@ -139,7 +138,7 @@ class SegmentedLogTest {
     @Test
     void erasureOverwritesUnreadableContentsAndLeavesTheDamageVisible() {
         Digest owner = new Digest(1, 1);
-        log.append(createRecord(0), new WriteAheadLog.Contents(owner, 0, ByteString.copyFromUtf8("<marker>")));
+        new LoggedRecord("record", owner, 0, "<marker>").appendTo(log);
         flushUntilIdle();
         device.makeSectorUnreadable("log/segment-0000000000000000", 0);
 
@@ -162,9 +161,9 @@ class SegmentedLogTest {
             device.restoreSnapshot(snapshot);
             reopenLog();
             device.failSyncAfter(syncCount);
-            log.truncate(log.roll(), () -> {});
+            log.truncateAndErase(log.roll(), () -> {});
             for (int index = 100; index < 130 && syncCount == fatalErrors.size(); index++) {
-                log.append(createRecord(index));
+                log.append(Slice.copyOf(createRecord(index)));
                 flushUntilIdle();
             }
             device.failSyncAfter(-1);
@@ -253,7 +252,7 @@ class SegmentedLogTest {
         assertThat(log.isDamaged()).isFalse();
         assertThat(reopenLog()).isEmpty();
         assertThat(log.isDamaged()).isFalse();
-        assertThat(log.append(createRecord(0))).isEqualTo(3);
+        assertThat(log.append(Slice.copyOf(createRecord(0)))).isEqualTo(3);
     }
 
     @Test
@@ -263,9 +262,9 @@ class SegmentedLogTest {
             commitRecords(1);
         }
         long position = log.roll();
-        log.append(ByteString.copyFrom(new byte[700]));
+        log.append(Slice.copyOf(ByteString.copyFrom(new byte[700])));
         AtomicBoolean erased = new AtomicBoolean();
-        log.truncate(position, () -> erased.set(true));
+        log.truncateAndErase(position, () -> erased.set(true));
         flushUntilIdle();
 
         assertThat(erased).isTrue();
@@ -277,7 +276,7 @@ class SegmentedLogTest {
     void recordThatDoesNotFitCommitsOnceSpaceReturns() {
         device.setCapacityBytes(0);
         ByteString record = ByteString.copyFromUtf8("x".repeat(10_000));
-        log.append(record);
+        log.append(Slice.copyOf(record));
         flushUntilIdle();
         assertThat(log.getDurablePosition()).isZero();
         assertThat(log.hasCapacity()).isFalse();
@@ -307,7 +306,7 @@ class SegmentedLogTest {
         // After this commit the next one triggers no allocation, so the sync that fails is the commit's.
         commitRecords(1);
         device.failNextSync();
-        log.append(createRecord(0));
+        log.append(Slice.copyOf(createRecord(0)));
         log.flush();
         scheduler.runUntilIdle();
 
@@ -317,8 +316,10 @@ class SegmentedLogTest {
 
     @Test
     void invalidCallsAreRefused() {
-        assertThatThrownBy(() -> log.truncate(5, () -> {})).hasMessageContaining("Position 5 is not a result of roll");
-        assertThatThrownBy(() -> log.append(ByteString.copyFrom(new byte[SegmentedLog.MAX_RECORD_BYTES + 1])))
+        assertThatThrownBy(() -> log.truncateAndErase(5, () -> {}))
+                .hasMessageContaining("Position 5 is not a result of roll");
+        assertThatThrownBy(() ->
+                        log.append(Slice.copyOf(ByteString.copyFrom(new byte[SegmentedLog.MAX_RECORD_BYTES + 1]))))
                 .hasMessageContaining("exceeds the limit");
         assertThatThrownBy(() -> SegmentedLog.format(openDirectory(), SETTINGS)).hasMessageContaining("Cannot format");
         assertThatThrownBy(() -> SegmentedLog.open(openDirectory(), LogSettings.SIMULATION))
@@ -349,7 +350,7 @@ class SegmentedLogTest {
         byte[] marker = largestRecord.substring(0, 8).toByteArray();
         SegmentedLog.format(shardThread.openDisk(directory), LogSettings.DEFAULT);
         try (SegmentedLog realLog = SegmentedLog.open(shardThread.openDisk(directory), LogSettings.DEFAULT)) {
-            records.forEach(realLog::append);
+            records.forEach(record -> realLog.append(Slice.copyOf(record)));
             shardThread.runUntil(() -> {
                 realLog.flush();
                 return realLog.getDurablePosition() == records.size();
@@ -362,7 +363,7 @@ class SegmentedLogTest {
             realLog.replay(replayed::add);
             assertThat(replayed.equals(records)).isTrue();
             AtomicBoolean erased = new AtomicBoolean();
-            realLog.truncate(realLog.roll(), () -> erased.set(true));
+            realLog.truncateAndErase(realLog.roll(), () -> erased.set(true));
             shardThread.runUntil(() -> {
                 realLog.flush();
                 return erased.get();
@@ -376,7 +377,7 @@ class SegmentedLogTest {
         List<ByteString> records = new ArrayList<>();
         for (int index = 0; index < recordCount; index++) {
             records.add(createRecord(index));
-            log.append(records.getLast());
+            log.append(Slice.copyOf(records.getLast()));
             flushUntilIdle();
         }
         assertThat(log.getDurablePosition()).isEqualTo(log.getLastPosition());
@@ -385,7 +386,7 @@ class SegmentedLogTest {
 
     private void truncateAll() {
         AtomicBoolean erased = new AtomicBoolean();
-        log.truncate(log.roll(), () -> erased.set(true));
+        log.truncateAndErase(log.roll(), () -> erased.set(true));
         flushUntilIdle();
         assertThat(erased).isTrue();
     }

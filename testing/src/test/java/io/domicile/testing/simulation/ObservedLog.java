@@ -2,6 +2,7 @@ package io.domicile.testing.simulation;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.WriteAheadLog;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -34,10 +35,20 @@ final class ObservedLog implements WriteAheadLog {
     }
 
     @Override
-    public long append(ByteString bytes, Contents contents) {
-        ByteString record = contents == null ? bytes : bytes.concat(contents.bytes());
+    public long append(Slice record) {
+        return observeAppend(record.toByteString(), delegate.append(record));
+    }
+
+    @Override
+    public long append(
+            Slice record, long digestHigh, long digestLow, int generation, Slice contentsPrefix, Slice contents) {
+        return observeAppend(
+                record.toByteString().concat(contentsPrefix.toByteString()).concat(contents.toByteString()),
+                delegate.append(record, digestHigh, digestLow, generation, contentsPrefix, contents));
+    }
+
+    private long observeAppend(ByteString record, long position) {
         appendObserver.accept(record);
-        long position = delegate.append(bytes, contents);
         Markers.visitWriteNumbers(
                 record.toString(StandardCharsets.ISO_8859_1),
                 writeNumber -> pendingWrites.add(new PendingWrite(position, writeNumber)));
@@ -75,8 +86,13 @@ final class ObservedLog implements WriteAheadLog {
     }
 
     @Override
-    public void truncate(long position, Runnable onErased) {
-        delegate.truncate(position, onErased);
+    public void truncate(long position, Runnable onTruncated) {
+        delegate.truncate(position, onTruncated);
+    }
+
+    @Override
+    public void truncateAndErase(long position, Runnable onErased) {
+        delegate.truncateAndErase(position, onErased);
     }
 
     @Override
@@ -87,11 +103,6 @@ final class ObservedLog implements WriteAheadLog {
     @Override
     public long getSizeBytes() {
         return delegate.getSizeBytes();
-    }
-
-    @Override
-    public long getPendingBytes() {
-        return delegate.getPendingBytes();
     }
 
     @Override

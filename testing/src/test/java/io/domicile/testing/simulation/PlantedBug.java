@@ -99,6 +99,16 @@ enum PlantedBug {
             "false",
             Invariant.ERASURE),
     LOG_NOT_PURGED("core.partition.Checkpointer", "raisedGenerations.put(digest, generation);", "", Invariant.ERASURE),
+    REUSED_LOG_SPACE_NOT_PURGED(
+            "storage.wal.ContentsEraser",
+            "addRanges(offset, index.findBlocks(ownerHashes), true, ranges)",
+            "{}",
+            Invariant.ERASURE),
+    REUSED_LOG_SPACE_FORGOTTEN_AT_RESTART(
+            "storage.wal.LogRecovery",
+            "staleSegmentOffsets.add(settings.getSegmentStart(blockOffset));",
+            "",
+            Invariant.ERASURE),
     RELEASE_WITHOUT_PURGE(
             "core.partition.ReplicaLifecycle",
             "customers.removeRange(topology.getFirstDigest(index), topology.getLastDigest(index));",

@@ -21,6 +21,7 @@ import io.domicile.storage.disk.Disk;
 import io.domicile.storage.schedule.DeviceSchedule;
 import io.domicile.storage.schedule.Scheduler;
 import io.domicile.storage.segment.SegmentStore;
+import io.domicile.storage.wal.CommitCycle;
 import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SegmentedLog;
 import io.domicile.testing.simulation.Environment.TraceLevel;
@@ -64,7 +65,11 @@ final class SimulatedShard implements Network {
         Monitor monitor = cluster.monitor;
         Scheduler scheduler = new Scheduler(new DeviceSchedule(machine.clock::getMonotonicNanos));
         log = new ObservedLog(
-                SegmentedLog.open(openDirectory(getLogDirectory(index)), LogSettings.SIMULATION, _ -> true, scheduler),
+                SegmentedLog.open(
+                        openDirectory(getLogDirectory(index)),
+                        LogSettings.SIMULATION,
+                        CommitCycle.SINGLE_COMMITS,
+                        scheduler),
                 writeNumber -> monitor.observeDurableWrite(machine, writeNumber),
                 record -> {
                     monitor.leaders.observeLogRecord(machine, record);

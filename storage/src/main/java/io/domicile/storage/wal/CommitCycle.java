@@ -1,0 +1,17 @@
+package io.domicile.storage.wal;
+
+/** Times the commits of a log, which has no clock of its own. Only the commit thread calls it. */
+public interface CommitCycle {
+    /** Makes each commit a task of its own, whose completion leads to the next flush. */
+    CommitCycle SINGLE_COMMITS = (_, _) -> false;
+
+    default void beginCommit() {}
+
+    /**
+     * Is called once a commit is durable. To keep the commit thread running, it makes the shard flush soon, waits until
+     * the next commit is due, and returns true.
+     *
+     * @param hasPendingRecords more records were flushed during the commit
+     */
+    boolean finishCommit(int recordCount, boolean hasPendingRecords);
+}

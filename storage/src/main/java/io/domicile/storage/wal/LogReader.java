@@ -1,0 +1,90 @@
+package io.domicile.storage.wal;
+
+import com.google.protobuf.ByteString;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the intact prefix of a log's records. It ends at the last block boundary that divides no record. */
+final class LogReader {
+    private final SectorReader reader;
+    private final LogSettings settings;
+    private final long legacyEndOffset;
+    private long nextOffset;
+    private long nextPosition;
+    private boolean corrupt;
+
+    LogReader(SectorReader reader, LogSettings settings, Manifest manifest) {
+        this.reader = reader;
+        this.settings = settings;
+        this.legacyEndOffset = manifest.legacyEndOffset();
+        this.nextOffset = manifest.startOffset();
+        this.nextPosition = manifest.startPosition();
+    }
+
+    long getNextOffset() {
+        return nextOffset;
+    }
+
+    long getNextPosition() {
+        return nextPosition;
+    }
+
+    /** Returns whether the prefix ended in a way that no torn write explains. */
+    boolean hasFoundCorruption() {
+        return corrupt;
+    }
+
+    /** Finds the end of the prefix. {@code consumer} also receives the whole records of a torn batch after it. */
+    void readRecords(@Nullable Consumer<ByteString> consumer) {
+        readLegacyFrames(consumer);
+        if (nextOffset >= legacyEndOffset) {
+            readBlocks(consumer);
+        } else {
+            corrupt |= legacyEndOffset != Manifest.UNKNOWN_OFFSET;
+        }
+    }
+
+    private void readLegacyFrames(@Nullable Consumer<ByteString> consumer) {
+        LegacyFrameReader frames = new LegacyFrameReader(reader, settings);
+        while (nextOffset < Math.min(legacyEndOffset, reader.getEndOffset())) {
+            LegacyFrameReader.Frame frame = frames.readFrame(nextOffset);
+            if (frame == null || frame.firstPosition() != nextPosition) {
+                corrupt = frame != null || frames.hasFoundMalformedFrame();
+                return;
+            }
+            if (consumer != null) {
+                frame.records().forEach(consumer);
+            }
+            nextOffset = frame.endOffset();
+            nextPosition += frame.records().size();
+        }
+    }
+
+    private void readBlocks(@Nullable Consumer<ByteString> consumer) {
+        Block block = new Block(settings);
+        RecordAssembler assembler = new RecordAssembler();
+        long position = nextPosition;
+        boolean inRecord = false;
+        long offset = nextOffset;
+        while (offset < reader.getEndOffset() && reader.classifyBlock(offset) == Sectors.State.CURRENT) {
+            reader.readBlock(offset, block);
+            offset += settings.blockBytes();
+            while (block.nextFragment()) {
+                corrupt |= block.hasFlag(Block.FIRST) == inRecord;
+                inRecord = !block.hasFlag(Block.LAST);
+                position += inRecord ? 0 : 1;
+                if (consumer != null && assembler.addFragment(block)) {
+                    consumer.accept(assembler.copyRecord());
+                }
+            }
+            corrupt |= !block.isRemainderZero();
+            if (corrupt) {
+                return;
+            }
+            if (!inRecord) {
+                nextOffset = offset;
+                nextPosition = position;
+            }
+        }
+    }
+}
