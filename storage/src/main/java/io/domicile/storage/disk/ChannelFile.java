@@ -10,13 +10,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /** A real file. */
 final class ChannelFile extends RetryingReader implements DiskFile {
-    /** A write past this amount also syncs, because log commits wait in the device queue behind a larger burst. */
-    private static final int MAX_UNSYNCED_BYTES = 512 << 10;
 
     /** Caps each system call, and with it the native staging buffer that the JDK caches per thread. */
     private static final int MAX_TRANSFER_BYTES = 1 << 20;
@@ -30,7 +27,6 @@ final class ChannelFile extends RetryingReader implements DiskFile {
     private final Path path;
     private final FileChannel channel;
     private final int blockBytes;
-    private final AtomicLong unsyncedBytes = new AtomicLong();
 
     ChannelFile(Path path, FileChannel channel, int blockBytes) {
         this.path = path;
@@ -130,8 +126,13 @@ final class ChannelFile extends RetryingReader implements DiskFile {
         } catch (IOException e) {
             throw describeFailure("write", e);
         }
-        if (unsyncedBytes.addAndGet(lengthBytes) >= MAX_UNSYNCED_BYTES) {
-            sync();
+    }
+
+    void reserveBlocks(long sizeBytes) {
+        try {
+            SystemCalls.reserveBlocks(path, sizeBytes);
+        } catch (IOException e) {
+            throw describeFailure("extend", e);
         }
     }
 
@@ -172,8 +173,16 @@ final class ChannelFile extends RetryingReader implements DiskFile {
     }
 
     @Override
+    public void startWriteback() {
+        try {
+            SystemCalls.startWriteback(path);
+        } catch (IOException e) {
+            throw describeFailure("write back", e);
+        }
+    }
+
+    @Override
     public void sync() {
-        unsyncedBytes.set(0);
         try {
             channel.force(false);
         } catch (IOException e) {

@@ -21,6 +21,14 @@ public interface Disk {
      */
     boolean allocateFile(String name, long sizeBytes);
 
+    /**
+     * Does the same as {@link #allocateFile} for a positive size, but only reserves the blocks. The first sync of each
+     * block then also writes metadata. If a crash precedes that, the block reads as zeros although the device holds data.
+     */
+    default boolean reserveFile(String name, long sizeBytes) {
+        return allocateFile(name, sizeBytes);
+    }
+
     /** Opens an existing file for access through the page cache. */
     DiskFile openFile(String name);
 

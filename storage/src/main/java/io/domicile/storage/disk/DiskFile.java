@@ -7,6 +7,9 @@ import java.nio.ByteBuffer;
  * that were written since the last {@link #sync}.
  */
 public interface DiskFile extends AutoCloseable {
+    /** A background writer calls {@link #startWriteback} after this many bytes, since commits wait behind a burst. */
+    int WRITEBACK_BYTES = 256 << 10;
+
     long getSizeBytes();
 
     /**
@@ -39,6 +42,12 @@ public interface DiskFile extends AutoCloseable {
     void write(long offset, ByteBuffer source);
 
     void writeZeros(long offset, long lengthBytes);
+
+    /**
+     * Waits for the transfers that the previous call started, and starts those of all later writes. It makes nothing
+     * durable, but shortens the next {@link #sync}, and it can fail like one.
+     */
+    default void startWriteback() {}
 
     /**
      * Makes all earlier writes durable (fdatasync). If it fails, those writes may stay in the page cache without ever

@@ -42,7 +42,7 @@ enum Errno {
     }
 
     @SuppressWarnings("restricted") // The JDK has no API for strerror.
-    private static String describeErrno(int errno) {
+    static String describeErrno(int errno) {
         Linker linker = Linker.nativeLinker();
         MemorySegment text;
         try {

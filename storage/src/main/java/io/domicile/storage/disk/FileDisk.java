@@ -108,6 +108,20 @@ public final class FileDisk implements Disk {
 
     @Override
     public boolean allocateFile(String name, long sizeBytes) {
+        return extendFile(name, sizeBytes, file -> {
+            for (long offset = file.getSizeBytes(); offset < sizeBytes; offset += DiskFile.WRITEBACK_BYTES) {
+                file.writeZeros(offset, Math.min(DiskFile.WRITEBACK_BYTES, sizeBytes - offset));
+                file.startWriteback();
+            }
+        });
+    }
+
+    @Override
+    public boolean reserveFile(String name, long sizeBytes) {
+        return extendFile(name, sizeBytes, file -> file.reserveBlocks(sizeBytes));
+    }
+
+    private boolean extendFile(String name, long sizeBytes, Consumer<ChannelFile> extender) {
         Path path = directory.resolve(name);
         boolean existed = isPresent(path);
         try {
@@ -118,7 +132,7 @@ public final class FileDisk implements Disk {
             try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
                 ChannelFile file = new ChannelFile(path, channel, blockBytes);
                 try {
-                    file.writeZeros(oldSizeBytes, sizeBytes - oldSizeBytes);
+                    extender.accept(file);
                 } catch (UncheckedIOException e) {
                     channel.truncate(oldSizeBytes);
                     throw e.getCause();

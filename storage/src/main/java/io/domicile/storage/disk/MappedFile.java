@@ -105,6 +105,11 @@ final class MappedFile implements DiskFile {
     }
 
     @Override
+    public void startWriteback() {
+        file.startWriteback();
+    }
+
+    @Override
     public void sync() {
         file.sync();
     }

@@ -13,6 +13,7 @@ import io.domicile.storage.segment.file.SegmentLog;
 import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.Descriptor;
 import io.domicile.storage.segment.format.Extent;
+import io.domicile.storage.segment.format.ExtentBuilder;
 import io.domicile.storage.segment.format.FooterEntry;
 import io.domicile.storage.segment.format.FooterParity;
 import io.domicile.storage.segment.format.Manifest;
@@ -90,7 +91,8 @@ final class StoreRecovery {
                 log,
                 space,
                 new ExtentReader(new ExtentSource(files), settings),
-                new ExtentSource(files));
+                new ExtentSource(files),
+                new ExtentBuilder(settings.blockBytes()));
         StoreRecovery recovery = new StoreRecovery(storage, damageMarker, manifest.purgedSegmentId());
         recovery.openSegments(disk, slots);
         recovery.rebuildIndex();

@@ -61,6 +61,27 @@ class FileDiskTest {
     }
 
     @Test
+    void reservedFileReadsAsZerosAndKeepsItsBytesWhenExtended() {
+        Disk disk = shardThread.openDisk(directory);
+        assertThat(disk.reserveFile("file", 5000)).isTrue();
+        try (DiskFile file = disk.openFile("file")) {
+            file.write(4999, ByteBuffer.wrap(new byte[] {7}));
+            file.startWriteback();
+            assertThat(disk.reserveFile("file", 9000)).isTrue();
+            byte[] expected = new byte[9000];
+            expected[4999] = 7;
+            byte[] actual = new byte[(int) file.getSizeBytes()];
+            file.readFromDevice(0, ByteBuffer.wrap(actual));
+            assertThat(actual).isEqualTo(expected);
+
+            disk.deleteFile("file");
+            assertThatThrownBy(file::startWriteback).isExactlyInstanceOf(UncheckedIOException.class);
+        }
+        assertThat(disk.reserveFile("huge", Long.MAX_VALUE)).isFalse();
+        assertThat(disk.listFiles()).isEmpty();
+    }
+
+    @Test
     void directReadsDoNotLeakNativeMemory() throws IOException {
         Disk disk = shardThread.openDisk(directory);
         ByteBuffer buffer = ByteBuffer.allocate(1 << 20);

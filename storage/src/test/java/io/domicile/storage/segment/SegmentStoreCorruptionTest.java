@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
@@ -165,9 +166,11 @@ class SegmentStoreCorruptionTest {
 
     @Test
     void everyFlippedBitOfFooterEntryIsCorrected() {
-        byte[] entry =
-                new Descriptor(createDigest(1), createHeader(7, 3), new long[] {1, 2, 3}, 4, true, true).encode();
-        FooterEntry.setChecksum(entry, 9);
+        Slice header = Slice.copyOf(createHeader(7, 3).toByteString());
+        Descriptor descriptor = new Descriptor(createDigest(1), 3, header, new long[] {1, 2, 3}, 4, true, true);
+        byte[] entry = new byte[descriptor.computeLengthBytes()];
+        descriptor.writeTo(entry, 0);
+        FooterEntry.setChecksum(entry, 0, 9);
         for (int bitIndex = 0; bitIndex < entry.length * Byte.SIZE; bitIndex++) {
             byte[] footer = Arrays.copyOf(entry, 2 * entry.length);
             System.arraycopy(entry, 0, footer, entry.length, entry.length);

@@ -95,8 +95,14 @@ enum PlantedBug {
             Invariant.ERASURE),
     OVERWRITE_SKIPPED_FOR_CACHED_ZEROS(
             "storage.segment.file.SegmentFiles",
-            "!isZero(file::readFromDevice, offset, buffer, lengthBytes)",
-            "false",
+            "writeZeros(slot, fromOffset, toOffset - fromOffset);",
+            """
+            byte[] cached = new byte[(int) (toOffset - fromOffset)];
+            try {
+                getFile(slot).read(fromOffset, ByteBuffer.wrap(cached));
+                if (Bytes.isZero(cached, 0, cached.length)) { getFile(slot).sync(); return; }
+            } catch (UnreadableRangeException e) {}
+            writeZeros(slot, fromOffset, toOffset - fromOffset);""",
             Invariant.ERASURE),
     LOG_NOT_PURGED("core.partition.Checkpointer", "raisedGenerations.put(digest, generation);", "", Invariant.ERASURE),
     REUSED_LOG_SPACE_NOT_PURGED(

@@ -8,7 +8,6 @@ import io.domicile.storage.segment.format.FooterEntry;
 import io.domicile.storage.segment.format.FooterParity;
 import io.domicile.storage.segment.format.Segment;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,15 +38,31 @@ public final class SalvageReader {
 
     public static Range readRange(DiskFile file, int blockBytes, long offset, int lengthBytes, Source source) {
         byte[] bytes = new byte[lengthBytes];
-        boolean readable = tryRead(file, offset, ByteBuffer.wrap(bytes), source);
+        return new Range(bytes, readInto(file, blockBytes, offset, ByteBuffer.wrap(bytes), source));
+    }
+
+    /** Does the same as {@link #readAddress(long)} into a range of {@code target}, and returns whether all was readable. */
+    public boolean copyAddress(long address, byte[] target, int targetOffset) {
+        ByteBuffer range = ByteBuffer.wrap(target).slice(targetOffset, Address.getLength(address));
+        return readInto(
+                files.getFile(Address.getSlot(address)),
+                blockBytes,
+                Address.getOffset(address),
+                range,
+                Source.PAGE_CACHE);
+    }
+
+    private static boolean readInto(DiskFile file, int blockBytes, long offset, ByteBuffer target, Source source) {
+        int lengthBytes = target.capacity();
+        boolean readable = tryRead(file, offset, target, source);
         for (int fromIndex = 0; !readable && fromIndex < lengthBytes; ) {
             int toIndex = Math.min(lengthBytes, fromIndex + blockBytes - Math.floorMod(offset + fromIndex, blockBytes));
-            if (!tryRead(file, offset + fromIndex, ByteBuffer.wrap(bytes, fromIndex, toIndex - fromIndex), source)) {
-                Arrays.fill(bytes, fromIndex, toIndex, (byte) 0);
+            if (!tryRead(file, offset + fromIndex, target.slice(fromIndex, toIndex - fromIndex), source)) {
+                target.put(fromIndex, new byte[toIndex - fromIndex]);
             }
             fromIndex = toIndex;
         }
-        return new Range(bytes, readable);
+        return readable;
     }
 
     public Range readAddress(long address) {

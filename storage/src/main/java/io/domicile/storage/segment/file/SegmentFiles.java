@@ -29,10 +29,6 @@ public final class SegmentFiles implements AutoCloseable {
     /** An open file and the segment in it, unless the manifest lists none. */
     private record Handle(DiskFile file, @Nullable Segment segment, long sizeBytes) {}
 
-    private interface RangeReader {
-        void read(long offset, ByteBuffer target);
-    }
-
     private final Disk disk;
 
     private final Map<Integer, Handle> handles = new ConcurrentHashMap<>();
@@ -45,6 +41,11 @@ public final class SegmentFiles implements AutoCloseable {
     private final BitSet spareSlots = new BitSet();
 
     private long writtenBytes;
+
+    /** The files with writes since the last writeback, and the size of those writes. */
+    private final BitSet dirtySlots = new BitSet();
+
+    private long dirtyBytes;
 
     public SegmentFiles(Disk disk) {
         this.disk = disk;
@@ -130,13 +131,33 @@ public final class SegmentFiles implements AutoCloseable {
     }
 
     void writeBytes(int slot, long offset, ByteBuffer source) {
-        writtenBytes += source.remaining();
+        int lengthBytes = source.remaining();
         getFile(slot).write(offset, source);
+        recordWrite(slot, lengthBytes);
     }
 
     public void writeZeros(int slot, long offset, long lengthBytes) {
-        writtenBytes += lengthBytes;
-        getFile(slot).writeZeros(offset, lengthBytes);
+        for (long zeroedBytes = 0; zeroedBytes < lengthBytes; zeroedBytes += TRANSFER_BYTES) {
+            long byteCount = Math.min(TRANSFER_BYTES, lengthBytes - zeroedBytes);
+            getFile(slot).writeZeros(offset + zeroedBytes, byteCount);
+            recordWrite(slot, byteCount);
+        }
+    }
+
+    /** Calls {@link DiskFile#startWriteback} for each file with new writes. */
+    public void startWriteback() {
+        dirtySlots.stream().forEach(slot -> getFile(slot).startWriteback());
+        dirtySlots.clear();
+        dirtyBytes = 0;
+    }
+
+    private void recordWrite(int slot, long byteCount) {
+        writtenBytes += byteCount;
+        dirtyBytes += byteCount;
+        dirtySlots.set(slot);
+        if (dirtyBytes >= DiskFile.WRITEBACK_BYTES) {
+            startWriteback();
+        }
     }
 
     /** Returns the size of all writes so far. No step may be in progress. */
@@ -150,6 +171,7 @@ public final class SegmentFiles implements AutoCloseable {
         try {
             getFile(slot).close();
             handles.remove(slot);
+            dirtySlots.clear(slot);
         } finally {
             releaseLock.writeLock().unlock();
         }
@@ -162,34 +184,20 @@ public final class SegmentFiles implements AutoCloseable {
     }
 
     /**
-     * Makes a range durably zero. It skips a chunk only if that is zero both on the device and in the page cache. After
-     * a failed sync either can hold contents that the other lacks, and a later write would flush those of the cache.
+     * Makes a range durably zero, whatever it reads as. After a failed sync the page cache and the device can differ, and
+     * after a crash a reserved block can read as zeros although the device holds contents.
      */
     public void clearRange(int slot, long fromOffset, long toOffset) {
-        DiskFile file = getFile(slot);
-        byte[] buffer = new byte[(int) Math.min(TRANSFER_BYTES, toOffset - fromOffset)];
-        boolean overwritten = false;
-        for (long offset = fromOffset; offset < toOffset; offset += buffer.length) {
-            int lengthBytes = (int) Math.min(buffer.length, toOffset - offset);
-            if (!isZero(file::readFromDevice, offset, buffer, lengthBytes)
-                    || !isZero(file::read, offset, buffer, lengthBytes)) {
-                file.writeZeros(offset, lengthBytes);
-                overwritten = true;
-            }
-        }
-        // Zeros that a killed process wrote may not be durable yet.
-        file.sync();
-        if (overwritten) {
-            verifyZeros(slot, fromOffset, toOffset);
-        }
+        writeZeros(slot, fromOffset, toOffset - fromOffset);
+        getFile(slot).sync();
+        verifyZeros(slot, fromOffset, toOffset);
     }
 
     /** Throws unless the range is zero on the device. */
     public void verifyZeros(int slot, long fromOffset, long toOffset) {
         byte[] buffer = new byte[(int) Math.min(TRANSFER_BYTES, toOffset - fromOffset)];
         for (long offset = fromOffset; offset < toOffset; offset += buffer.length) {
-            if (!isZero(
-                    getFile(slot)::readFromDevice, offset, buffer, (int) Math.min(buffer.length, toOffset - offset))) {
+            if (!isZero(getFile(slot), offset, buffer, (int) Math.min(buffer.length, toOffset - offset))) {
                 throw new IllegalStateException(getFileName(slot) + " is not zero on the device near offset " + offset
                         + " after it was overwritten");
             }
@@ -203,9 +211,9 @@ public final class SegmentFiles implements AutoCloseable {
     }
 
     /** An unreadable range is not zero, since the device may still hold its bytes. */
-    private static boolean isZero(RangeReader reader, long offset, byte[] buffer, int lengthBytes) {
+    private static boolean isZero(DiskFile file, long offset, byte[] buffer, int lengthBytes) {
         try {
-            reader.read(offset, ByteBuffer.wrap(buffer, 0, lengthBytes));
+            file.readFromDevice(offset, ByteBuffer.wrap(buffer, 0, lengthBytes));
             return Bytes.isZero(buffer, 0, lengthBytes);
         } catch (UnreadableRangeException e) {
             return false;
@@ -213,7 +221,7 @@ public final class SegmentFiles implements AutoCloseable {
     }
 
     private boolean allocateDurably(int slot, int sizeBytes) {
-        if (!disk.allocateFile(getFileName(slot), sizeBytes)) {
+        if (!disk.reserveFile(getFileName(slot), sizeBytes)) {
             return false;
         }
         disk.syncDirectory();

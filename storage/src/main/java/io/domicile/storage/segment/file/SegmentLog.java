@@ -10,7 +10,6 @@ import io.domicile.storage.segment.format.Segment;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
@@ -28,38 +27,10 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentLog {
     private static final int BATCH_BYTES = 256 << 10;
 
-    /** Consecutive appends to one segment that have not been written. */
-    private static final class Batch {
-        final Segment segment;
-        final FooterParity parity;
-        final int dataOffset;
-        final int footerEnd;
-        final List<byte[]> data = new ArrayList<>();
-        final List<byte[]> entries = new ArrayList<>();
-        int dataBytes;
-        int footerBytes;
-
-        Batch(Segment segment, FooterParity parity) {
-            this.segment = segment;
-            this.parity = parity;
-            this.dataOffset = segment.dataEnd;
-            this.footerEnd = segment.footerStart;
-        }
-
-        void addData(byte[] bytes) {
-            data.add(bytes);
-            dataBytes += Address.alignUp(bytes.length);
-            segment.dataEnd = dataOffset + dataBytes;
-        }
-
-        void addEntry(byte[] entry) {
-            FooterEntry.setChecksum(entry, segment.id);
-            entries.add(entry);
-            footerBytes += entry.length;
-            segment.footerStart = footerEnd - footerBytes;
-            segment.entryCount++;
-            parity.xorBytes(entry, segment.footerStart);
-        }
+    /** Produces the bytes of one append. */
+    public interface Encoder {
+        /** Fills the range that starts at {@code offset}, which is zero. */
+        void encodeInto(byte[] target, int offset);
     }
 
     private final SegmentFiles files;
@@ -68,10 +39,13 @@ public final class SegmentLog {
     /** By slot, in ascending order of id. */
     private final Int2ObjectLinkedOpenHashMap<Segment> segments = new Int2ObjectLinkedOpenHashMap<>();
 
-    private final Deque<Batch> batches = new ArrayDeque<>();
+    private final Deque<AppendBatch> batches = new ArrayDeque<>();
     private final BitSet unsyncedSlots = new BitSet();
     /** Of the head, and of the other segments with uncommitted appends. */
     private final Map<Segment, FooterParity> parities = new LinkedHashMap<>();
+
+    /** Its buffers serve the next batch. */
+    private @Nullable AppendBatch writtenBatch;
 
     private @Nullable Segment head;
     private volatile long nextSegmentId;
@@ -128,23 +102,23 @@ public final class SegmentLog {
         purgedSegmentId = segmentId;
     }
 
-    public long appendExtent(Digest digest, int generation, byte[] extent, boolean startsRun) {
-        Batch batch = prepareBatch(Address.alignUp(extent.length) + FooterEntry.EXTENT_ENTRY_BYTES);
-        long address = Address.pack(startsRun, batch.segment.slot, batch.segment.dataEnd, extent.length);
-        batch.addData(extent);
-        batch.addEntry(FooterEntry.allocateEntry(FooterEntry.KIND_EXTENT, digest, generation, Long.BYTES)
-                .putLong(address)
-                .array());
+    public long appendExtent(Digest digest, int generation, int lengthBytes, boolean startsRun, Encoder encoder) {
+        AppendBatch batch = prepareBatch(Address.alignUp(lengthBytes) + FooterEntry.EXTENT_ENTRY_BYTES);
+        long address = Address.pack(startsRun, batch.segment.slot, batch.segment.dataEnd, lengthBytes);
+        batch.addData(lengthBytes, encoder);
+        batch.addEntry(
+                FooterEntry.EXTENT_ENTRY_BYTES,
+                (target, offset) -> FooterEntry.writeExtentEntry(target, offset, digest, generation, address));
         batch.segment.countExtent(address, 1);
         return address;
     }
 
     /** Appends the descriptor that supersedes the one at {@code previousAddress}, and returns its address. */
     public long appendDescriptor(Descriptor descriptor, long previousAddress) {
-        byte[] entry = descriptor.encode();
-        Batch batch = prepareBatch(entry.length);
-        batch.addEntry(entry);
-        long address = Address.pack(false, batch.segment.slot, batch.segment.footerStart, entry.length);
+        int lengthBytes = descriptor.computeLengthBytes();
+        AppendBatch batch = prepareBatch(lengthBytes);
+        batch.addEntry(lengthBytes, descriptor::writeTo);
+        long address = Address.pack(false, batch.segment.slot, batch.segment.footerStart, lengthBytes);
         batch.segment.countDescriptor(address, 1);
         if (previousAddress != Address.NONE) {
             getSegment(previousAddress).countDescriptor(previousAddress, -1);
@@ -168,7 +142,7 @@ public final class SegmentLog {
 
     /** Writes the buffered appends. Returns false if some remain because the disk is full. */
     public boolean writeBatches() {
-        for (Batch batch = batches.peekFirst(); batch != null; batch = batches.peekFirst()) {
+        for (AppendBatch batch = batches.peekFirst(); batch != null; batch = batches.peekFirst()) {
             if (!manifestFiles.reserveSpace(segments.size()) || !files.allocateFile(batch.segment)) {
                 return false;
             }
@@ -177,13 +151,8 @@ public final class SegmentLog {
                 syncSegments();
                 unsyncedSlots.set(batch.segment.slot);
             }
-            writeItems(batch.segment.slot, batch.dataOffset, batch.data, batch.dataBytes);
-            writeItems(
-                    batch.segment.slot,
-                    batch.footerEnd - batch.footerBytes,
-                    batch.entries.reversed(),
-                    batch.footerBytes);
-            batches.removeFirst();
+            batch.writeTo(files, Objects.requireNonNull(parities.get(batch.segment)));
+            writtenBatch = batches.removeFirst();
         }
         return true;
     }
@@ -224,12 +193,12 @@ public final class SegmentLog {
         unsyncedSlots.clear();
     }
 
-    private Batch prepareBatch(int requiredBytes) {
+    private AppendBatch prepareBatch(int requiredBytes) {
         changed = true;
-        Batch batch = batches.peekLast();
+        AppendBatch batch = batches.peekLast();
         Segment segment = head;
         boolean fitsHead = segment != null && segment.getFreeBytes() >= requiredBytes;
-        if (fitsHead && batch != null && batch.dataBytes + batch.footerBytes + requiredBytes <= BATCH_BYTES) {
+        if (fitsHead && batch != null && batch.getSizeBytes() + requiredBytes <= BATCH_BYTES) {
             return batch;
         }
         writeBatches();
@@ -238,11 +207,13 @@ public final class SegmentLog {
         return batch;
     }
 
-    private Batch createBatch(Segment segment) {
-        return new Batch(segment, Objects.requireNonNull(parities.get(segment)));
+    private AppendBatch createBatch(Segment segment) {
+        AppendBatch batch = new AppendBatch(segment, writtenBatch);
+        writtenBatch = null;
+        return batch;
     }
 
-    private Batch startSegment(int requiredBytes) {
+    private AppendBatch startSegment(int requiredBytes) {
         int usedBytes = Segment.HEADER_BYTES + requiredBytes;
         // The reserved bytes grow only with large segments, whose size they less than double.
         int sizeBytes = Math.max(segmentBytes, usedBytes + FooterParity.getReservedBytes(2 * usedBytes));
@@ -251,21 +222,8 @@ public final class SegmentLog {
         segments.put(segment.slot, segment);
         head = segment;
         parities.put(segment, new FooterParity(segment));
-        Batch batch = createBatch(segment);
-        batch.addData(segment.encodeHeader());
+        AppendBatch batch = createBatch(segment);
+        batch.addData(Segment.HEADER_BYTES, segment::writeHeader);
         return batch;
-    }
-
-    /** Writes aligned items with one call. The buffer is not reused, so no contents outlive the step. */
-    private void writeItems(int slot, int offset, List<byte[]> items, int totalBytes) {
-        if (items.size() == 1) {
-            files.writeBytes(slot, offset, ByteBuffer.wrap(items.getFirst()));
-        } else if (!items.isEmpty()) {
-            ByteBuffer buffer = ByteBuffer.allocate(totalBytes);
-            for (byte[] item : items) {
-                buffer.put(item).position(Address.alignUp(buffer.position()));
-            }
-            files.writeBytes(slot, offset, buffer.flip());
-        }
     }
 }

@@ -1,8 +1,5 @@
 package io.domicile.storage.segment.format;
 
-import java.nio.ByteBuffer;
-import java.util.List;
-
 /** Sorted records, followed by the end offset of each (4 bytes) and their count (4 bytes). */
 public final class Block {
     private final byte[] bytes;
@@ -15,18 +12,6 @@ public final class Block {
         this.startOffset = startOffset;
         this.recordCount = Bytes.getInt(bytes, endOffset - Integer.BYTES);
         this.tableOffset = endOffset - Integer.BYTES * (recordCount + 1);
-    }
-
-    public static void encode(List<EncodedRecord> records, ByteBuffer target) {
-        for (EncodedRecord record : records) {
-            record.writeTo(target);
-        }
-        int endOffset = 0;
-        for (EncodedRecord record : records) {
-            endOffset += record.getLengthBytes();
-            target.putInt(endOffset);
-        }
-        target.putInt(records.size());
     }
 
     public int getRecordCount() {

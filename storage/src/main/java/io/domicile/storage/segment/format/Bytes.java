@@ -1,5 +1,6 @@
 package io.domicile.storage.segment.format;
 
+import io.domicile.protocol.Digest;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -40,5 +41,10 @@ public final class Bytes {
         return fromOffset == toOffset
                 || (bytes[fromOffset] == 0
                         && Arrays.equals(bytes, fromOffset, toOffset - 1, bytes, fromOffset + 1, toOffset));
+    }
+
+    static void putDigest(byte[] bytes, int offset, Digest digest) {
+        putLong(bytes, offset, digest.high());
+        putLong(bytes, offset + Long.BYTES, digest.low());
     }
 }

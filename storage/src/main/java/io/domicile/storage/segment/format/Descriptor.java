@@ -1,7 +1,7 @@
 package io.domicile.storage.segment.format;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Body: shadowed bytes (8), extent count (4), header length (4; -1 for none), flags (4), extent addresses, header.
  *
- * @param header null for a customer that was removed
+ * @param generation that of the header, or 0
+ * @param encodedHeader a {@link CustomerHeader}; null for a customer that was removed
  * @param everRemoved the customer was removed once, so its generations have restarted
  * @param damaged the extents do not hold the records that belong to the header
  */
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent")
 public record Descriptor(
         Digest digest,
-        @Nullable CustomerHeader header,
+        int generation,
+        @Nullable Slice encodedHeader,
         long[] extents,
         long shadowedBytes,
         boolean everRemoved,
@@ -40,35 +42,39 @@ public record Descriptor(
         for (int index = 0; index < extentCount; index++) {
             extents[index] = body.getLong();
         }
-        try {
-            CustomerHeader header = headerBytes == NO_HEADER
-                    ? null
-                    : CustomerHeader.parser().parseFrom(body.array(), body.position(), headerBytes);
-            return new Descriptor(
-                    entry.getDigest(),
-                    header,
-                    extents,
-                    shadowedBytes,
-                    (flags & EVER_REMOVED) != 0,
-                    (flags & DAMAGED) != 0);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("A descriptor with a valid checksum has an undecodable header", e);
-        }
+        return new Descriptor(
+                entry.getDigest(),
+                entry.getGeneration(),
+                headerBytes == NO_HEADER ? null : new Slice().wrap(body.array(), body.position(), headerBytes),
+                extents,
+                shadowedBytes,
+                (flags & EVER_REMOVED) != 0,
+                (flags & DAMAGED) != 0);
     }
 
-    /** Returns the entry without its checksum. */
-    public byte[] encode() {
-        byte[] headerBytes = header == null ? new byte[0] : header.toByteArray();
-        ByteBuffer entry = FooterEntry.allocateEntry(
-                FooterEntry.KIND_DESCRIPTOR,
-                digest,
-                header == null ? 0 : header.getGeneration(),
-                FIXED_BODY_BYTES + Long.BYTES * extents.length + headerBytes.length);
-        entry.putLong(shadowedBytes).putInt(extents.length).putInt(header == null ? NO_HEADER : headerBytes.length);
-        entry.putInt((everRemoved ? EVER_REMOVED : 0) | (damaged ? DAMAGED : 0));
+    public @Nullable CustomerHeader header() {
+        return encodedHeader == null ? null : encodedHeader.parseMessage(CustomerHeader.parser());
+    }
+
+    public int computeLengthBytes() {
+        int headerBytes = encodedHeader == null ? 0 : encodedHeader.getLength();
+        return Address.alignUp(FooterEntry.HEADER_BYTES + FIXED_BODY_BYTES + Long.BYTES * extents.length + headerBytes);
+    }
+
+    /** Writes the entry, without its checksum, into a range of zeros. */
+    public void writeTo(byte[] target, int offset) {
+        int bodyOffset = FooterEntry.writeHeader(
+                target, offset, FooterEntry.KIND_DESCRIPTOR, digest, generation, computeLengthBytes());
+        ByteBuffer body = ByteBuffer.wrap(target).position(bodyOffset);
+        body.putLong(shadowedBytes)
+                .putInt(extents.length)
+                .putInt(encodedHeader == null ? NO_HEADER : encodedHeader.getLength());
+        body.putInt((everRemoved ? EVER_REMOVED : 0) | (damaged ? DAMAGED : 0));
         for (long extent : extents) {
-            entry.putLong(extent);
+            body.putLong(extent);
         }
-        return entry.put(headerBytes).array();
+        if (encodedHeader != null) {
+            encodedHeader.copyTo(target, body.position());
+        }
     }
 }

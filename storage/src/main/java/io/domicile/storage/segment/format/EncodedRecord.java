@@ -142,12 +142,12 @@ public final class EncodedRecord {
                 bytes, offset + KEY_OFFSET, getKeyEnd(), other.bytes, other.offset + KEY_OFFSET, other.getKeyEnd());
     }
 
-    public void writeTo(ByteBuffer target) {
-        target.put(bytes, offset, lengthBytes);
-    }
-
     public void writeTo(byte[] target, int targetOffset) {
         System.arraycopy(bytes, offset, target, targetOffset, lengthBytes);
+    }
+
+    void writeKeyTo(byte[] target, int targetOffset) {
+        System.arraycopy(bytes, offset + KEY_OFFSET, target, targetOffset, getKeyLength());
     }
 
     private int getKeyEnd() {

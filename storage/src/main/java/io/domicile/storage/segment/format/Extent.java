@@ -1,9 +1,7 @@
 package io.domicile.storage.segment.format;
 
 import io.domicile.protocol.Digest;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,18 +11,18 @@ import org.jspecify.annotations.Nullable;
  * Bloom filter, and each block's first key. The blocks follow. An instance holds the metadata, and maybe the blocks.
  */
 public final class Extent {
-    private static final int MAGIC = 0xD0E87E01;
-    private static final int HEADER_BYTES = 44;
-    private static final int CHECKSUM_OFFSET = 4;
-    private static final int DIGEST_OFFSET = 8;
-    private static final int GENERATION_OFFSET = 24;
-    private static final int LENGTH_OFFSET = 28;
-    private static final int METADATA_LENGTH_OFFSET = 32;
-    private static final int BLOCK_COUNT_OFFSET = 36;
-    private static final int FILTER_LENGTH_OFFSET = 40;
-    private static final int ROW_BYTES = 12;
-    private static final int ROW_CHECKSUM_OFFSET = 4;
-    private static final int ROW_KEY_END_OFFSET = 8;
+    static final int MAGIC = 0xD0E87E01;
+    static final int HEADER_BYTES = 44;
+    static final int CHECKSUM_OFFSET = 4;
+    static final int DIGEST_OFFSET = 8;
+    static final int GENERATION_OFFSET = 24;
+    static final int LENGTH_OFFSET = 28;
+    static final int METADATA_LENGTH_OFFSET = 32;
+    static final int BLOCK_COUNT_OFFSET = 36;
+    static final int FILTER_LENGTH_OFFSET = 40;
+    static final int ROW_BYTES = 12;
+    static final int ROW_CHECKSUM_OFFSET = 4;
+    static final int ROW_KEY_END_OFFSET = 8;
 
     private final byte[] bytes;
     private final int startOffset;
@@ -39,45 +37,6 @@ public final class Extent {
 
     public Extent(byte[] bytes) {
         this(bytes, 0, bytes.length);
-    }
-
-    public static byte[] encode(Digest digest, int generation, List<List<EncodedRecord>> blocks) {
-        int recordCount = 0;
-        int keyBytes = 0;
-        int blockBytes = 0;
-        for (List<EncodedRecord> block : blocks) {
-            recordCount += block.size();
-            keyBytes += block.getFirst().getKeyLength();
-            blockBytes += Integer.BYTES * (block.size() + 1);
-            for (EncodedRecord record : block) {
-                blockBytes += record.getLengthBytes();
-            }
-        }
-        int filterOffset = getRowOffset(blocks.size());
-        int filterBytes = BloomFilter.computeSizeBytes(recordCount);
-        int keyOffset = filterOffset + filterBytes;
-        int metadataBytes = keyOffset + keyBytes;
-        byte[] bytes = new byte[metadataBytes + blockBytes];
-        ByteBuffer metadata = ByteBuffer.wrap(bytes);
-        metadata.putInt(MAGIC).putInt(0).putLong(digest.high()).putLong(digest.low());
-        metadata.putInt(generation).putInt(bytes.length).putInt(metadataBytes);
-        metadata.putInt(blocks.size()).putInt(filterBytes);
-        ByteBuffer data = ByteBuffer.wrap(bytes).position(metadataBytes);
-        for (List<EncodedRecord> block : blocks) {
-            int blockOffset = data.position();
-            Block.encode(block, data);
-            byte[] firstKey = block.getFirst().copyKey();
-            metadata.put(keyOffset, firstKey);
-            keyOffset += firstKey.length;
-            metadata.putInt(data.position());
-            metadata.putInt(Bytes.computeChecksum(bytes, blockOffset, data.position()));
-            metadata.putInt(keyOffset);
-            for (EncodedRecord record : block) {
-                BloomFilter.addKey(bytes, filterOffset, filterBytes, record.hashKey());
-            }
-        }
-        metadata.putInt(CHECKSUM_OFFSET, Bytes.computeChecksum(bytes, DIGEST_OFFSET, metadataBytes));
-        return bytes;
     }
 
     /** Returns the unverified metadata length of the extent at {@code offset}. */

@@ -42,15 +42,23 @@ public final class FooterEntry {
         this.offset = offset;
     }
 
-    /** Returns an entry without a checksum, positioned at its body. */
-    public static ByteBuffer allocateEntry(int kind, Digest digest, int generation, int bodyBytes) {
-        ByteBuffer buffer = ByteBuffer.allocate(Address.alignUp(HEADER_BYTES + bodyBytes));
-        buffer.putInt(0).putInt(buffer.capacity()).putInt(kind).putInt(generation);
-        return buffer.putLong(digest.high()).putLong(digest.low());
+    /** Writes the header of an entry, without its checksum, and returns the offset of its body. */
+    static int writeHeader(byte[] target, int offset, int kind, Digest digest, int generation, int lengthBytes) {
+        Bytes.putInt(target, offset + LENGTH_OFFSET, lengthBytes);
+        Bytes.putInt(target, offset + KIND_OFFSET, kind);
+        Bytes.putInt(target, offset + GENERATION_OFFSET, generation);
+        Bytes.putDigest(target, offset + DIGEST_OFFSET, digest);
+        return offset + HEADER_BYTES;
     }
 
-    public static void setChecksum(byte[] entry, long segmentId) {
-        ByteBuffer.wrap(entry).putInt(computeChecksum(entry, 0, entry.length, segmentId));
+    /** Writes the entry that names the extent at {@code address}, without its checksum. */
+    public static void writeExtentEntry(byte[] target, int offset, Digest digest, int generation, long address) {
+        Bytes.putLong(
+                target, writeHeader(target, offset, KIND_EXTENT, digest, generation, EXTENT_ENTRY_BYTES), address);
+    }
+
+    public static void setChecksum(byte[] bytes, int offset, long segmentId) {
+        Bytes.putInt(bytes, offset, computeChecksum(bytes, offset, peekLength(bytes, offset), segmentId));
     }
 
     /** Returns null if no intact entry of this segment starts at {@code offset}. */

@@ -52,17 +52,24 @@ public final class FooterParity {
     }
 
     public byte[] encode() {
-        byte[] entry = FooterEntry.allocateEntry(FooterEntry.KIND_PARITY, Digest.MIN, 0, columns.length)
-                .put(columns)
-                .array();
-        FooterEntry.setChecksum(entry, segmentId);
+        byte[] entry = new byte[FooterEntry.HEADER_BYTES + columns.length];
+        int bodyOffset = FooterEntry.writeHeader(entry, 0, FooterEntry.KIND_PARITY, Digest.MIN, 0, entry.length);
+        System.arraycopy(columns, 0, entry, bodyOffset, columns.length);
+        FooterEntry.setChecksum(entry, 0, segmentId);
         return entry;
     }
 
-    /** Adds the footer bytes that start at {@code fileOffset}, or removes them if they were added. */
-    public void xorBytes(byte[] bytes, int fileOffset) {
-        for (int index = 0; index < bytes.length; index++) {
-            columns[getColumn(fileOffset + index)] ^= bytes[index];
+    /** Adds {@code bytes} from {@code fromIndex} on, which belong at {@code fileOffset}, or removes them if they were added. */
+    public void xorBytes(byte[] bytes, int fromIndex, int fileOffset) {
+        for (int index = fromIndex; index < bytes.length; ) {
+            int column = getColumn(fileOffset + index - fromIndex);
+            if (column % Long.BYTES == 0 && index + Long.BYTES <= bytes.length) {
+                Bytes.putLong(columns, column, Bytes.getLong(columns, column) ^ Bytes.getLong(bytes, index));
+                index += Long.BYTES;
+            } else {
+                columns[column] ^= bytes[index];
+                index++;
+            }
         }
     }
 
@@ -72,7 +79,7 @@ public final class FooterParity {
      */
     public void repairFooter(byte[] footer, int footerStart) {
         // What remains is the syndrome: the XOR of the damaged bytes and their original values.
-        xorBytes(footer, footerStart);
+        xorBytes(footer, 0, footerStart);
         int offset = FooterEntry.skipIntactEntries(footer, 0, segmentId);
         while (offset < footer.length && tryRepairEntry(footer, footerStart, offset)) {
             offset = FooterEntry.skipIntactEntries(footer, offset, segmentId);
@@ -98,7 +105,7 @@ public final class FooterParity {
             if (endOffset > start) {
                 byte[] entryCorrection = Arrays.copyOf(correction, Math.min(correction.length, endOffset - start));
                 xorInto(footer, start, entryCorrection);
-                xorBytes(entryCorrection, footerStart + start);
+                xorBytes(entryCorrection, 0, footerStart + start);
                 return true;
             }
         }

@@ -39,12 +39,11 @@ public final class Segment {
         this.committedBounds = new Bounds(dataEnd, footerStart);
     }
 
-    public byte[] encodeHeader() {
-        return ByteBuffer.allocate(HEADER_BYTES)
+    public void writeHeader(byte[] target, int offset) {
+        ByteBuffer.wrap(target, offset, HEADER_BYTES)
                 .putInt(MAGIC)
                 .putInt(Manifest.FORMAT_VERSION)
-                .putLong(id)
-                .array();
+                .putLong(id);
     }
 
     /** Returns the id in the header at the start of {@code bytes}, or 0 if there is no header of a supported format. */

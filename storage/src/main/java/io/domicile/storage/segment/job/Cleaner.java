@@ -195,18 +195,23 @@ public final class Cleaner implements Job {
     /** Copies extents with their checksums, so corruption stays detectable. */
     private Runnable evacuateCustomer(Customer customer, Segment segment, long targetLiveBytes) {
         Descriptor descriptor = storage.salvageReader().readDescriptor(customer.descriptor);
-        int generation = descriptor.header() == null ? 0 : descriptor.header().getGeneration();
         long[] extents = descriptor.extents();
         long[] moved = new long[extents.length];
         int movedCount = 0;
-        boolean intact = true;
+        boolean[] intact = {true};
         for (int extentIndex = 0; extentIndex < extents.length && segment.liveBytes > targetLiveBytes; extentIndex++) {
             long address = extents[extentIndex];
             if (Address.getSlot(address) == segment.slot) {
-                byte[] bytes = storage.salvageReader().readAddress(address).bytes();
-                intact &= Extent.isIntact(bytes, 0, bytes.length, true);
-                extents[extentIndex] =
-                        storage.log().appendExtent(descriptor.digest(), generation, bytes, Address.startsRun(address));
+                extents[extentIndex] = storage.log()
+                        .appendExtent(
+                                descriptor.digest(),
+                                descriptor.generation(),
+                                Address.getLength(address),
+                                Address.startsRun(address),
+                                (target, offset) -> {
+                                    storage.salvageReader().copyAddress(address, target, offset);
+                                    intact[0] &= Extent.isIntact(target, offset, Address.getLength(address), true);
+                                });
                 segment.countExtent(address, -1);
                 moved[movedCount++] = address;
             }
@@ -214,7 +219,7 @@ public final class Cleaner implements Job {
         long[] replaced = Arrays.copyOf(moved, movedCount);
         customer.deadExtents = Runs.concatenate(customer.deadExtents, replaced);
         Runnable publication = storage.writeDescriptor(customer, descriptor, replaced);
-        return intact
+        return intact[0]
                 ? publication
                 : () -> {
                     publication.run();
@@ -238,10 +243,9 @@ public final class Cleaner implements Job {
         long toOffset =
                 Math.min(file.getSizeBytes(), fromOffset + storage.settings().stepBytes());
         storage.files().writeZeros(segment.slot, fromOffset, toOffset - fromOffset);
-        file.sync();
-        storage.files().verifyZeros(segment.slot, fromOffset, toOffset);
         victim.zeroedBytes = toOffset;
         if (toOffset == file.getSizeBytes()) {
+            file.sync();
             for (Customer customer : victim.evacuatedCustomers) {
                 customer.deadExtents = Runs.removeSlot(customer.deadExtents, segment.slot);
             }

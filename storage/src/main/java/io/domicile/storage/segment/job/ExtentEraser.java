@@ -50,6 +50,7 @@ public final class ExtentEraser {
             slots.set(Address.getSlot(extent));
             byteCount += Address.getLength(extent);
         }
+        files.startWriteback();
         slots.stream().forEach(slot -> files.getFile(slot).sync());
         verifyExtents(extents.subList(firstIndex, nextIndex));
         return nextIndex == extents.size();

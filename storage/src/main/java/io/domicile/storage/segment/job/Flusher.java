@@ -1,6 +1,7 @@
 package io.domicile.storage.segment.job;
 
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.storage.segment.file.CorruptDataException;
 import io.domicile.storage.segment.format.Address;
@@ -127,7 +128,14 @@ public final class Flusher {
         storage.retireExtents(customer, replaced);
         return storage.writeDescriptor(
                 customer,
-                new Descriptor(digest, header, extents, shadowedBytes, customer.everRemoved, changes.damaged),
+                new Descriptor(
+                        digest,
+                        header == null ? 0 : header.getGeneration(),
+                        header == null ? null : new Slice().wrap(header.toByteArray()),
+                        extents,
+                        shadowedBytes,
+                        customer.everRemoved,
+                        changes.damaged),
                 replaced);
     }
 
@@ -162,7 +170,7 @@ public final class Flusher {
                     header.getWatermarkMillis(),
                     firstIndex == 0,
                     false);
-            writer = new RunWriter(storage.log(), storage.settings(), target);
+            writer = storage.startRun(target);
             return new NewRun(firstIndex, writer.writeRecords(cursor), shadowedBytes);
         } catch (CorruptDataException _) {
             storage.retireExtents(changes.customer, writer == null ? Runs.EMPTY : writer.abandonRun());

@@ -131,15 +131,12 @@ public final class Merger implements Job {
             return () -> damage.markSegment(storage.log().getSegment(e.address));
         }
         CustomerHeader header = Objects.requireNonNull(descriptor.header());
-        RunWriter writer = new RunWriter(
-                storage.log(),
-                storage.settings(),
-                new RunWriter.Target(
-                        customer.getDigest(),
-                        header.getGeneration(),
-                        header.getWatermarkMillis(),
-                        merge.fromIndex == 0,
-                        merge.output.length > 0));
+        RunWriter writer = storage.startRun(new RunWriter.Target(
+                customer.getDigest(),
+                header.getGeneration(),
+                header.getWatermarkMillis(),
+                merge.fromIndex == 0,
+                merge.output.length > 0));
         MergingCursor cursor = new MergingCursor(storage.createStepReader(), merge.resumeKey, false);
         EncodedRecord record;
         try {
@@ -184,7 +181,8 @@ public final class Merger implements Job {
                 customer,
                 new Descriptor(
                         customer.getDigest(),
-                        previous.header(),
+                        previous.generation(),
+                        previous.encodedHeader(),
                         extents,
                         shadowedBytes,
                         customer.everRemoved,

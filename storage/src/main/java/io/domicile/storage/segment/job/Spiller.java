@@ -83,8 +83,7 @@ public final class Spiller implements Job {
                 && Arrays.compareUnsigned(changes.lastSpilledKey, memtable.getFirstKey()) < 0;
         RunWriter.Target target = new RunWriter.Target(
                 changes.customer.getDigest(), changes.generation, 0, changes.spilledExtents.length == 0, continued);
-        long[] written = new RunWriter(storage.log(), storage.settings(), target)
-                .writeRecords(memtable.openCursor(MergingCursor.MIN_KEY, false));
+        long[] written = storage.startRun(target).writeRecords(memtable.openCursor(MergingCursor.MIN_KEY, false));
         storage.log().changePins(written, 1);
         if (written.length > 0) {
             changes.lastSpilledKey = memtable.getLastKey();

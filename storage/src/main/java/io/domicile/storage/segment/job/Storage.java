@@ -5,11 +5,13 @@ import io.domicile.storage.segment.file.SalvageReader;
 import io.domicile.storage.segment.file.SegmentFiles;
 import io.domicile.storage.segment.file.SegmentLog;
 import io.domicile.storage.segment.format.Descriptor;
+import io.domicile.storage.segment.format.ExtentBuilder;
 import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import io.domicile.storage.segment.index.Customer;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.ExtentSource;
+import io.domicile.storage.segment.run.RunWriter;
 
 /**
  * What all jobs work on.
@@ -23,7 +25,13 @@ public record Storage(
         SegmentLog log,
         DiskSpace space,
         ExtentReader shardReader,
-        ExtentSource stepSource) {
+        ExtentSource stepSource,
+        ExtentBuilder extentBuilder) {
+    /** Starts a run, in a step. The previous one must be finished or abandoned. */
+    RunWriter startRun(RunWriter.Target target) {
+        return new RunWriter(log, settings, extentBuilder, target);
+    }
+
     /** Creates a reader for one step, so that its cache never needs invalidation. */
     ExtentReader createStepReader() {
         return new ExtentReader(stepSource, settings);

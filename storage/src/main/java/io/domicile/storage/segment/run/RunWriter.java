@@ -3,12 +3,10 @@ package io.domicile.storage.segment.run;
 import io.domicile.protocol.Digest;
 import io.domicile.storage.segment.file.SegmentLog;
 import io.domicile.storage.segment.format.EncodedRecord;
-import io.domicile.storage.segment.format.Extent;
+import io.domicile.storage.segment.format.ExtentBuilder;
 import io.domicile.storage.segment.format.RecordCursor;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Splits sorted records into blocks and extents, and appends those to the log. A large record gets its own. */
 public final class RunWriter {
@@ -25,11 +23,10 @@ public final class RunWriter {
     private final SegmentStoreSettings settings;
     private final Target target;
     private final LongArrayList addresses = new LongArrayList(1);
-    private final List<List<EncodedRecord>> blocks = new ArrayList<>();
-    private int extentBytes;
-    private int blockBytes;
+    private final ExtentBuilder builder;
 
-    public RunWriter(SegmentLog log, SegmentStoreSettings settings, Target target) {
+    public RunWriter(SegmentLog log, SegmentStoreSettings settings, ExtentBuilder builder, Target target) {
+        this.builder = builder;
         this.log = log;
         this.settings = settings;
         this.target = target;
@@ -42,17 +39,10 @@ public final class RunWriter {
         }
         // An expired record must still shadow older versions of its key.
         EncodedRecord record = expired ? EncodedRecord.encodeDeletion(source.copyKey()) : source;
-        int recordBytes = record.getLengthBytes() + Integer.BYTES;
-        if (extentBytes + recordBytes > settings.extentBytes()) {
+        if (builder.getRecordBytes() + ExtentBuilder.computeRecordBytes(record) > settings.extentBytes()) {
             appendExtent();
         }
-        if (blocks.isEmpty() || blockBytes + recordBytes > settings.blockBytes()) {
-            blocks.add(new ArrayList<>());
-            blockBytes = 0;
-        }
-        blocks.getLast().add(record);
-        blockBytes += recordBytes;
-        extentBytes += recordBytes;
+        builder.addRecord(record);
     }
 
     /** Adds all remaining records of {@code cursor}, and finishes. */
@@ -71,16 +61,20 @@ public final class RunWriter {
 
     /** Returns the addresses of the extents that were written before the input failed. */
     public long[] abandonRun() {
+        builder.clear();
         return addresses.toLongArray();
     }
 
     private void appendExtent() {
-        if (!blocks.isEmpty()) {
-            byte[] extent = Extent.encode(target.digest, target.generation, blocks);
+        if (builder.getRecordBytes() > 0) {
             boolean startsRun = addresses.isEmpty() && !target.continued;
-            addresses.add(log.appendExtent(target.digest, target.generation, extent, startsRun));
-            blocks.clear();
-            extentBytes = 0;
+            addresses.add(log.appendExtent(
+                    target.digest,
+                    target.generation,
+                    builder.finishExtent(),
+                    startsRun,
+                    (bytes, offset) -> builder.writeTo(target.digest, target.generation, bytes, offset)));
+            builder.clear();
         }
     }
 }

@@ -1,0 +1,86 @@
+package io.domicile.storage.disk;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+
+/** File operations of Linux that the JDK lacks. Each opens its file by path, since a channel hides its descriptor. */
+final class SystemCalls {
+    private static final int O_WRONLY = 1;
+    private static final int O_CLOEXEC = 0x80000;
+    private static final int SYNC_FILE_RANGE_WAIT_BEFORE = 1;
+    private static final int SYNC_FILE_RANGE_WRITE = 2;
+
+    private static final Charset PATH_CHARSET = Charset.forName(System.getProperty("sun.jnu.encoding"));
+    private static final MemoryLayout STATE_LAYOUT = Linker.Option.captureStateLayout();
+    private static final long ERRNO_OFFSET = STATE_LAYOUT.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
+
+    private static final MethodHandle OPEN = linkFunction("open", ADDRESS, JAVA_INT);
+    private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT);
+    private static final MethodHandle POSIX_FALLOCATE = linkFunction("posix_fallocate", JAVA_INT, JAVA_LONG, JAVA_LONG);
+    private static final MethodHandle SYNC_FILE_RANGE =
+            linkFunction("sync_file_range", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+
+    private interface FileOperation {
+        /** Returns 0 or an errno. */
+        int invoke(MemorySegment callState, int descriptor) throws Throwable;
+    }
+
+    private SystemCalls() {}
+
+    /** Extends a file to at least {@code sizeBytes}, which is positive, with blocks that read as zeros. */
+    static void reserveBlocks(Path path, long sizeBytes) throws IOException {
+        invokeOnFile(path, (state, descriptor) -> (int) POSIX_FALLOCATE.invokeExact(state, descriptor, 0L, sizeBytes));
+    }
+
+    /** Implements {@link DiskFile#startWriteback}. */
+    static void startWriteback(Path path) throws IOException {
+        int flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE;
+        invokeOnFile(
+                path,
+                (state, descriptor) ->
+                        (int) SYNC_FILE_RANGE.invokeExact(state, descriptor, 0L, 0L, flags) == 0 ? 0 : getErrno(state));
+    }
+
+    private static void invokeOnFile(Path path, FileOperation operation) throws IOException {
+        int errno;
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment state = arena.allocate(STATE_LAYOUT);
+            MemorySegment pathText = arena.allocateFrom(JAVA_BYTE, (path + "\0").getBytes(PATH_CHARSET));
+            int descriptor = (int) OPEN.invokeExact(state, pathText, O_WRONLY | O_CLOEXEC);
+            errno = descriptor < 0 ? getErrno(state) : operation.invoke(state, descriptor);
+            if (descriptor >= 0 && (int) CLOSE.invokeExact(state, descriptor) != 0 && errno == 0) {
+                errno = getErrno(state);
+            }
+        } catch (Throwable e) {
+            throw new IllegalStateException("Cannot call the C library for " + path, e);
+        }
+        if (errno != 0) {
+            throw new IOException(Errno.describeErrno(errno));
+        }
+    }
+
+    private static int getErrno(MemorySegment callState) {
+        return callState.get(JAVA_INT, ERRNO_OFFSET);
+    }
+
+    @SuppressWarnings("restricted") // The JDK has no API for these functions.
+    private static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(
+                linker.defaultLookup().findOrThrow(name),
+                FunctionDescriptor.of(JAVA_INT, parameters),
+                Linker.Option.captureCallState("errno"));
+    }
+}
