@@ -15,6 +15,7 @@ import io.domicile.server.limits.PortLimits;
 import io.domicile.server.metrics.Logging;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.server.metrics.NodeMonitor;
+import io.domicile.server.metrics.ProcessMeter;
 import io.domicile.server.net.LinkContext;
 import io.domicile.server.net.MapGossip;
 import io.domicile.server.net.NodeTls;
@@ -268,7 +269,9 @@ public final class DomicileServer implements AutoCloseable {
         bindPort("http_port", setup.node.httpPort(), address -> api.bind(httpLoops, address));
         gossip.start();
         timers.start(
-                new ClientCatalogStore(client), new NodeCatalogHost(holder, monitor, setup.config.dataDirectory()));
+                new ClientCatalogStore(client),
+                new NodeCatalogHost(holder, monitor, setup.config.dataDirectory()),
+                new ProcessMeter(setup.config.dataDirectory()));
     }
 
     /** Every shard stores an order before any starts it, so every node refuses these users before one serves. */

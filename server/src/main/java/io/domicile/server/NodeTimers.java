@@ -6,6 +6,7 @@ import io.domicile.core.catalog.CatalogHost;
 import io.domicile.core.catalog.CatalogStore;
 import io.domicile.protocol.Clock;
 import io.domicile.server.metrics.NodeMetrics;
+import io.domicile.server.metrics.ProcessMeter;
 import io.domicile.storage.directory.DataDirectory;
 import java.io.File;
 import java.time.Instant;
@@ -33,12 +34,14 @@ final class NodeTimers implements AutoCloseable {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // No task throws, and all end with the executor.
-    void start(CatalogStore store, CatalogHost host) {
+    void start(CatalogStore store, CatalogHost host, ProcessMeter meter) {
         Integer delaySeconds = setup.config.deadNodeDelaySeconds();
         BalancerSettings settings = delaySeconds == null
                 ? BalancerSettings.DEFAULT
                 : BalancerSettings.DEFAULT.withDeadNodeDelayMillis(TimeUnit.SECONDS.toMillis(delaySeconds));
         CatalogAgent agent = new CatalogAgent(setup.node.id(), store, host, Clock.SYSTEM, settings);
+        executor.scheduleWithFixedDelay(
+                () -> metrics.setNodeCosts(meter.measureCosts()), 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(this::checkDiskSpace, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(this::checkCertificates, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(

@@ -17,6 +17,7 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.server.audit.RequestAuditor;
 import io.domicile.server.metrics.NodeMetrics;
+import io.domicile.server.metrics.ShardMeter;
 import io.domicile.server.net.LinkContext;
 import io.domicile.server.net.ShardConnections;
 import io.domicile.server.net.ShardInput;
@@ -50,6 +51,7 @@ final class ShardRunner implements ShardInput {
     private final EventLoop loop;
     private final int shardIndex;
     private final NodeMetrics metrics;
+    private final ShardMeter meter;
     private final ShardConnections connections;
     private final ShardStorage storage;
     private final Shard shard;
@@ -68,6 +70,7 @@ final class ShardRunner implements ShardInput {
             NodeMetrics metrics) {
         this.metrics = metrics;
         shardIndex = links.shardIndex();
+        meter = metrics.getShardMeter(shardIndex);
         loop = links.loop();
         connections = new ShardConnections(links, setup.applyDialOverrides(topology), auditor, metrics, this);
         long memoryBytes = ((long) setup.config.memoryMib() << 20) / setup.topology.shardCount();
@@ -140,7 +143,7 @@ final class ShardRunner implements ShardInput {
     CompletableFuture<ShardStatus> requestStatus() {
         return callOnLoop(() -> {
             metrics.setConnectionCounts(shardIndex, connections.countConnections());
-            return shard.getStatus().toBuilder()
+            return metrics.addCosts(shardIndex, shard.getStatus())
                     .putAllCounters(connections.getCounters())
                     .build();
         });
@@ -214,11 +217,16 @@ final class ShardRunner implements ShardInput {
             return;
         }
         try {
+            meter.beginPhase();
+            long startNanos = System.nanoTime();
             connections.runClientRequests();
+            meter.endRequests(System.nanoTime() - startNanos);
             shard.flush();
+            meter.endReplication();
             // Cleared before the sockets are flushed, since that can make more requests runnable.
             isFlushPending = false;
             connections.flush();
+            meter.endCycle();
         } catch (Throwable error) {
             FatalErrors.haltProcess(error);
         }
@@ -227,7 +235,9 @@ final class ShardRunner implements ShardInput {
     private boolean deliverFrame(Runnable delivery) {
         try {
             if (!closed) {
+                meter.beginPhase();
                 delivery.run();
+                meter.endReplication();
             }
         } catch (MalformedFrameException e) {
             return false;

@@ -183,6 +183,7 @@ public final class BenchRun implements AutoCloseable {
                 measurement.getGeneratorCpuSeconds(),
                 measurement.getStealCores(),
                 measurement.getDeviceBytes(),
+                measurement.computeServerCosts(),
                 measurement.collectPlacementStatistics(),
                 moveSampler.summarizeChecks(),
                 faults,

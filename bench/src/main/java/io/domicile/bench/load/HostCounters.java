@@ -1,5 +1,6 @@
 package io.domicile.bench.load;
 
+import io.domicile.protocol.DeviceNumbers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,14 +35,6 @@ record HostCounters(
                 readDeviceBytes(root, dataDirectories));
     }
 
-    /** Returns {@code MAJOR:MINOR} of the device that holds {@code path}, decoded like glibc's {@code makedev}. */
-    static String readDeviceNumber(Path path) throws IOException {
-        long device = (Long) Files.getAttribute(path, "unix:dev");
-        long major = (device >>> 8 & 0xFFF) | (device >>> 32 & 0xFFFF_F000L);
-        long minor = (device & 0xFF) | (device >>> 12 & 0xFFFF_FF00L);
-        return major + ":" + minor;
-    }
-
     @Nullable
     Double computeStealCoresSince(HostCounters start) {
         return stealSeconds == null || start.stealSeconds == null || nanos == start.nanos
@@ -57,7 +50,7 @@ record HostCounters(
     private static @Nullable Long readDeviceBytes(Path root, List<Path> dataDirectories) throws IOException {
         Set<String> devices = new HashSet<>();
         for (Path directory : dataDirectories) {
-            devices.add(readDeviceNumber(directory));
+            devices.add(DeviceNumbers.readDeviceNumber(directory));
         }
         long totalBytes = 0;
         for (String device : devices) {

@@ -5,14 +5,17 @@ import io.domicile.bench.LocalNode;
 import io.domicile.bench.ProgressListener;
 import io.domicile.bench.report.BenchReport;
 import io.domicile.bench.report.PlacementStatistics;
+import io.domicile.bench.report.ServerCosts;
 import io.domicile.bench.report.StatisticsCollector;
 import io.domicile.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -36,6 +39,7 @@ final class Measurement {
     private final CpuMeter serverCpu = new CpuMeter();
     private final CpuMeter generatorCpu = new CpuMeter();
     private final List<HostCounters> hostSamples = new ArrayList<>();
+    private final List<CompletableFuture<ServerCosts.Snapshot>> costSamples = new ArrayList<>();
     private long reportedNanos;
     private long reportedAnswerCount;
 
@@ -104,6 +108,27 @@ final class Measurement {
         return hostSamples.getLast().computeDeviceBytesSince(hostSamples.getFirst());
     }
 
+    @Nullable
+    ServerCosts computeServerCosts() {
+        return ServerCosts.computeCosts(
+                costSamples.getFirst().join(), costSamples.getLast().join());
+    }
+
+    private CompletableFuture<ServerCosts.Snapshot> requestCosts() {
+        CompletableFuture<ServerCosts.Snapshot> snapshot =
+                CompletableFuture.completedFuture(new ServerCosts.Snapshot(clock.getNanos(), new LinkedHashMap<>()));
+        List<String> names = context.regions().getJurisdictionNames();
+        for (String name : names) {
+            int region = context.regions().findLiveRegion(names.indexOf(name), 0);
+            snapshot = snapshot.thenCombine(
+                    context.clients().getShardReports(region, cluster.getTopology()), (partial, reports) -> {
+                        partial.reports().put(name, reports);
+                        return partial;
+                    });
+        }
+        return snapshot;
+    }
+
     private void monitorTraffic(List<Future<?>> futures) throws IOException, InterruptedException {
         Workload workload = context.workload();
         List<Path> dataDirectories =
@@ -120,6 +145,7 @@ final class Measurement {
                 collector.mergePublishedWindows();
                 reportTraffic();
             } while (remainingNanos > SAMPLE_INTERVAL_NANOS);
+            costSamples.add(requestCosts());
             hostSamples.add(HostCounters.readCounters(Path.of("/"), dataDirectories, clock.getNanos()));
         }
     }

@@ -36,6 +36,7 @@ public record BenchReport(
         double generatorCpuSeconds,
         @Nullable Double stealCores,
         @Nullable Double deviceBytesPerWrite,
+        @Nullable ServerCosts serverCosts,
         Placements placements,
         MoveChecks moveChecks,
         Faults faults,

@@ -37,12 +37,13 @@ public record RunResult(
         double generatorCpuSeconds,
         @Nullable Double stealCores,
         @Nullable Long deviceBytes,
+        @Nullable ServerCosts serverCosts,
         PlacementStatistics placements,
         BenchReport.MoveChecks moveChecks,
         BenchReport.Faults faults,
         BenchReport.@Nullable ByteSearch byteSearch,
         TrafficStatistics traffic) {
-    public static final int FORMAT_VERSION = 2;
+    public static final int FORMAT_VERSION = 3;
 
     /** With more steal, the latencies of a run on one machine are those of its host. */
     private static final double MAX_STEAL_CORES = 0.5;
@@ -127,6 +128,7 @@ public record RunResult(
                 results.stream().mapToDouble(RunResult::generatorCpuSeconds).sum(),
                 stealCores,
                 computeDeviceBytesPerWrite(results, traffic),
+                results.getFirst().serverCosts,
                 placementFigures,
                 new BenchReport.MoveChecks(
                         results.stream()

@@ -110,6 +110,10 @@ final class TextReport {
         if (deviceBytesPerWrite != null) {
             appendLine("Device: %,.0f bytes per write", deviceBytesPerWrite);
         }
+        ServerCosts costs = report.serverCosts();
+        if (costs != null) {
+            appendLine("%s", costs.formatText());
+        }
         BenchReport.ByteSearch search = report.byteSearch();
         if (search != null) {
             appendLine(

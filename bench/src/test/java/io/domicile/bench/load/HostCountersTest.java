@@ -2,6 +2,7 @@ package io.domicile.bench.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.DeviceNumbers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,11 +33,11 @@ class HostCountersTest {
     @Test
     void decodesDeviceNumberAsKernelListsIt() throws IOException {
         assertThat(Files.readString(Path.of("/proc/self/mountinfo")))
-                .contains(" " + HostCounters.readDeviceNumber(Path.of("/proc")) + " / /proc ");
+                .contains(" " + DeviceNumbers.readDeviceNumber(Path.of("/proc")) + " / /proc ");
     }
 
     private HostCounters readCounters(long nanos, long stealTicks, long sectorCount) throws IOException {
-        Path device = Files.createDirectories(root.resolve("sys/dev/block/" + HostCounters.readDeviceNumber(root)));
+        Path device = Files.createDirectories(root.resolve("sys/dev/block/" + DeviceNumbers.readDeviceNumber(root)));
         Path proc = Files.createDirectories(root.resolve("proc"));
         Files.writeString(
                 proc.resolve("stat"), "cpu  1 2 3 4 5 6 7 " + stealTicks + " 9 10\ncpu0 1 2 3 4 5 6 7 8 9 10\n");

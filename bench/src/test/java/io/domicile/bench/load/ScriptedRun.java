@@ -218,6 +218,7 @@ final class ScriptedRun {
                 1,
                 stealCores,
                 deviceBytes,
+                null,
                 placements.getStatistics(),
                 sampler.summarizeChecks(),
                 faultRunner.summarizeFaults(),

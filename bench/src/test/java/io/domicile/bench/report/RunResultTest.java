@@ -91,6 +91,7 @@ class RunResultTest {
                 0,
                 0.25,
                 1L << 30,
+                null,
                 placements,
                 new BenchReport.MoveChecks(0, 0),
                 faults,

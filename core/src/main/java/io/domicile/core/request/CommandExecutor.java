@@ -33,6 +33,7 @@ public final class CommandExecutor {
 
     private final LocalShard localShard;
     private final ShardSettings settings;
+    private final LocalClock clock;
     private final Counters counters;
     private final ShardHealth health;
     private final RecordStore store;
@@ -54,6 +55,7 @@ public final class CommandExecutor {
             Locator locator) {
         this.localShard = localShard;
         this.settings = settings;
+        this.clock = clock;
         this.counters = counters;
         this.health = health;
         this.store = store;
@@ -93,7 +95,10 @@ public final class CommandExecutor {
         } else if (residence == Residence.RESIDENCE_FROZEN) {
             return false;
         } else {
+            long startNanos = clock.getNowNanos();
             write(customer, request, responder);
+            counters.count(Counter.WRITES_EXECUTED);
+            counters.count(Counter.WRITE_EXECUTION_NANOS, clock.getNowNanos() - startNanos);
         }
         return true;
     }

@@ -3,6 +3,8 @@ package io.domicile.core.runtime;
 /** Events that a shard counts. The simulator uses them to show that it reached the rare paths. */
 public enum Counter {
     REQUESTS,
+    WRITES_EXECUTED,
+    WRITE_EXECUTION_NANOS,
     REQUESTS_SHED,
     REQUESTS_EXPIRED,
     REQUESTS_RELAYED,

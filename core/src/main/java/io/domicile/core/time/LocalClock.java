@@ -20,6 +20,10 @@ public final class LocalClock {
         return (clock.getMonotonicNanos() - startNanos) / 1_000_000;
     }
 
+    public long getNowNanos() {
+        return clock.getMonotonicNanos() - startNanos;
+    }
+
     public long getWallMillis() {
         return clock.getWallMillis();
     }

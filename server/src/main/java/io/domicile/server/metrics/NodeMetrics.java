@@ -2,6 +2,7 @@ package io.domicile.server.metrics;
 
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.NodeCosts;
 import io.domicile.protocol.wire.ShardStatus;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -62,6 +64,14 @@ public final class NodeMetrics {
     private final Gauge connections = createGauge("domicile_connections", "Open connections of a shard")
             .labelNames("shard", "kind")
             .register(registry);
+    private final Histogram commitLatency = createHistogram(
+                    "domicile_commit_duration_seconds", "Time to write and sync a batch of the log")
+            .classicUpperBounds(Arrays.stream(ShardMeter.COMMIT_BOUNDS_MICROS)
+                    .mapToDouble(micros -> micros / 1e6)
+                    .toArray())
+            .register(registry);
+    private final Map<Integer, ShardMeter> shardMeters = new ConcurrentHashMap<>();
+    private volatile NodeCosts nodeCosts = NodeCosts.getDefaultInstance();
     private volatile boolean diskFull;
 
     /**
@@ -128,6 +138,26 @@ public final class NodeMetrics {
         return shardLatency.labelValues(Integer.toString(shardIndex), write ? "write" : "read");
     }
 
+    public ShardMeter getShardMeter(int shardIndex) {
+        return shardMeters.computeIfAbsent(shardIndex, _ -> new ShardMeter());
+    }
+
+    public void recordCommit(int shardIndex, long durationNanos) {
+        getShardMeter(shardIndex).recordCommit(durationNanos);
+        commitLatency.observe(Unit.nanosToSeconds(durationNanos));
+    }
+
+    public void setNodeCosts(NodeCosts costs) {
+        nodeCosts = costs;
+    }
+
+    /** Adds the costs of a shard and of the node. It must be called on the shard's thread. */
+    public ShardStatus.Builder addCosts(int shardIndex, ShardStatus status) {
+        return status.toBuilder()
+                .setCosts(getShardMeter(shardIndex).computeCosts(status))
+                .setNodeCosts(nodeCosts);
+    }
+
     /** Renders all metrics in the text format, given the result of {@link NodeMonitor#collectStatuses}. */
     public byte[] renderText(List<Optional<ShardStatus>> statuses) {
         MetricSnapshots snapshots =
@@ -162,10 +192,12 @@ public final class NodeMetrics {
                 .labelNames("shard", "event")
                 .withoutExemplars()
                 .register(current);
+        CostMetrics costs = new CostMetrics(current, nodeCosts);
         for (int index = 0; index < statuses.size(); index++) {
             String shard = Integer.toString(index);
             up.labelValues(shard).set(statuses.get(index).isPresent() ? 1 : 0);
             statuses.get(index).ifPresent(status -> {
+                costs.addShard(shard, status.getCosts());
                 groups.initLabelValues(shard, "leading");
                 groups.initLabelValues(shard, "following");
                 groups.initLabelValues(shard, "behind");

@@ -35,6 +35,7 @@ final class ClientSessions {
     private final ShardInput shard;
     private final RequestAuditor auditor;
     private final NodeMetrics metrics;
+    private final int shardIndex;
     private final LatencyRecorder readLatency;
     private final LatencyRecorder writeLatency;
     private final List<ClientSession> sessions = new ArrayList<>();
@@ -54,6 +55,7 @@ final class ClientSessions {
     ClientSessions(EventLoop loop, ShardInput shard, RequestAuditor auditor, NodeMetrics metrics, int shardIndex) {
         this.auditor = auditor;
         this.metrics = metrics;
+        this.shardIndex = shardIndex;
         this.loop = loop;
         this.shard = shard;
         this.readLatency = new LatencyRecorder(metrics.getRequestLatency(shardIndex, false));
@@ -163,7 +165,7 @@ final class ClientSessions {
             return response;
         }
         return response.toBuilder()
-                .setShardStatus(response.getShardStatus().toBuilder()
+                .setShardStatus(metrics.addCosts(shardIndex, response.getShardStatus())
                         .addAllReadLatencyCounts(readLatency.listCounts())
                         .addAllWriteLatencyCounts(writeLatency.listCounts())
                         .setDiskFull(metrics.isDiskFull()))

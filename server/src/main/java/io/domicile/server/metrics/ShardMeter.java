@@ -1,0 +1,116 @@
+package io.domicile.server.metrics;
+
+import io.domicile.protocol.wire.ShardCosts;
+import io.domicile.protocol.wire.ShardStatusOrBuilder;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongSupplier;
+
+/** Divides the CPU time of a shard's thread between reads, writes and the fixed work of a cycle. */
+public final class ShardMeter {
+    /** The inclusive upper bounds of the buckets of commit durations. The last one also counts longer commits. */
+    static final long[] COMMIT_BOUNDS_MICROS = {
+        100,
+        200,
+        300,
+        400,
+        500,
+        750,
+        1_000,
+        1_500,
+        2_000,
+        3_000,
+        5_000,
+        7_500,
+        10_000,
+        20_000,
+        50_000,
+        100_000,
+        1_000_000,
+        60_000_000
+    };
+    /** Reading a thread's CPU time is a system call, so only one of this many cycles is timed. */
+    static final int SAMPLE_INTERVAL = 7;
+
+    private final LongSupplier cpuClock;
+    private final AtomicLongArray commitCounts = new AtomicLongArray(COMMIT_BOUNDS_MICROS.length);
+    private long cycleCount;
+    private long phaseStartCpuNanos;
+    private long requestCpuNanos;
+    private long requestElapsedNanos;
+    private long previousWriteElapsedNanos;
+    private long readCpuNanos;
+    private long writeCpuNanos;
+
+    ShardMeter() {
+        this(ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
+    }
+
+    ShardMeter(LongSupplier cpuClock) {
+        this.cpuClock = cpuClock;
+    }
+
+    public void beginPhase() {
+        measurePhase();
+    }
+
+    /** Ends a phase that ran client requests for {@code elapsedNanos}, and begins the next. */
+    public void endRequests(long elapsedNanos) {
+        requestCpuNanos += measurePhase();
+        requestElapsedNanos += elapsedNanos;
+    }
+
+    /** Ends a phase that received peer frames or flushed the shard. */
+    public void endReplication() {
+        writeCpuNanos += measurePhase();
+    }
+
+    public void endCycle() {
+        cycleCount++;
+    }
+
+    /** The only method that another thread than the shard's may call. */
+    public void recordCommit(long durationNanos) {
+        long micros = TimeUnit.NANOSECONDS.toMicros(durationNanos);
+        int index = 0;
+        while (index < COMMIT_BOUNDS_MICROS.length - 1 && micros > COMMIT_BOUNDS_MICROS[index]) {
+            index++;
+        }
+        commitCounts.incrementAndGet(index);
+    }
+
+    ShardCosts computeCosts(ShardStatusOrBuilder status) {
+        long writeElapsedNanos = status.getCountersOrDefault("write_execution_nanos", 0);
+        double writeShare = Math.min(
+                1, (double) (writeElapsedNanos - previousWriteElapsedNanos) / Math.max(1, requestElapsedNanos));
+        long writeNanos = Math.round((double) requestCpuNanos * writeShare);
+        writeCpuNanos += writeNanos;
+        readCpuNanos += requestCpuNanos - writeNanos;
+        previousWriteElapsedNanos = writeElapsedNanos;
+        requestCpuNanos = 0;
+        requestElapsedNanos = 0;
+        long writeCount = status.getCountersOrDefault("writes_executed", 0);
+        ShardCosts.Builder costs = ShardCosts.newBuilder()
+                .setReadCount(Math.max(0, status.getCountersOrDefault("requests", 0) - writeCount))
+                .setWriteCount(writeCount)
+                .setCycleCount(cycleCount)
+                .setReadCpuNanos(readCpuNanos)
+                .setWriteCpuNanos(writeCpuNanos)
+                .setTotalCpuNanos(cpuClock.getAsLong())
+                .setCoreWaitNanos(ProcessMeter.readCoreWaitNanosOfCurrentThread());
+        for (int index = 0; index < COMMIT_BOUNDS_MICROS.length; index++) {
+            costs.addCommitBoundsMicros(COMMIT_BOUNDS_MICROS[index]).addCommitCounts(commitCounts.get(index));
+        }
+        return costs.build();
+    }
+
+    private long measurePhase() {
+        if (cycleCount % SAMPLE_INTERVAL != 0) {
+            return 0;
+        }
+        long startNanos = phaseStartCpuNanos;
+        phaseStartCpuNanos = cpuClock.getAsLong();
+        return (phaseStartCpuNanos - startNanos) * SAMPLE_INTERVAL;
+    }
+}
