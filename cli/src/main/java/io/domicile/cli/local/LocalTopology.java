@@ -11,6 +11,9 @@ final class LocalTopology {
     static final String HOST = "127.0.0.1";
     static final int PORTS_PER_NODE = 3;
 
+    /** One for the loop, and one for the log, the store and the collector. */
+    private static final int CORES_PER_SHARD = 2;
+
     private static final int MIN_PLANNED_NODES_PER_REGION = 3;
     private static final List<String> JURISDICTIONS = List.of("eu", "us", "br");
 
@@ -40,7 +43,7 @@ final class LocalTopology {
             }
             jurisdictions.add(new TopologyFile.JurisdictionEntry(JURISDICTIONS.get(jurisdiction), regions));
         }
-        int shardCount = Math.max(1, cpuCount / options.getNodeCount());
+        int shardCount = Math.max(1, cpuCount / options.getNodeCount() / CORES_PER_SHARD);
         List<Topology.Delay> delays = options.emulateDelays() ? listDelays() : List.of();
         return new TopologyFile(
                         null,

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LocalTopologyTest {
     @ParameterizedTest
-    @CsvSource({"2, 1, 1, 6", "24, 1, 2, 12", "32, 1, 3, 18", "32, 2, 1, 6", "32, 5, 1, 10"})
+    @CsvSource({"2, 1, 1, 6", "32, 1, 1, 6", "36, 1, 2, 12", "64, 1, 3, 18", "32, 2, 1, 6", "32, 5, 1, 10"})
     void dividesCpusAmongNodes(int cpuCount, int nodesPerRegion, int expectedShards, int expectedPartitions) {
         Topology topology = LocalTopology.create(new LocalOptions(nodesPerRegion, 7100, true), cpuCount);
 
