@@ -26,6 +26,8 @@
 
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Concurrent builds of one checkout need different values. -->
+    <domicile.buildDirectory>target</domicile.buildDirectory>
     <maven.compiler.release>25</maven.compiler.release>
     <openapi-generator.version>7.25.0</openapi-generator.version>
     <protobuf.version>4.36.2</protobuf.version>
@@ -259,6 +261,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${domicile.buildDirectory}</directory>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -324,7 +327,7 @@
             <argLine>${test.jvmOptions}</argLine>
             <systemPropertyVariables>
               <domicile.home>${maven.multiModuleProjectDirectory}</domicile.home>
-              <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
+              <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
               <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>
             </systemPropertyVariables>
           </configuration>
@@ -336,7 +339,7 @@
             <argLine>${test.jvmOptions}</argLine>
             <systemPropertyVariables>
               <domicile.home>${maven.multiModuleProjectDirectory}</domicile.home>
-              <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
+              <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
               <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>
             </systemPropertyVariables>
           </configuration>
@@ -470,7 +473,7 @@
                     <arg>-Xlint:all,-serial,-try,-this-escape,-classfile,-path,-options,-restricted</arg>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
-                    <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec,picocli.CommandLine.ParentCommand,picocli.CommandLine.ArgGroup -XepExcludedPaths:.*/target/generated-sources/.* -XepOpt:NullAway:AnnotatedPackages=io.domicile ${errorprone.disabledChecks}</arg>
+                    <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec,picocli.CommandLine.ParentCommand,picocli.CommandLine.ArgGroup -XepExcludedPaths:.*/generated-sources/.* -XepOpt:NullAway:AnnotatedPackages=io.domicile ${errorprone.disabledChecks}</arg>
                   </compilerArgs>
                   <annotationProcessorPaths>
                     <path>

@@ -129,7 +129,7 @@
           </systemPropertyVariables>
           <environmentVariables>
             <DOMICILE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</DOMICILE_JAVA_OPTIONS>
-            <DOMICILE_NODE_JAVA_OPTIONS>-Xmx768m -XX:TieredStopAtLevel=1</DOMICILE_NODE_JAVA_OPTIONS>
+            <DOMICILE_NODE_JAVA_OPTIONS>-Xms256m -XX:SoftMaxHeapSize=256m -Xmx768m -XX:TieredStopAtLevel=1</DOMICILE_NODE_JAVA_OPTIONS>
             <!-- bin/domicile runs the jars of this build instead of starting a nested one. -->
             <DOMICILE_LIB_DIRECTORY>${maven.multiModuleProjectDirectory}/cli/target/lib</DOMICILE_LIB_DIRECTORY>
           </environmentVariables>

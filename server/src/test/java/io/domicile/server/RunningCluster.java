@@ -13,8 +13,8 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -36,7 +36,7 @@ final class RunningCluster {
     private final TestCluster cluster;
     private final Topology topology;
     private final Map<String, AddressOverride> addresses = new HashMap<>();
-    private final Map<Integer, ServerSocket> reservedPorts = new HashMap<>();
+    private final Map<Integer, Socket> reservedPorts = new HashMap<>();
     private final Map<String, HttpClient> clients = new HashMap<>();
     private final List<DomicileClient> javaClients = new ArrayList<>();
     private final Map<String, DomicileServer> servers = new HashMap<>();
@@ -95,7 +95,7 @@ final class RunningCluster {
                 .toList()) {
             thread.join();
         }
-        for (ServerSocket socket : reservedPorts.values()) {
+        for (Socket socket : reservedPorts.values()) {
             socket.close();
         }
     }
@@ -133,7 +133,7 @@ final class RunningCluster {
     DomicileServer startNode(String node) throws IOException {
         AddressOverride address = addresses.get(node);
         for (int port : List.of(address.port(), address.borderPort(), address.httpPort())) {
-            reservedPorts.get(port).close();
+            reservedPorts.get(port).setReuseAddress(true);
         }
         DomicileServer server = DomicileServer.start(createConfig(node), false);
         servers.put(node, server);
@@ -162,8 +162,13 @@ final class RunningCluster {
                 null);
     }
 
+    /**
+     * The socket stays bound until the test ends, so that the kernel assigns its port to no other process. A node can
+     * listen on the port once the socket has {@code SO_REUSEADDR}.
+     */
     private int reservePort() throws IOException {
-        ServerSocket socket = new ServerSocket(0, 0, InetAddress.getByName(HOST));
+        Socket socket = new Socket();
+        socket.bind(new InetSocketAddress(HOST, 0));
         reservedPorts.put(socket.getLocalPort(), socket);
         return socket.getLocalPort();
     }

@@ -48,10 +48,17 @@ public final class LocalCluster {
         this.progress = progress;
     }
 
-    /** Writes the files of a new cluster. Nothing runs yet, so the caller may still edit each {@code node.json}. */
+    /** Creates a cluster with the default number of shards per node. */
     public static LocalCluster create(Path root, LocalOptions options, Consumer<String> progress) throws IOException {
+        int cpuCount = Runtime.getRuntime().availableProcessors();
+        return create(root, options, LocalTopology.computeDefaultShardCount(options, cpuCount), progress);
+    }
+
+    /** Writes the files of a new cluster. Nothing runs yet, so the caller may still edit each {@code node.json}. */
+    public static LocalCluster create(Path root, LocalOptions options, int shardCount, Consumer<String> progress)
+            throws IOException {
         LocalSettings settings = LocalSettings.detect(options);
-        Topology topology = LocalTopology.create(options, settings.cpuCount());
+        Topology topology = LocalTopology.create(options, shardCount);
         Ports.requireFree(topology.listNodes(), "choose another --base-port");
         ClusterDirectory directory = new ClusterDirectory(root, topology);
         new ClusterProvisioner(directory, settings.getStoreMemoryMib(), NodeProcess.LOG_FILE).provision(progress);

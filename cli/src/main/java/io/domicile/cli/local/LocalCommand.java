@@ -35,6 +35,10 @@ public final class LocalCommand {
         @Nullable
         Integer nodesPerRegion;
 
+        @Option(names = "--shards", paramLabel = "N", description = "Per node. Default: one per two of its CPUs.")
+        @Nullable
+        Integer shardCount;
+
         @Option(
                 names = "--base-port",
                 paramLabel = "PORT",
@@ -62,16 +66,17 @@ public final class LocalCommand {
             description = "Create or reopen a cluster, and return once it serves. The nodes keep running.",
             footer = {"", LocalSettings.JAVA_OPTIONS_VARIABLE + " holds additional JVM options for the nodes."})
     void startCluster(@Mixin StartOptions options) throws IOException {
-        LocalCluster cluster = LocalCluster.exists(options.root)
-                ? openCluster(options)
-                : LocalCluster.create(options.root, options.applyTo(LocalOptions.DEFAULT), console::printProgress);
+        LocalCluster cluster = LocalCluster.exists(options.root) ? openCluster(options) : createCluster(options);
         LocalOptions fixed = cluster.getOptions();
+        int shardCount = cluster.getDirectory().topology().shardCount();
         CommandException.requireArgument(
-                options.applyTo(fixed).equals(fixed),
-                "the cluster in %s keeps the options it was created with: --nodes-per-region %d --base-port %d%s"
+                options.applyTo(fixed).equals(fixed)
+                        && requireNonNullElse(options.shardCount, shardCount) == shardCount,
+                "the cluster in %s keeps the options it was created with: --nodes-per-region %d --shards %d --base-port %d%s"
                         .formatted(
                                 options.root,
                                 fixed.nodesPerRegion(),
+                                shardCount,
                                 fixed.basePort(),
                                 fixed.emulateDelays() ? "" : " --no-delay"));
         cluster.start();
@@ -132,6 +137,13 @@ public final class LocalCommand {
     void wipeTarget(@Mixin TargetOptions options) throws IOException {
         openCluster(options).wipe(options.target);
         printTarget(options, options.target);
+    }
+
+    private LocalCluster createCluster(StartOptions options) throws IOException {
+        LocalOptions layout = options.applyTo(LocalOptions.DEFAULT);
+        return options.shardCount == null
+                ? LocalCluster.create(options.root, layout, console::printProgress)
+                : LocalCluster.create(options.root, layout, options.shardCount, console::printProgress);
     }
 
     private LocalCluster openCluster(DirectoryOption options) {

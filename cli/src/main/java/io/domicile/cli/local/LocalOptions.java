@@ -26,7 +26,7 @@ public record LocalOptions(int nodesPerRegion, int basePort, boolean emulateDela
 
     /** Returns options on a random range of free ports, so that several clusters can run at once. */
     public static LocalOptions createOnFreePorts(int nodesPerRegion, boolean emulateDelays) {
-        return new LocalOptions(nodesPerRegion, Ports.findFreeRange(countPorts(nodesPerRegion)), emulateDelays);
+        return new LocalOptions(nodesPerRegion, Ports.reserveRange(countPorts(nodesPerRegion)), emulateDelays);
     }
 
     int getNodeCount() {

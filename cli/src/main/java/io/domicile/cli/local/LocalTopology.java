@@ -27,7 +27,11 @@ final class LocalTopology {
 
     private LocalTopology() {}
 
-    static Topology create(LocalOptions options, int cpuCount) {
+    static int computeDefaultShardCount(LocalOptions options, int cpuCount) {
+        return Math.max(1, cpuCount / options.getNodeCount() / CORES_PER_SHARD);
+    }
+
+    static Topology create(LocalOptions options, int shardCount) {
         List<TopologyFile.JurisdictionEntry> jurisdictions = new ArrayList<>();
         int port = options.basePort();
         for (int jurisdiction = 0; jurisdiction < JURISDICTIONS.size(); jurisdiction++) {
@@ -43,7 +47,6 @@ final class LocalTopology {
             }
             jurisdictions.add(new TopologyFile.JurisdictionEntry(JURISDICTIONS.get(jurisdiction), regions));
         }
-        int shardCount = Math.max(1, cpuCount / options.getNodeCount() / CORES_PER_SHARD);
         List<Topology.Delay> delays = options.emulateDelays() ? listDelays() : List.of();
         return new TopologyFile(
                         null,

@@ -4,11 +4,13 @@ import io.domicile.cli.console.CommandException;
 import io.domicile.protocol.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -17,7 +19,7 @@ import java.util.stream.IntStream;
 final class Ports {
     static final int PORT_LIMIT = 65_536;
 
-    private static final int MIN_RANDOM_PORT = 2_000;
+    private static final int MIN_RANDOM_PORT = 2_048;
 
     /** Linux assigns this range to outgoing connections, which would take the ports of a stopped node. */
     private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
@@ -25,16 +27,27 @@ final class Ports {
     private static final int MAX_ATTEMPTS = 100;
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
 
+    /** The unit of reservation. The ports that a cluster leaves unused in its last block serve nodes added later. */
+    private static final int PORTS_PER_BLOCK = 64;
+
+    /** A UDP socket on the first port of a block locks it against other processes, and leaves the TCP port free. */
+    private static final List<DatagramSocket> BLOCK_LOCKS = new ArrayList<>();
+
     private Ports() {}
 
-    /** Returns the first of {@code portCount} consecutive ports that are free now. */
-    static int findFreeRange(int portCount) {
+    /**
+     * Returns the first of {@code portCount} consecutive ports that are free now. Until this process exits, no other
+     * call in any process returns one of them, even while their nodes are down.
+     */
+    static synchronized int reserveRange(int portCount) {
         int firstEphemeralPort = readFirstEphemeralPort();
         // A range that leaves no room below it covers nearly every port, so any choice is as good.
         int maxPort = firstEphemeralPort > 2 * MIN_RANDOM_PORT + portCount ? firstEphemeralPort : Short.MAX_VALUE;
         for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-            int basePort = ThreadLocalRandom.current().nextInt(MIN_RANDOM_PORT, maxPort - portCount);
-            if (IntStream.range(basePort, basePort + portCount).allMatch(Ports::isFree)) {
+            int randomPort = ThreadLocalRandom.current().nextInt(MIN_RANDOM_PORT, maxPort - portCount);
+            int basePort = randomPort - randomPort % PORTS_PER_BLOCK;
+            if (IntStream.range(basePort, basePort + portCount)
+                    .allMatch(port -> (port % PORTS_PER_BLOCK != 0 || tryLockBlock(port)) && isFree(port))) {
                 return basePort;
             }
         }
@@ -81,6 +94,15 @@ final class Ports {
 
     private static List<Integer> listPorts(Topology.Node node) {
         return List.of(node.httpPort(), node.port(), node.borderPort());
+    }
+
+    private static boolean tryLockBlock(int firstPort) {
+        try {
+            BLOCK_LOCKS.add(new DatagramSocket(new InetSocketAddress(LocalTopology.HOST, firstPort)));
+            return true;
+        } catch (IOException portInUse) {
+            return false;
+        }
     }
 
     private static boolean isFree(int port) {

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,12 +36,24 @@ class LocalCommandTest {
                 .assertFailure("invalid_argument", "--nodes-per-region must be from 1");
         CommandResult.runCommand("local", "start", "--dir", root, "--base-port", 65_530)
                 .assertFailure("invalid_argument", "--base-port must be from 1024 to 65509");
+        CommandResult.runCommand("local", "start", "--dir", root, "--shards", 0)
+                .assertFailure("invalid_argument", "shard_count");
+    }
+
+    @Test
+    void reservesDisjointPortsForClustersThatHaveNotStarted() {
+        IntStream ports = IntStream.generate(
+                        () -> LocalOptions.createOnFreePorts(1, true).basePort())
+                .limit(100)
+                .flatMap(basePort -> IntStream.range(basePort, basePort + 9 * LocalTopology.PORTS_PER_NODE));
+
+        assertThat(ports).doesNotHaveDuplicates();
     }
 
     @Test
     void controlsStoppedCluster() throws IOException {
         LocalOptions options = LocalOptions.createOnFreePorts(1, true);
-        LocalCluster.create(root, options, _ -> {});
+        LocalCluster.create(root, options, 2, _ -> {});
 
         JsonNode status = CommandResult.runCommand("local", "status", "--dir", root, "--output", "json")
                 .parseOutput();
@@ -54,6 +67,8 @@ class LocalCommandTest {
 
         CommandResult.runCommand("local", "start", "--dir", root, "--no-delay")
                 .assertFailure("invalid_argument", "keeps the options it was created with");
+        CommandResult.runCommand("local", "start", "--dir", root, "--shards", 3)
+                .assertFailure("invalid_argument", "--shards 2");
         CommandResult.runCommand("local", "kill", "eu-4", "--dir", root).assertFailure("invalid_argument", "'eu-4'");
         CommandResult.runCommand("local", "pause", "eu", "--dir", root).assertFailure("unavailable", "is down");
 

@@ -12,7 +12,8 @@ class LocalTopologyTest {
     @ParameterizedTest
     @CsvSource({"2, 1, 1, 6", "32, 1, 1, 6", "36, 1, 2, 12", "64, 1, 3, 18", "32, 2, 1, 6", "32, 5, 1, 10"})
     void dividesCpusAmongNodes(int cpuCount, int nodesPerRegion, int expectedShards, int expectedPartitions) {
-        Topology topology = LocalTopology.create(new LocalOptions(nodesPerRegion, 7100, true), cpuCount);
+        LocalOptions options = new LocalOptions(nodesPerRegion, 7100, true);
+        Topology topology = LocalTopology.create(options, LocalTopology.computeDefaultShardCount(options, cpuCount));
 
         assertThat(topology.listNodes()).hasSize(9 * nodesPerRegion);
         assertThat(topology.shardCount()).isEqualTo(expectedShards);

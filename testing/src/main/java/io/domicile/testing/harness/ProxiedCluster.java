@@ -15,15 +15,12 @@ import io.domicile.transport.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** A local cluster that logs at the most verbose level, and whose topology addresses all belong to a proxy. */
 final class ProxiedCluster implements AutoCloseable {
-    private static final int PORTS_PER_NODE = 3;
+    private static final int SHARD_COUNT = 2;
 
     /** Short enough that ordinary faults sometimes start a replacement too. */
     private static final int DEAD_NODE_DELAY_SECONDS = 8;
@@ -33,8 +30,6 @@ final class ProxiedCluster implements AutoCloseable {
     private final FaultProxy proxy;
 
     /** A node that is down does not occupy its ports, so a free port may still be taken. Guarded by this object. */
-    private final Set<Integer> reservedPorts = new HashSet<>();
-
     private ProxiedCluster(LocalCluster processes, TrafficChecker trafficChecker) {
         this.processes = processes;
         this.trafficChecker = trafficChecker;
@@ -45,7 +40,8 @@ final class ProxiedCluster implements AutoCloseable {
     static ProxiedCluster create(Path root, int nodesPerRegion, TrafficChecker checker, Consumer<String> progress)
             throws IOException {
         ProxiedCluster cluster = new ProxiedCluster(
-                LocalCluster.create(root, LocalOptions.createOnFreePorts(nodesPerRegion, true), progress), checker);
+                LocalCluster.create(root, LocalOptions.createOnFreePorts(nodesPerRegion, true), SHARD_COUNT, progress),
+                checker);
         ClusterDirectory directory = cluster.processes.getDirectory();
         for (Topology.Location location : directory.topology().listRegions()) {
             for (Role role : List.of(Role.APP, Role.ADMIN)) {
@@ -55,7 +51,6 @@ final class ProxiedCluster implements AutoCloseable {
             }
         }
         List<Topology.Node> nodes = directory.topology().listNodes();
-        nodes.forEach(node -> cluster.reservedPorts.addAll(List.of(node.port(), node.borderPort(), node.httpPort())));
         for (Topology.Node node : nodes) {
             cluster.routeNode(directory.getConfigFile(node), node);
         }
@@ -133,17 +128,8 @@ final class ProxiedCluster implements AutoCloseable {
     }
 
     /** Returns the first of a node's consecutive ports. */
-    private synchronized int reservePorts() {
-        while (true) {
-            int firstPort = LocalOptions.createOnFreePorts(1, true).basePort();
-            List<Integer> ports = IntStream.range(firstPort, firstPort + PORTS_PER_NODE)
-                    .boxed()
-                    .toList();
-            if (ports.stream().noneMatch(reservedPorts::contains)) {
-                reservedPorts.addAll(ports);
-                return firstPort;
-            }
-        }
+    private static int reservePorts() {
+        return LocalOptions.createOnFreePorts(1, true).basePort();
     }
 
     private static NodeConfig overrideConfig(NodeConfig config, NodeConfig.AddressOverride listen) {

@@ -28,11 +28,16 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 
 /**
  * A cluster from {@code local start}, which is whole again before each test. The classes that
- * {@link SharedClusterOrderer} lists share one, so their customer ids and markers must differ. Any other class gets
- * its own.
+ * {@link SharedClusterOrderer} lists share one unless Failsafe has several forks, so their customer ids and markers
+ * must differ. Any other class gets its own.
  */
 final class ClusterExtension implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback {
     static final ObjectMapper MAPPER = new ObjectMapper();
+
+    /** On any machine, so that requests and moves cross shards. */
+    static final int SHARD_COUNT = 2;
+
+    static final String SHARDS_OPTION = "--shards=" + SHARD_COUNT;
 
     private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -95,7 +100,7 @@ final class ClusterExtension implements BeforeAllCallback, BeforeEachCallback, A
 
     /** Starts or resumes every node, and returns once all replicas are caught up. */
     void startAllNodes() {
-        runLocal("start", "--base-port", Integer.toString(installation.basePort));
+        runLocal("start", SHARDS_OPTION, "--base-port", Integer.toString(installation.basePort));
     }
 
     CommandResult runLocal(String... arguments) {

@@ -148,7 +148,11 @@ class PhysicalErasureIT {
     }
 
     private void createCluster() throws IOException {
-        cluster = LocalCluster.create(directory.resolve("cluster"), LocalOptions.createOnFreePorts(1, false), _ -> {});
+        cluster = LocalCluster.create(
+                directory.resolve("cluster"),
+                LocalOptions.createOnFreePorts(1, false),
+                ClusterExtension.SHARD_COUNT,
+                _ -> {});
     }
 
     private void startCluster() throws IOException {

@@ -2,7 +2,6 @@ package io.domicile.testing.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.domicile.cli.console.CommandFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -10,12 +9,21 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** An earlier release. Its source is extracted from the git history, and its launcher builds it at the first command. */
+/**
+ * An earlier release. Its source is extracted from the git history into the user's cache directory, where its launcher
+ * builds it at the first command.
+ */
 record Release(String commit) {
     static final Release FIRST = new Release("e201a4f49d06edbed8404f6cc662d82ecab30413");
+    static final Release SECOND = new Release("02d99ebe0300b9334e2365fcb607e504079c71a2");
 
-    /** {@code local start} gives each of its nine nodes a ninth of the cores as shards: two, on any machine. */
-    private static final String JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=18";
+    /** These releases have no {@code --shards}: each of the nine nodes gets a ninth of the cores as shards. */
+    private static final String JAVA_OPTIONS =
+            "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=" + 9 * ClusterExtension.SHARD_COUNT;
+
+    private static final Path CACHE_DIRECTORY = Path.of(
+            System.getenv().getOrDefault("XDG_CACHE_HOME", System.getProperty("user.home") + "/.cache"),
+            "domicile/releases");
 
     CommandResult runCommand(String... arguments) {
         List<String> command = new ArrayList<>(List.of(
@@ -24,18 +32,18 @@ record Release(String commit) {
                 "DOMICILE_JAVA_OPTIONS=" + JAVA_OPTIONS,
                 extractSource().resolve("bin/domicile").toString()));
         command.addAll(List.of(arguments));
+        command.remove(ClusterExtension.SHARDS_OPTION);
         return CommandResult.runCommand(command);
     }
 
     private Path extractSource() {
         Path repository = Path.of(System.getProperty("domicile.home"));
-        Path sourceDirectory = repository.resolve("target/releases").resolve(commit);
+        Path sourceDirectory = CACHE_DIRECTORY.resolve(commit);
         if (Files.exists(sourceDirectory)) {
             return sourceDirectory;
         }
         try {
-            Path stagingDirectory = Files.createDirectories(sourceDirectory.resolveSibling("staging"));
-            CommandFiles.clearDirectory(stagingDirectory);
+            Path stagingDirectory = Files.createTempDirectory(Files.createDirectories(CACHE_DIRECTORY), "staging-");
             Path archive = stagingDirectory.resolve("source.tar");
             CommandResult result = CommandResult.runCommand(
                     List.of("git", "-C", repository.toString(), "archive", "--output", archive.toString(), commit));

@@ -21,15 +21,15 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * The first release writes data and is killed, and this version starts on the same directories, without an operator.
+ * An earlier release writes data and is killed, and this version starts on the same directories, without an operator.
  *
  * <p>The data is written at each run, because a stored fixture would be distrusted as a copy, and its idempotency keys
  * and certificates would expire. The checks of this version use only the command line, the HTTP API and a byte search,
  * so they must hold unchanged when a file format is migrated.
  */
-class UpgradeIT {
+abstract class UpgradeIT {
     @RegisterExtension
-    private static final ClusterExtension CLUSTER = new ClusterExtension().setCommandLine(Release.FIRST::runCommand);
+    private static final ClusterExtension CLUSTER = new ClusterExtension();
 
     private static final List<String> JURISDICTIONS = List.of("eu", "us", "br");
     private static final List<String> EU_REGIONS = List.of("eu-1", "eu-2", "eu-3");
@@ -61,8 +61,13 @@ class UpgradeIT {
     @TempDir
     private Path directory;
 
+    /** Each release has a subclass, so that they can run in different forks. */
+    UpgradeIT(Release release) {
+        CLUSTER.setCommandLine(release::runCommand);
+    }
+
     @Test
-    void opensDataOfFirstRelease() throws IOException {
+    void opensDataOfRelease() throws IOException {
         writeCheckpointedData();
         checkpointEu();
         JsonNode moveDone = finishMove("move", "eu:moved", "--home", "us-2");

@@ -1,0 +1,7 @@
+package io.domicile.testing.acceptance;
+
+class UpgradeFirstReleaseIT extends UpgradeIT {
+    UpgradeFirstReleaseIT() {
+        super(Release.FIRST);
+    }
+}
