@@ -29,7 +29,6 @@ final class ProxiedCluster implements AutoCloseable {
     private final TrafficChecker trafficChecker;
     private final FaultProxy proxy;
 
-    /** A node that is down does not occupy its ports, so a free port may still be taken. Guarded by this object. */
     private ProxiedCluster(LocalCluster processes, TrafficChecker trafficChecker) {
         this.processes = processes;
         this.trafficChecker = trafficChecker;

@@ -16,6 +16,7 @@ import java.util.List;
 record Release(String commit) {
     static final Release FIRST = new Release("e201a4f49d06edbed8404f6cc662d82ecab30413");
     static final Release SECOND = new Release("02d99ebe0300b9334e2365fcb607e504079c71a2");
+    static final List<Release> ALL = List.of(FIRST, SECOND);
 
     /** These releases have no {@code --shards}: each of the nine nodes gets a ninth of the cores as shards. */
     private static final String JAVA_OPTIONS =
