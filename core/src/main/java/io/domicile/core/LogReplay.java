@@ -9,6 +9,7 @@ import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.Session;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.SteadyClock;
+import io.domicile.protocol.codec.MalformedMessageException;
 import io.domicile.protocol.wire.LogRecord;
 
 /** Hands each record of the write-ahead log to the group or peer that wrote it. */
@@ -47,9 +48,9 @@ final class LogReplay {
             Partition partition = lifecycle.openForReplay(record.getPartition(), record.getReplicaId());
             if (partition != null) {
                 GroupStorage.replayRecord(
-                        record, partition.getGroups().get(record.getHome()).getState());
+                        record, partition.getGroups().get(record.getHome()).getReplayer());
             }
-        } catch (InvalidProtocolBufferException e) {
+        } catch (InvalidProtocolBufferException | MalformedMessageException e) {
             throw new IllegalStateException("a write-ahead log record with a valid checksum does not decode", e);
         }
     }

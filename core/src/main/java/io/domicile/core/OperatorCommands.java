@@ -108,7 +108,7 @@ final class OperatorCommands {
         GroupStatus.Builder status = GroupStatus.newBuilder()
                 .setPartition(group.getPartition())
                 .setHome(group.getHome())
-                .setTerm(group.getState().getTerm())
+                .setTerm(group.getTerm())
                 .setRecovering(group.isRecovering())
                 .setReconciling(group.isReconciling())
                 .setElectable(group.isElectable())

@@ -27,6 +27,7 @@ import io.domicile.core.partition.ReplicaLifecycle;
 import io.domicile.core.partition.Router;
 import io.domicile.core.partition.WaitList;
 import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.PeerMessageView;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.Session;
@@ -51,10 +52,11 @@ import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.HeartbeatReply;
-import io.domicile.protocol.wire.PeerFrame;
+import io.domicile.protocol.wire.PeerFrameOrBuilder;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.RejectionReason;
 import io.domicile.protocol.wire.RelayedBorderMessage;
@@ -112,7 +114,8 @@ public final class Shard {
     private final OperatorCommands operatorCommands;
     private final RequestHandler requests;
     private final PlacementFeed placementFeed;
-    private final FrameDecoder decoder;
+    private final FrameValidator validator;
+    private final PeerFrameReader peerFrame;
     private @Nullable DiskListener diskListener;
     private long tickCount;
 
@@ -155,7 +158,8 @@ public final class Shard {
                 wiring);
         checkpointer = new Checkpointer(
                 settings, clock, steadyClock, scheduler, counters, log, store, incarnations, partitions, peers);
-        GroupFactory groupFactory = new GroupFactory(localShard, settings, clock, counters, health, durability, wiring);
+        GroupFactory groupFactory =
+                new GroupFactory(localShard, settings, clock, counters, health, durability, partitions, wiring);
         lifecycle = new ReplicaLifecycle(
                 localShard,
                 clock,
@@ -238,7 +242,8 @@ public final class Shard {
                 relay,
                 placementFeed,
                 operatorCommands::execute);
-        decoder = new FrameDecoder(partitions, borderInbox);
+        validator = new FrameValidator(partitions, borderInbox);
+        peerFrame = new PeerFrameReader(validator);
         log.replay(record -> LogReplay.replay(lifecycle, session, peers, incarnations, steadyClock, record));
         lifecycle.finishReplay();
     }
@@ -274,27 +279,24 @@ public final class Shard {
         requests.receive(request, role, responder);
     }
 
-    public void receivePeerFrame(int fromNodeId, ByteString encoded) {
+    /** Processes a frame. The shard keeps no reference to {@code encoded}. */
+    public void receivePeerFrame(int fromNodeId, Slice encoded) {
         Peer from = peers.get(fromNodeId);
         if (from.getRegion() < 0) {
             throw new MalformedFrameException("node id " + fromNodeId + " is no peer of shard " + localShard);
         }
-        FrameDecoder.Frame frame = decoder.decodePeerFrame(from, encoded);
-        PeerFrame envelope = frame.envelope();
-        if (!session.isOpen()) {
-            return;
-        }
-        if (envelope.hasHeartbeat()) {
-            heartbeats.receiveHeartbeat(from, envelope);
-        } else if (envelope.hasHeartbeatReply()) {
-            heartbeats.receiveReply(from, envelope);
-        } else if (from.acceptFrame(envelope) && session.isSettled()) {
-            frame.messages().forEach(message -> dispatch(from, message));
+        try {
+            peerFrame.openFrame(fromNodeId, encoded);
+            if (session.isOpen()) {
+                dispatchFrame(from, peerFrame.getEnvelope());
+            }
+        } finally {
+            peerFrame.closeFrame();
         }
     }
 
     public void receiveBorderFrame(int fromNodeId, ByteString encoded) {
-        BorderMessage message = decoder.decodeBorderFrame(fromNodeId, encoded);
+        BorderMessage message = validator.decodeBorderFrame(fromNodeId, encoded);
         if (Witnesses.isWitnessMessage(message)) {
             borderInbox.observeIncarnations(message);
             witnesses.receiveMessage(message, border.getJurisdiction(fromNodeId));
@@ -328,18 +330,14 @@ public final class Shard {
         do {
             waitList.runReady();
             moveDriver.runReady();
-            for (RaftGroup group : partitions.getGroups()) {
-                group.flush();
-                Leader leader = group.getLeader();
-                if (leader != null && leader.isUnclaimed()) {
-                    heartbeats.requestRound();
-                }
+            if (partitions.flushGroups()) {
+                heartbeats.requestRound();
             }
         } while (durability.runDueActions() || waitList.runReady());
         scheduler.poll(counters.getCount(Counter.REQUESTS) + counters.getCount(Counter.ENTRIES_APPLIED));
         log.flush();
         heartbeats.flush();
-        peers.getAll().forEach(Peer::flush);
+        peers.flush();
     }
 
     /**
@@ -404,23 +402,43 @@ public final class Shard {
         group.compactLog(settings.retainedLogBytes() / partitions.getGroups().size());
     }
 
-    private void dispatch(Peer from, FrameDecoder.Message message) {
-        PeerMessage body = message.body();
-        Partition partition = partitions.find(body.getPartition());
+    private void dispatchFrame(Peer from, PeerFrameOrBuilder envelope) {
+        if (envelope.hasHeartbeat()) {
+            heartbeats.receiveHeartbeat(from, envelope);
+        } else if (envelope.hasHeartbeatReply()) {
+            heartbeats.receiveReply(from, envelope);
+        } else if (from.acceptFrame(envelope) && session.isSettled()) {
+            // Each change is compared with its customer's tombstone now, and applied a round trip later.
+            store.prefetchChanges(peerFrame.getChangedCustomers());
+            while (peerFrame.tryReadMessage()) {
+                dispatchMessage(from, peerFrame.getMessage(), peerFrame.getParsedMessage());
+            }
+        }
+    }
+
+    private void dispatchMessage(Peer from, PeerMessageView message, PeerMessage body) {
+        Partition partition = partitions.find(message.getPartition());
         if (body.hasReleaseRequest()) {
             holders.receiveReleaseRequest(from, body);
         } else if (partition != null && body.hasReleaseReply()) {
             holders.receiveRelease(partition, body.getFromReplicaId(), from.getDiskId(), body.getReleaseReply());
-        } else if (partition != null && partition.getReplicas().getLocalId() == body.getToReplicaId()) {
-            dispatch(
-                    partition,
-                    partition.getReplicas().resolve(body.getFromReplicaId(), from, from.getRegion()),
-                    message);
+        } else if (partition != null && partition.getReplicas().getLocalId() == message.getToReplicaId()) {
+            RaftGroup group = partition.getGroups().get(message.getHome());
+            Topology.Replica sender = partition.getReplicas().describeReplica(message.getFromReplicaId(), from);
+            switch (message.getBodyCase()) {
+                case APPEND -> {
+                    if (!bootstrap.isPending(partition)) {
+                        group.receiveAppend(sender, message.getAppendHeader(), peerFrame.getEntries());
+                    }
+                }
+                case APPEND_REPLY -> group.receiveAppendReply(sender, message.getAppendReply());
+                default -> dispatchBody(partition, sender, body);
+            }
         }
     }
 
-    private void dispatch(Partition partition, RemoteReplica from, FrameDecoder.Message message) {
-        PeerMessage body = message.body();
+    private void dispatchBody(Partition partition, Topology.Replica sender, PeerMessage body) {
+        RemoteReplica from = partition.getReplicas().resolve(sender);
         switch (body.getBodyCase()) {
             case LIST_REQUEST, LIST_REPLY, COPY_REQUEST, COPY_REPLY -> catchUp.receive(partition, from, body);
             case HASH_REQUEST, HASH_REPLY, COMPARISON_REQUEST -> scrubber.receive(partition, from, body);
@@ -432,14 +450,7 @@ public final class Shard {
             case RELAYED_REQUEST -> requests.receiveRelayedRequest(from, body.getRelayedRequest());
             case RELAYED_RESPONSE -> requests.receiveRelayedResponse(body.getRelayedResponse());
             case RELAYED_BORDER_MESSAGE -> borderInbox.receive(body.getRelayedBorderMessage());
-            default -> {
-                if (!body.hasAppend() || !bootstrap.isPending(partition)) {
-                    partition
-                            .getGroups()
-                            .get(body.getHome())
-                            .receiveMessage(from.peer().describeReplica(from.id()), body, message.entries());
-                }
-            }
+            default -> partition.getGroups().get(body.getHome()).receiveMessage(sender, body);
         }
     }
 
@@ -471,7 +482,7 @@ public final class Shard {
         }
 
         @Override
-        public void observeIncarnations(Peer peer, PeerFrame reply) {
+        public void observeIncarnations(Peer peer, PeerFrameOrBuilder reply) {
             incarnations.raiseHighest(reply.getHeartbeatReply().getHighestIncarnation());
             reply.getHeartbeatReply().getForeignIncarnationsMap().forEach(moveDriver::observeIncarnation);
             if (reply.getIncarnation() > incarnations.getCurrent() && !recovery.tryJoin(reply.getIncarnation())) {

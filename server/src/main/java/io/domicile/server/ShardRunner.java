@@ -189,7 +189,7 @@ final class ShardRunner implements ShardInput {
 
     @Override
     public boolean receivePeerFrame(int fromNodeId, Slice frame) {
-        return deliverFrame(() -> shard.receivePeerFrame(fromNodeId, frame.toByteString()));
+        return deliverFrame(() -> shard.receivePeerFrame(fromNodeId, frame));
     }
 
     @Override

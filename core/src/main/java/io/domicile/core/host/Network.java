@@ -1,6 +1,7 @@
 package io.domicile.core.host;
 
 import com.google.protobuf.ByteString;
+import io.domicile.protocol.codec.Slice;
 
 /**
  * Sends frames to the shard of the same index on another node. Calls never block. A frame may be lost, repeated or
@@ -29,7 +30,7 @@ public interface Network {
     }
 
     /** Sends to a node of this jurisdiction. The host refuses any other node. */
-    void sendPeerFrame(int nodeId, Lane lane, ByteString frame);
+    void sendPeerFrame(int nodeId, Lane lane, Slice frame);
 
     /** Sends to a node of another jurisdiction. */
     void sendBorderFrame(int nodeId, BorderLane lane, ByteString frame);

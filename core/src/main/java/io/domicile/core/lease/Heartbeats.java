@@ -1,7 +1,6 @@
 package io.domicile.core.lease;
 
 import io.domicile.core.host.Network;
-import io.domicile.core.host.Network.Lane;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.Peers;
@@ -19,7 +18,7 @@ import io.domicile.protocol.wire.ClaimReply;
 import io.domicile.protocol.wire.DiskRejection;
 import io.domicile.protocol.wire.Heartbeat;
 import io.domicile.protocol.wire.HeartbeatReply;
-import io.domicile.protocol.wire.PeerFrame;
+import io.domicile.protocol.wire.PeerFrameOrBuilder;
 import io.domicile.protocol.wire.RejectionReason;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -45,7 +44,7 @@ public final class Heartbeats {
         void distrustDisk();
 
         /** A peer has answered a heartbeat of this session, with the incarnations that it has and knows. */
-        void observeIncarnations(Peer peer, PeerFrame reply);
+        void observeIncarnations(Peer peer, PeerFrameOrBuilder reply);
 
         /** Returns why a node must never run on the disk that {@code reply} describes, or null if it may. */
         @Nullable
@@ -158,7 +157,7 @@ public final class Heartbeats {
         }
     }
 
-    public void receiveHeartbeat(Peer from, PeerFrame frame) {
+    public void receiveHeartbeat(Peer from, PeerFrameOrBuilder frame) {
         Heartbeat heartbeat = frame.getHeartbeat();
         Link link = getLink(from);
         if (heartbeat.getNeedsContact()) {
@@ -208,12 +207,10 @@ public final class Heartbeats {
             groups.getGroups().forEach(group -> group.checkWithdrawal(from.getNodeId(), heartbeat.getRound()));
             heartbeat.getRetiredDiskIdsList().forEach(diskId -> listener.attestRetirement(from.getNodeId(), diskId));
         }
-        from.sendFrame(
-                Lane.HEARTBEAT,
-                from.createFrame().setPeerSession(frame.getSession()).setHeartbeatReply(reply));
+        from.sendHeartbeatReply(frame.getSession(), reply);
     }
 
-    public void receiveReply(Peer from, PeerFrame frame) {
+    public void receiveReply(Peer from, PeerFrameOrBuilder frame) {
         HeartbeatReply reply = frame.getHeartbeatReply();
         Link link = getLink(from);
         if (frame.getPeerSession() != session.getId()) {
@@ -294,7 +291,7 @@ public final class Heartbeats {
             }
         }
         counters.count(Counter.HEARTBEATS_SENT);
-        peer.sendFrame(Lane.HEARTBEAT, peer.createFrame().setHeartbeat(heartbeat));
+        peer.sendHeartbeat(heartbeat);
     }
 
     private Link getLink(Peer peer) {

@@ -83,7 +83,7 @@ final class CopySender {
         ListReply.Builder reply = ListReply.newBuilder().setRequestId(request.getRequestId());
         for (RaftGroup group : partition.getGroups()) {
             reply.addApplied(group.describeApplied());
-            reply.addTerms(group.getState().getTerm());
+            reply.addTerms(group.getTerm());
         }
         int limit = Math.max(2, settings.chunkBytes() / LISTED_CUSTOMER_BYTES);
         List<RecordStore.IndexEntry> page = customers

@@ -316,7 +316,7 @@ public final class MoveDriver {
             }
             counters.count(Counter.MOVE_STREAMS_RESTARTED, frozen ? 1 : 0);
             // No release happens during a move, so one group's terms order all its streams.
-            long stream = customer.getGroup().getState().getTerm() << 32 | Integer.toUnsignedLong(++streamCount);
+            long stream = customer.getGroup().getTerm() << 32 | Integer.toUnsignedLong(++streamCount);
             progress.transfer = new Transfer(
                     settings, clock, counters, border, move, stream, customers.openExport(customer.getDigest()));
             slots.addTransfer(progress.transfer);

@@ -313,6 +313,6 @@ final class Settlement {
     }
 
     private static List<Holder> getHolders(OwnedCustomer customer) {
-        return customer.getGroup().getState().getHolders().getHolders();
+        return customer.getGroup().getHolders();
     }
 }

@@ -170,7 +170,7 @@ public final class Bootstrap {
     /** Returns the first holders by replica id, or none. Every holder set starts with them. */
     private static List<Holder> listFirstHolders(Partition partition) {
         return partition.getGroups().stream()
-                .map(group -> group.getState().getHolders().getHolders())
+                .map(group -> group.getHolders())
                 .filter(holders -> !holders.isEmpty())
                 .limit(1)
                 .flatMap(holders -> holders.stream().limit(Topology.REGION_COUNT))

@@ -2,16 +2,13 @@ package io.domicile.core.partition;
 
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.peer.Peers;
-import io.domicile.core.raft.PersistentState;
 import io.domicile.core.raft.RaftGroup;
-import io.domicile.core.raft.RaftLog;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.wire.LogBase;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.schedule.BackgroundWork;
@@ -52,8 +49,6 @@ public final class Checkpointer {
     private static final int USABLE_BYTES_PER_CHECKPOINT_BYTE = 8;
 
     private static final long MIN_REDUCED_CHECKPOINT_BYTES = 16 << 20;
-
-    private record NotedBase(PersistentState state, LogBase base) {}
 
     private final ShardSettings settings;
     private final LocalClock clock;
@@ -205,14 +200,9 @@ public final class Checkpointer {
 
     /** After a restart this is the whole log, until a leader has confirmed its entries. */
     private long countUnappliedBytes() {
-        long byteCount = 0;
-        for (Partition partition : partitions.getAll()) {
-            for (RaftGroup group : partition.getGroups()) {
-                RaftLog entries = group.getState().getLog();
-                byteCount += entries.countBytes(partition.getAppliedIndex(group), entries.getLastIndex());
-            }
-        }
-        return byteCount;
+        return partitions.getGroups().stream()
+                .mapToLong(RaftGroup::countUnappliedBytes)
+                .sum();
     }
 
     private void startPurge() {
@@ -265,19 +255,13 @@ public final class Checkpointer {
     /** {@code erasesLog} says that a purge needs all truncated space of the log to be zero. */
     private void saveStoreAndTruncateLog(boolean erasesLog, Runnable onCompleted) {
         long firstKeptPosition = log.roll();
-        List<NotedBase> bases = new ArrayList<>();
-        for (Partition partition : partitions.getAll()) {
-            for (RaftGroup group : partition.getGroups()) {
-                LogBase base = group.getState().describeBase(partition.getAppliedIndex(group));
-                group.getState().rewriteAfter(base);
-                bases.add(new NotedBase(group.getState(), base));
-            }
-        }
+        List<Runnable> groupCheckpoints = new ArrayList<>();
+        partitions.getGroups().forEach(group -> groupCheckpoints.add(group.beginCheckpoint()));
         peers.persistDisks();
         incarnations.persist();
         steadyClock.persistRanges();
         store.checkpoint(() -> {
-            bases.forEach(noted -> noted.state().persistBase(noted.base()));
+            groupCheckpoints.forEach(Runnable::run);
             if (erasesLog) {
                 log.truncateAndErase(firstKeptPosition, onCompleted);
             } else {

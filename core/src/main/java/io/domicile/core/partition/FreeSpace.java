@@ -9,6 +9,7 @@ import io.domicile.core.runtime.ShardHealth;
 import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.wire.Membership;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 
 /**
@@ -21,6 +22,9 @@ import java.util.function.Predicate;
 final class FreeSpace implements DiskCapacity {
     private final ShardHealth health;
     private final ReplicaSet replicas;
+
+    /** Allocated once, since every write evaluates it. */
+    private final IntToLongFunction storingVoters = replicaId -> countVoter(replicaId, true, FreeSpace::canStore);
 
     FreeSpace(ShardHealth health, ReplicaSet replicas) {
         this.health = health;
@@ -40,7 +44,7 @@ final class FreeSpace implements DiskCapacity {
 
     @Override
     public boolean blocksCommit(Membership membership) {
-        return !hasQuorum(membership, true, FreeSpace::canStore);
+        return Quorums.computeQuorumValue(membership, storingVoters) == 0;
     }
 
     /** A full follower puts contents into its log's preallocated space only if commits need it. */
@@ -64,16 +68,17 @@ final class FreeSpace implements DiskCapacity {
     }
 
     private boolean hasQuorum(Membership membership, boolean countsSelf, Predicate<Peer> countsPeer) {
+        return Quorums.computeQuorumValue(membership, replicaId -> countVoter(replicaId, countsSelf, countsPeer)) == 1;
+    }
+
+    private int countVoter(int replicaId, boolean countsSelf, Predicate<Peer> countsPeer) {
         List<RemoteReplica> others = replicas.getListedOthers();
-        return Quorums.computeQuorumValue(membership, replicaId -> {
-                    for (RemoteReplica replica : others) {
-                        if (replica.id() == replicaId) {
-                            return countsPeer.test(replica.peer()) ? 1 : 0;
-                        }
-                    }
-                    // A voter that this node's map does not list yet counts, since nothing shows that it is full.
-                    return countsSelf || replicaId != replicas.getLocalId() ? 1 : 0;
-                })
-                == 1;
+        for (int index = 0; index < others.size(); index++) {
+            if (others.get(index).id() == replicaId) {
+                return countsPeer.test(others.get(index).peer()) ? 1 : 0;
+            }
+        }
+        // A voter that this node's map does not list yet counts, since nothing shows that it is full.
+        return countsSelf || replicaId != replicas.getLocalId() ? 1 : 0;
     }
 }

@@ -20,6 +20,7 @@ public final class GroupFactory {
     private final Counters counters;
     private final ShardHealth health;
     private final Durability durability;
+    private final Partitions partitions;
     private final PartitionListener listener;
     private final RaftSettings raftSettings;
 
@@ -30,12 +31,14 @@ public final class GroupFactory {
             Counters counters,
             ShardHealth health,
             Durability durability,
+            Partitions partitions,
             PartitionListener listener) {
         this.localShard = localShard;
         this.clock = clock;
         this.counters = counters;
         this.health = health;
         this.durability = durability;
+        this.partitions = partitions;
         this.listener = listener;
         raftSettings = new RaftSettings(settings.supportMillis(), settings.chunkBytes(), settings.retainedLogBytes());
     }
@@ -51,7 +54,8 @@ public final class GroupFactory {
         boolean ranksAscending =
                 replicas.getPartition() / localShard.getTopology().shardCount() % 2 == 0;
         GroupIdentity groupIdentity = new GroupIdentity(replicas.getPartition(), home, localReplica, ranksAscending);
-        GroupHost groupHost = new GroupHost(localShard, counters, health, partition, home, listener);
+        GroupHost groupHost =
+                new GroupHost(localShard, counters, health, partition, home, listener, partitions.getFlushQueue());
         return new RaftGroup(
                 groupIdentity,
                 raftSettings,

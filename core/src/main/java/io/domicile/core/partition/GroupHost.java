@@ -7,13 +7,15 @@ import io.domicile.core.raft.LogEntry;
 import io.domicile.core.raft.RaftEvent;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.raft.RaftListener;
-import io.domicile.core.raft.RaftLog;
 import io.domicile.core.raft.StateMachine;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.protocol.Topology.Replica;
+import io.domicile.protocol.codec.Slice;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +29,8 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     private final Partition partition;
     private final int home;
     private final PartitionListener listener;
+    private final Queue<GroupHost> flushQueue;
+    private boolean isFlushQueued;
 
     GroupHost(
             LocalShard localShard,
@@ -34,13 +38,31 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
             ShardHealth health,
             Partition partition,
             int home,
-            PartitionListener listener) {
+            PartitionListener listener,
+            Queue<GroupHost> flushQueue) {
         this.localShard = localShard;
         this.counters = counters;
         this.health = health;
         this.partition = partition;
         this.home = home;
         this.listener = listener;
+        this.flushQueue = flushQueue;
+    }
+
+    /** Flushes the group, which has just been taken from the queue, and returns it. */
+    RaftGroup flushGroup() {
+        isFlushQueued = false;
+        RaftGroup group = getGroup();
+        group.flush();
+        return group;
+    }
+
+    @Override
+    public void requestFlush() {
+        if (!isFlushQueued) {
+            isFlushQueued = true;
+            flushQueue.add(this);
+        }
     }
 
     @Override
@@ -54,15 +76,16 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     }
 
     @Override
-    public LogEntry filterEntry(LogEntry entry) {
+    public @Nullable LogEntry filterEntry(LogEntry entry) {
         return partition.filterErased(PartitionEntry.from(entry));
     }
 
     @Override
     public void notifyTruncation(long index) {
-        RaftLog log = getGroup().getState().getLog();
-        for (long each = Math.max(index, log.getBaseIndex() + 1); each <= log.getLastIndex(); each++) {
-            partition.discardEntry(PartitionEntry.from(log.get(each)));
+        RaftGroup group = getGroup();
+        PartitionEntry entry = new PartitionEntry();
+        for (long each = Math.max(index, group.getBaseIndex() + 1); each <= group.getLastIndex(); each++) {
+            partition.discardEntry(entry.wrap(group.readEntry(each, new Slice())));
         }
     }
 
@@ -105,8 +128,7 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     @Override
     public boolean isLocalHolder() {
         RaftGroup group = getGroup();
-        return partition.hasReceivedEntries()
-                || group.getState().getHolders().find(group.getReplicaId(), localShard.getDiskId()) != null;
+        return partition.hasReceivedEntries() || group.findHolder(group.getReplicaId(), localShard.getDiskId()) != null;
     }
 
     @Override
@@ -154,6 +176,6 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     }
 
     private long getTerm() {
-        return getGroup().getState().getTerm();
+        return getGroup().getTerm();
     }
 }

@@ -1,15 +1,12 @@
 package io.domicile.core.partition;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.WireFormat;
 import io.domicile.core.raft.GroupIdentity;
 import io.domicile.core.raft.LogEntry;
+import io.domicile.core.raft.LogReplayer;
 import io.domicile.core.raft.LogStorage;
-import io.domicile.core.raft.PersistentState;
 import io.domicile.core.runtime.Durability;
-import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.HardState;
@@ -18,37 +15,39 @@ import io.domicile.protocol.wire.IndexedEntry;
 import io.domicile.protocol.wire.LogBase;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.Membership;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the records of one Raft group in the shard's write-ahead log, in such a way that contents can be erased. */
 public final class GroupStorage implements LogStorage {
-    /** Two tags and two lengths. */
-    private static final int MAX_PREFIX_BYTES = 12;
 
     private final GroupIdentity identity;
     private final Durability durability;
+    private final ProtoWriter record = new ProtoWriter();
+    private final ProtoWriter contentsPrefix = new ProtoWriter();
 
     GroupStorage(GroupIdentity identity, Durability durability) {
         this.identity = identity;
         this.durability = durability;
     }
 
-    /** Passes {@code record}, which this class wrote before a restart, to the {@code state} of its group. */
-    public static void replayRecord(LogRecord record, PersistentState state) throws InvalidProtocolBufferException {
+    /** Passes {@code record}, which this class wrote before a restart, to the {@code replayer} of its group. */
+    public static void replayRecord(LogRecord record, LogReplayer replayer) {
         switch (record.getBodyCase()) {
-            case HARD_STATE -> state.replayHardState(record.getHardState());
-            case ENTRY -> {
-                PartitionEntry entry = PartitionEntry.decode(record.getEntry().getEntry());
-                // A whole log of decoded entries would take several times its size in memory.
-                entry.takeDecoded();
-                state.replayEntry(record.getEntry().getIndex(), entry);
-            }
-            case BASE -> state.replayBase(record.getBase());
+            case HARD_STATE -> replayer.replayHardState(record.getHardState());
+            case ENTRY ->
+                replayer.replayEntry(
+                        record.getEntry().getIndex(),
+                        new PartitionEntry().wrap(Slice.copyOf(record.getEntry().getEntry())));
+            case BASE -> replayer.replayBase(record.getBase());
             default -> throw new IllegalStateException("unknown log record type " + record.getBodyCase());
         }
+    }
+
+    @Override
+    public LogEntry decodeEntry(Slice encoded) {
+        return new PartitionEntry().wrap(encoded);
     }
 
     @Override
@@ -69,17 +68,19 @@ public final class GroupStorage implements LogStorage {
     @Override
     public void appendEntry(long index, LogEntry logEntry) {
         PartitionEntry entry = PartitionEntry.from(logEntry);
-        Digest owner = entry.getContentOwner();
-        ByteString permanentBytes =
-                owner == null ? entry.getEncoded() : entry.removeContents().toByteString();
-        LogRecord record = createRecord()
-                .setEntry(IndexedEntry.newBuilder().setIndex(index).setEntry(permanentBytes))
-                .build();
-        if (owner == null) {
-            durability.append(record);
-        } else {
-            durability.append(record, owner, entry.getGeneration(), Slice.copyOf(encodeOverride(entry.getEncoded())));
+        encodePermanentPart(index, entry);
+        if (!entry.hasContents()) {
+            durability.append(record.getSlice());
+            return;
         }
+        int sizeBytes = entry.getSizeBytes();
+        contentsPrefix.clear();
+        contentsPrefix.writeLengthPrefix(
+                LogRecord.ENTRY_FIELD_NUMBER,
+                CodedOutputStream.computeUInt32Size(IndexedEntry.ENTRY_FIELD_NUMBER, sizeBytes) + sizeBytes);
+        contentsPrefix.writeLengthPrefix(IndexedEntry.ENTRY_FIELD_NUMBER, sizeBytes);
+        contentsPrefix.writeRawBytes(entry.getPrefix());
+        durability.append(record.getSlice(), entry.getChange(), contentsPrefix.getSlice(), entry.getBody());
     }
 
     @Override
@@ -88,8 +89,8 @@ public final class GroupStorage implements LogStorage {
     }
 
     @Override
-    public void runWhenDurable(Runnable action) {
-        durability.runWhenDurable(action);
+    public void runWhenDurable(LongConsumer action, long argument) {
+        durability.runWhenDurable(action, argument);
     }
 
     @Override
@@ -102,19 +103,23 @@ public final class GroupStorage implements LogStorage {
         return durability.isLogDamaged();
     }
 
-    /** Encodes a {@link LogRecord} that has only {@code entry.entry}, without copying {@code encodedEntry}. */
-    private static ByteString encodeOverride(ByteString encodedEntry) {
-        byte[] prefix = new byte[MAX_PREFIX_BYTES];
-        CodedOutputStream output = CodedOutputStream.newInstance(prefix);
-        try {
-            output.writeTag(LogRecord.ENTRY_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-            output.writeUInt32NoTag(CodedOutputStream.computeBytesSize(IndexedEntry.ENTRY_FIELD_NUMBER, encodedEntry));
-            output.writeTag(IndexedEntry.ENTRY_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-            output.writeUInt32NoTag(encodedEntry.size());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    private void encodePermanentPart(long index, PartitionEntry entry) {
+        record.clear();
+        record.writeVarint(LogRecord.PARTITION_FIELD_NUMBER, identity.partition());
+        record.writeVarint(LogRecord.HOME_FIELD_NUMBER, identity.home());
+        int indexedEntryOffset = record.beginMessage(LogRecord.ENTRY_FIELD_NUMBER);
+        record.writeVarint(IndexedEntry.INDEX_FIELD_NUMBER, index);
+        int entryOffset = record.beginMessage(IndexedEntry.ENTRY_FIELD_NUMBER);
+        if (entry.hasContents()) {
+            entry.writeWithoutContents(record);
+        } else {
+            record.writeRawBytes(entry.getPrefix());
+            record.writeRawBytes(entry.getBody());
         }
-        return ByteString.copyFrom(prefix, 0, output.getTotalBytesWritten()).concat(encodedEntry);
+        record.endMessage(entryOffset);
+        record.endMessage(indexedEntryOffset);
+        record.writeVarint(
+                LogRecord.REPLICA_ID_FIELD_NUMBER, identity.localReplica().id());
     }
 
     private LogRecord.Builder createRecord() {

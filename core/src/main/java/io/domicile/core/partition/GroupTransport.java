@@ -1,16 +1,21 @@
 package io.domicile.core.partition;
 
+import com.google.protobuf.CodedOutputStream;
 import io.domicile.core.peer.ReplicaSet;
-import io.domicile.core.raft.RaftLog;
+import io.domicile.core.raft.EntryReader;
 import io.domicile.core.raft.Transport;
 import io.domicile.protocol.Topology.Replica;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Append;
+import io.domicile.protocol.wire.AppendReply;
 import io.domicile.protocol.wire.PeerMessage;
 
 /** Carries the messages of one Raft group over the shard's peer sessions. */
 final class GroupTransport implements Transport {
     private final ReplicaSet replicas;
     private final int home;
+    private final Slice entry = new Slice();
 
     GroupTransport(ReplicaSet replicas, int home) {
         this.replicas = replicas;
@@ -28,11 +33,22 @@ final class GroupTransport implements Transport {
     }
 
     @Override
-    public void sendAppend(Replica to, Append.Builder header, RaftLog log, long throughIndex) {
+    public void sendAppend(Replica to, Append.Builder header, EntryReader entries, long throughIndex) {
+        int entryBytes = 0;
         for (long index = header.getPreviousIndex() + 1; index <= throughIndex; index++) {
-            header.addEntries(PartitionEntry.from(log.get(index)).getEncoded());
+            int sizeBytes = entries.readEntry(index, entry).getLength();
+            entryBytes += CodedOutputStream.computeUInt32Size(Append.ENTRIES_FIELD_NUMBER, sizeBytes) + sizeBytes;
         }
-        send(to, PeerMessage.newBuilder().setAppend(header));
+        ProtoWriter frame = replicas.resolve(to).beginAppend(home, header, entryBytes);
+        for (long index = header.getPreviousIndex() + 1; frame != null && index <= throughIndex; index++) {
+            frame.writeOptionalBytes(Append.ENTRIES_FIELD_NUMBER, entries.readEntry(index, entry));
+        }
+        entry.clear();
+    }
+
+    @Override
+    public void acknowledgeWhenDurable(Replica to, AppendReply.Builder reply) {
+        replicas.resolve(to).acknowledgeWhenDurable(home, reply);
     }
 
     @Override

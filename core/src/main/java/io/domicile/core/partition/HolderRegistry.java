@@ -85,7 +85,7 @@ public final class HolderRegistry {
     /** Returns whether a holder set has the node's {@code diskId} before {@code otherDiskId}, or without it. */
     public boolean isEarlierDisk(int nodeId, long diskId, long otherDiskId) {
         return partitions.getGroups().stream()
-                .anyMatch(group -> group.getState().getHolders().getHolders().stream()
+                .anyMatch(group -> group.getHolders().stream()
                         .filter(holder -> holder.getNodeId() == nodeId)
                         .map(Holder::getDiskId)
                         .takeWhile(id -> id != otherDiskId)
@@ -116,7 +116,7 @@ public final class HolderRegistry {
 
     public void receiveRelease(Partition partition, int replicaId, long diskId, Signed statement) {
         for (RaftGroup group : partition.getGroups()) {
-            Holder holder = group.getState().getHolders().find(replicaId, diskId);
+            Holder holder = group.findHolder(replicaId, diskId);
             Leader leader = findIdleLeader(group);
             if (leader != null && holder != null && HolderSet.isLive(holder)) {
                 counters.count(Counter.HOLDERS_RELEASED);
@@ -158,14 +158,14 @@ public final class HolderRegistry {
     }
 
     private void proposeChanges(Partition partition, RaftGroup group, Leader leader) {
-        HolderSet holders = group.getState().getHolders();
+
         List<Holder> changes = new ArrayList<>();
         for (RemoteReplica replica : partition.getReplicas().getListedOthers()) {
             // A replaced replica's node may be removed at any time, and could then never release a new disk.
             boolean replaced = replica.id() < partition.getOldestVoterId(replica.region());
             if (!replaced
                     && replica.isReachable()
-                    && holders.find(replica.id(), replica.peer().getDiskId()) == null) {
+                    && group.findHolder(replica.id(), replica.peer().getDiskId()) == null) {
                 counters.count(Counter.HOLDERS_ADDED);
                 changes.add(Holder.newBuilder()
                         .setReplicaId(replica.id())
@@ -174,7 +174,7 @@ public final class HolderRegistry {
                         .build());
             }
         }
-        for (Holder holder : holders.getHolders()) {
+        for (Holder holder : group.getHolders()) {
             if (HolderSet.isLive(holder) && attestationDeadlines.containsKey(new Disk(holder))) {
                 counters.count(Counter.HOLDERS_RETIRED);
                 changes.add(holder.toBuilder().setRetired(true).build());
@@ -186,7 +186,7 @@ public final class HolderRegistry {
     }
 
     private void requestReleases(Partition partition, RaftGroup group) {
-        for (Holder holder : group.getState().getHolders().getHolders()) {
+        for (Holder holder : group.getHolders()) {
             if (HolderSet.isLive(holder)
                     && ReplicaSet.hasLeft(partition.getReplicas().getListed(), holder.getReplicaId())) {
                 requestRelease(partition, holder);
@@ -215,6 +215,6 @@ public final class HolderRegistry {
     }
 
     private Stream<Holder> streamHolders() {
-        return partitions.getGroups().stream().flatMap(group -> group.getState().getHolders().getHolders().stream());
+        return partitions.getGroups().stream().flatMap(group -> group.getHolders().stream());
     }
 }

@@ -121,12 +121,12 @@ public final class OwnedCustomer {
 
     /** Returns whether this shard and a quorum of the owning group have disk space for a change with contents. */
     public boolean admitsContents() {
-        return partition.getFreeSpace().admitsContents(group.getState().getMembership());
+        return partition.getFreeSpace().admitsContents(group.getMembership());
     }
 
     /** Returns whether too few reachable voters have space, so that no other leader would admit contents either. */
     public boolean isSpaceExhausted() {
-        return partition.getFreeSpace().isExhausted(group.getState().getMembership());
+        return partition.getFreeSpace().isExhausted(group.getMembership());
     }
 
     /** Returns the number of proposals that the owning group has in flight. */

@@ -11,6 +11,8 @@ import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.ChangeView;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Entry;
@@ -31,7 +33,6 @@ public final class Partition {
     /** How long a gap may stay open before the customer is copied from a peer. */
     static final long COPY_DELAY_MILLIS = 60;
 
-    private static final int PREFETCH_COUNT = 16;
     private static final int COMPACTIONS_PER_RETAINED_LOG = 16;
 
     private final LocalClock clock;
@@ -57,10 +58,6 @@ public final class Partition {
     private final @Nullable Leader[] announcedLeaders = new Leader[Topology.REGION_COUNT];
 
     private long workCount;
-
-    /** Keeps the compiler from removing the loads of {@link #prefetchEntries}. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
 
     public Partition(
             LocalClock clock,
@@ -175,13 +172,11 @@ public final class Partition {
     public Set<Digest> listUncommittedCustomers() {
         Set<Digest> digests = new HashSet<>();
         for (RaftGroup group : groups) {
-            long lastIndex =
-                    group.isBehindLeaderBase() ? 0 : group.getState().getLog().getLastIndex();
+            long lastIndex = group.isBehindLeaderBase() ? 0 : group.getLastIndex();
             for (long entryIndex = group.getCommitIndex() + 1; entryIndex <= lastIndex; entryIndex++) {
-                Entry entry = getEntry(group, entryIndex).getDecoded();
+                PartitionEntry entry = new PartitionEntry().wrap(group.readEntry(entryIndex, new Slice()));
                 if (entry.hasChange()) {
-                    digests.add(new Digest(
-                            entry.getChange().getDigestHigh(), entry.getChange().getDigestLow()));
+                    digests.add(entry.getChange().getDigest());
                 }
             }
         }
@@ -233,18 +228,14 @@ public final class Partition {
         int home = group.getHome();
         processedIndexes[home] = getProcessedIndex(group);
         long appliedBytes = 0;
-        for (long count = 0; processedIndexes[home] < group.getCommitIndex(); count++) {
+        while (processedIndexes[home] < group.getCommitIndex()) {
             long entryIndex = ++processedIndexes[home];
-            if (count % PREFETCH_COUNT == 0) {
-                prefetchEntries(group, entryIndex);
-            }
+            Slice encoded = group.readEntry(entryIndex, new Slice());
 
-            appliedBytes += getEntry(group, entryIndex).getSizeBytes();
-            Entry entry = getEntry(group, entryIndex).takeDecoded();
+            appliedBytes += encoded.getLength();
+            Entry entry = encoded.parseMessage(Entry.parser());
             if (entry.hasChange()) {
                 processChange(group, entryIndex, entry.getChange());
-            } else {
-                entry.getHoldersList().forEach(group.getState().getHolders()::merge);
             }
             proposals.get(home).complete(entryIndex);
             if (appliedBytes > compactionBytes) {
@@ -261,28 +252,32 @@ public final class Partition {
         return Math.min(getProcessedIndex(group), heldChanges.getFirstIndex(group.getHome()) - 1);
     }
 
-    /** Returns {@code entry}, without its contents if a tombstone covers them. */
+    /** Returns a copy of {@code entry} without its contents if a tombstone covers them, and otherwise null. */
+    @Nullable
     PartitionEntry filterErased(PartitionEntry entry) {
-        Digest owner = entry.getContentOwner();
-        return owner == null
-                ? entry
-                : scrubEntry(entry, owner, customers.getHeader(owner).getGeneration());
+        ChangeView change = entry.getChange();
+        if (!entry.hasContents()
+                || change.getHeader().getGeneration()
+                        >= customers.getHeader(change.getDigest()).getGeneration()) {
+            return null;
+        }
+        counters.count(Counter.ENTRIES_SCRUBBED);
+        return entry.copyWithoutContents();
     }
 
     /** No header here records a chunk that was never committed, and a recovery can make its source forget the move. */
     void discardEntry(PartitionEntry entry) {
-        Digest owner = entry.getContentOwner();
-        if (owner != null && !Customers.isResident(customers.getHeader(owner))) {
+        if (entry.hasContents()
+                && !Customers.isResident(customers.getHeader(entry.getChange().getDigest()))) {
             listener.requestFullPurge();
         }
     }
 
     /** Returns whether the replica's disk is in the holder set of all three groups, so that it may receive data. */
     public boolean isHolder(RemoteReplica replica) {
-        for (RaftGroup group : groups) {
-            Holder holder = group.getState()
-                    .getHolders()
-                    .find(replica.id(), replica.peer().getDiskId());
+        for (int home = 0; home < groups.size(); home++) {
+            Holder holder =
+                    groups.get(home).findHolder(replica.id(), replica.peer().getDiskId());
             // A restarted leader may not know that a holder entry is committed, and needs that holder to find out.
             if (holder == null ? !replica.peer().isConfirmedHolder(replica) : !HolderSet.isLive(holder)) {
                 return false;
@@ -294,7 +289,7 @@ public final class Partition {
     /** Returns whether any of the partition's logs has an entry, which only a holder receives. */
     boolean hasReceivedEntries() {
         for (RaftGroup group : groups) {
-            if (group.getState().getLog().getLastIndex() > 0) {
+            if (group.getLastIndex() > 0) {
                 return true;
             }
         }
@@ -327,36 +322,8 @@ public final class Partition {
         return groups.stream().anyMatch(group -> group.getLeader() != null);
     }
 
-    private static PartitionEntry getEntry(RaftGroup group, long entryIndex) {
-        return PartitionEntry.from(group.getState().getLog().get(entryIndex));
-    }
-
-    /** Returns {@code entry}, without its contents if they are those of {@code digest} from before {@code generation}. */
-    private PartitionEntry scrubEntry(PartitionEntry entry, Digest digest, int generation) {
-        if (entry.getGeneration() >= generation || !digest.equals(entry.getContentOwner())) {
-            return entry;
-        }
-        counters.count(Counter.ENTRIES_SCRUBBED);
-        return entry.scrub();
-    }
-
     private long getProcessedIndex(RaftGroup group) {
-        return Math.max(
-                processedIndexes[group.getHome()], group.getState().getLog().getBaseIndex());
-    }
-
-    /** Overlaps the cache misses of the committed entries from {@code firstIndex} on, which would otherwise be serial. */
-    private void prefetchEntries(RaftGroup group, long firstIndex) {
-        long lastIndex = Math.min(group.getCommitIndex(), firstIndex + PREFETCH_COUNT - 1);
-        List<Digest> owners = new ArrayList<>(PREFETCH_COUNT);
-        for (long entryIndex = firstIndex; entryIndex <= lastIndex; entryIndex++) {
-            PartitionEntry entry = getEntry(group, entryIndex);
-            prefetchSink += entry.prefetchDecoded();
-            if (entry.getContentOwner() != null) {
-                owners.add(entry.getContentOwner());
-            }
-        }
-        customers.getStore().prefetchChanges(owners);
+        return Math.max(processedIndexes[group.getHome()], group.getBaseIndex());
     }
 
     private void processChange(RaftGroup group, long entryIndex, Change change) {
@@ -416,11 +383,7 @@ public final class Partition {
     private void handlePlacementChange(Digest digest, CustomerHeader previous, CustomerHeader header) {
         listener.notifyPlacementChange(digest, previous, header);
         if (header.getGeneration() > previous.getGeneration()) {
-            for (RaftGroup group : groups) {
-                group.getState()
-                        .getLog()
-                        .filterEntries(entry -> scrubEntry(PartitionEntry.from(entry), digest, header.getGeneration()));
-            }
+            groups.forEach(group -> group.filterEntries(digest.low()));
             listener.notifyGeneration(digest, header.getGeneration());
             // The log may hold contents of the changes that were skipped.
             boolean skipsChanges = header.getSequence() > previous.getSequence() + 1;

@@ -1,42 +1,41 @@
 package io.domicile.core.partition;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import static io.domicile.protocol.codec.ProtoReader.LENGTH_DELIMITED;
+import static io.domicile.protocol.codec.ProtoReader.VARINT;
+
 import io.domicile.core.raft.LogEntry;
-import io.domicile.protocol.Digest;
-import io.domicile.protocol.Messages;
+import io.domicile.protocol.codec.ChangeView;
+import io.domicile.protocol.codec.MalformedMessageException;
+import io.domicile.protocol.codec.ProtoReader;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Entry;
+import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Membership;
-import io.domicile.protocol.wire.StoredRecord;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A Raft entry in its encoded form, which replication and the write-ahead log share, and until it is applied decoded. */
+/** A reusable view of an encoded {@link Entry}. Its bytes are a prefix, which it owns, and a body, which it only views. */
 public final class PartitionEntry implements LogEntry {
-    private final long term;
-    private final ByteString encoded;
+    private final ProtoReader reader = new ProtoReader();
+    private final ProtoWriter prefix = new ProtoWriter();
+    private final Slice body = new Slice();
+    private final Slice changeBytes = new Slice();
+    private final ChangeView change = new ChangeView();
+    private long term;
+    private boolean hasChange;
 
-    /** The customer whose contents the entry holds, if it holds any. */
-    private final @Nullable Digest contentOwner;
-
-    private final int generation;
-    private final @Nullable Membership membership;
-    private @Nullable Entry decoded;
-
-    private PartitionEntry(Entry entry, ByteString encoded) {
-        Change change = entry.getChange();
-        this.term = entry.getTerm();
-        this.encoded = encoded;
-        this.decoded = entry;
-        this.membership = entry.hasMembership() ? entry.getMembership() : null;
-        this.generation = change.getHeader().getGeneration();
-        this.contentOwner =
-                change.getMutationsCount() == 0 ? null : new Digest(change.getDigestHigh(), change.getDigestLow());
-    }
+    /** The decoded entry, if it has more than a term and a change. */
+    private @Nullable Entry controlEntry;
 
     /** Returns the entry that a leader of {@code term} proposes for {@code change}. */
     public static PartitionEntry encodeChange(long term, Change change) {
         return encode(Entry.newBuilder().setTerm(term).setChange(change).build());
+    }
+
+    static PartitionEntry encode(Entry entry) {
+        return new PartitionEntry().wrap(new Slice().wrap(entry.toByteArray()));
     }
 
     /** Returns {@code entry} with its payload. A partition's logs hold no other kind of entry. */
@@ -44,12 +43,57 @@ public final class PartitionEntry implements LogEntry {
         return (PartitionEntry) entry;
     }
 
-    static PartitionEntry encode(Entry entry) {
-        return new PartitionEntry(entry, entry.toByteString());
+    /** Views an encoded entry, or throws {@link MalformedMessageException}. */
+    public PartitionEntry wrap(Slice encoded) {
+        prefix.clear();
+        term = 0;
+        hasChange = false;
+        boolean hasControlFields = false;
+        reader.wrap(body.wrap(encoded));
+        while (reader.hasRemaining()) {
+            int tag = reader.readTag();
+            switch (tag) {
+                case (Entry.TERM_FIELD_NUMBER << 3) | VARINT -> term = reader.readVarint();
+                case (Entry.CHANGE_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> {
+                    change.wrap(reader.readBytes(changeBytes));
+                    hasChange = true;
+                }
+                default -> {
+                    reader.skipField(tag);
+                    hasControlFields = true;
+                }
+            }
+        }
+        controlEntry = hasControlFields ? body.parseMessage(Entry.parser()) : null;
+        return this;
     }
 
-    public static PartitionEntry decode(ByteString encoded) throws InvalidProtocolBufferException {
-        return new PartitionEntry(Messages.parseShared(Entry.parser(), encoded), encoded);
+    /** Views the entry that a leader of {@code leaderTerm} proposes for {@code encodedChange}, without copying that. */
+    public PartitionEntry wrapChange(long leaderTerm, Slice encodedChange) {
+        prefix.clear();
+        prefix.writeVarint(Entry.TERM_FIELD_NUMBER, leaderTerm);
+        prefix.writeLengthPrefix(Entry.CHANGE_FIELD_NUMBER, encodedChange.getLength());
+        change.wrap(body.wrap(encodedChange));
+        term = leaderTerm;
+        hasChange = true;
+        controlEntry = null;
+        return this;
+    }
+
+    /** Drops the references to the viewed array. */
+    public void clear() {
+        reader.clear();
+        body.clear();
+        changeBytes.clear();
+        change.clear();
+    }
+
+    public boolean hasChange() {
+        return hasChange;
+    }
+
+    public ChangeView getChange() {
+        return change;
     }
 
     @Override
@@ -59,74 +103,55 @@ public final class PartitionEntry implements LogEntry {
 
     @Override
     public @Nullable Membership getMembership() {
-        return membership;
+        return controlEntry != null && controlEntry.hasMembership() ? controlEntry.getMembership() : null;
     }
 
     @Override
-    public int getSizeBytes() {
-        return encoded.size();
+    public List<Holder> getHolders() {
+        return controlEntry != null ? controlEntry.getHoldersList() : List.of();
     }
 
     @Override
     public boolean hasContents() {
-        return contentOwner != null;
+        return hasChange && change.hasMutations();
     }
 
-    ByteString getEncoded() {
-        return encoded;
+    /** Returns the low half of the customer's digest. */
+    @Override
+    public long getOwnerKey() {
+        return hasChange ? change.getDigestLow() : 0;
     }
 
-    @Nullable
-    Digest getContentOwner() {
-        return contentOwner;
+    @Override
+    public int getSizeBytes() {
+        return prefix.getLength() + body.getLength();
     }
 
-    int getGeneration() {
-        return generation;
+    @Override
+    public void copyTo(byte[] target, int targetOffset) {
+        getPrefix().copyTo(target, targetOffset);
+        body.copyTo(target, targetOffset + prefix.getLength());
     }
 
-    /** Loads the decoded entry into the CPU cache. The result has no meaning. */
-    long prefetchDecoded() {
-        Change change = (decoded != null ? decoded : Entry.getDefaultInstance()).getChange();
-        long sum = change.getHeader().getSequence();
-        for (int index = 0; index < change.getMutationsCount(); index++) {
-            StoredRecord mutation = change.getMutations(index);
-            sum += mutation.getKey().size() + mutation.getValue().size();
-        }
-        return encoded.isEmpty()
-                ? sum
-                : sum + encoded.byteAt(0) + encoded.byteAt(encoded.size() / 2) + encoded.byteAt(encoded.size() - 1);
+    Slice getPrefix() {
+        return prefix.getSlice();
     }
 
-    /** Returns the decoded entry, and stops retaining it. */
-    Entry takeDecoded() {
-        Entry entry = getDecoded();
-        decoded = null;
-        return entry;
+    Slice getBody() {
+        return body;
     }
 
-    /** Returns this entry without its contents. */
-    PartitionEntry scrub() {
-        PartitionEntry scrubbed = encode(removeContents());
-        // The decoded header may share the array that holds the contents.
-        scrubbed.decoded = null;
-        return scrubbed;
+    /** Writes the fields of this entry, which has contents, with its change scrubbed. */
+    void writeWithoutContents(ProtoWriter writer) {
+        writer.writeVarint(Entry.TERM_FIELD_NUMBER, term);
+        int changeOffset = writer.beginMessage(Entry.CHANGE_FIELD_NUMBER);
+        change.writeWithoutContents(writer);
+        writer.endMessage(changeOffset);
     }
 
-    /** Returns the decoded entry without its contents. */
-    Entry removeContents() {
-        Entry entry = getDecoded();
-        Change change = entry.getChange();
-        return entry.toBuilder()
-                .setChange(change.toBuilder().clearMutations().setScrubbed(true))
-                .build();
-    }
-
-    Entry getDecoded() {
-        try {
-            return decoded != null ? decoded : Messages.parseShared(Entry.parser(), encoded);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("an entry that was decoded once no longer decodes", e);
-        }
+    PartitionEntry copyWithoutContents() {
+        ProtoWriter writer = new ProtoWriter();
+        writeWithoutContents(writer);
+        return new PartitionEntry().wrap(writer.getSlice());
     }
 }

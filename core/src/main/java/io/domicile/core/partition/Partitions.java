@@ -1,12 +1,15 @@
 package io.domicile.core.partition;
 
 import io.domicile.core.lease.Heartbeats;
+import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas that one shard hosts at present. */
@@ -15,6 +18,7 @@ public final class Partitions implements Heartbeats.Groups {
     private final @Nullable Partition[] partitionsByIndex;
     private final List<Partition> partitions = new ArrayList<>();
     private final List<RaftGroup> groups = new ArrayList<>();
+    private final Queue<GroupHost> flushQueue = new ArrayDeque<>();
 
     public Partitions(LocalShard localShard) {
         this.localShard = localShard;
@@ -55,6 +59,20 @@ public final class Partitions implements Heartbeats.Groups {
 
     public @Nullable Partition find(Digest digest) {
         return find(localShard.getTopology().getPartition(digest));
+    }
+
+    /** Flushes the groups that asked for it. Returns whether one has a leadership that no heartbeat has claimed yet. */
+    public boolean flushGroups() {
+        boolean hasUnclaimedLeader = false;
+        while (!flushQueue.isEmpty()) {
+            Leader leader = flushQueue.remove().flushGroup().getLeader();
+            hasUnclaimedLeader |= leader != null && leader.isUnclaimed();
+        }
+        return hasUnclaimedLeader;
+    }
+
+    Queue<GroupHost> getFlushQueue() {
+        return flushQueue;
     }
 
     void add(Partition partition) {

@@ -3,36 +3,33 @@ package io.domicile.core.peer;
 import io.domicile.core.host.Network;
 import io.domicile.core.host.Network.Lane;
 import io.domicile.core.host.ShardSettings;
-import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Durability;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.wire.Heartbeat;
 import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.Lineage;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.PeerDisk;
 import io.domicile.protocol.wire.PeerFrame;
+import io.domicile.protocol.wire.PeerFrameOrBuilder;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.storage.WriteAheadLog;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 
 /** The shard of the same index on another node of this jurisdiction, and the messages that wait to go to it. */
 public final class Peer {
     public static final long CONTACT_MILLIS = 3_000;
 
-    private static final int FRAME_BYTES = 1 << 20;
-
     private final LocalShard localShard;
     private final ShardSettings settings;
     private final LocalClock clock;
-    private final Counters counters;
+
     private final Network network;
     private final WriteAheadLog log;
     private final Durability durability;
@@ -40,8 +37,10 @@ public final class Peer {
     private final Session localSession;
     private final int nodeId;
 
-    private final List<PeerMessage> replicationMessages = new ArrayList<>();
-    private final List<PeerMessage> bulkMessages = new ArrayList<>();
+    private final Outbox heartbeatOutbox;
+    private final Outbox replicationOutbox;
+    private final Outbox bulkOutbox;
+    private final DeferredMessages deferredMessages = new DeferredMessages();
 
     private final Set<RemoteReplica> confirmedHolders = new HashSet<>();
 
@@ -76,13 +75,16 @@ public final class Peer {
         this.localShard = localShard;
         this.settings = settings;
         this.clock = clock;
-        this.counters = counters;
+
         this.network = network;
         this.log = log;
         this.durability = durability;
         this.incarnations = incarnations;
         this.localSession = localSession;
         this.nodeId = nodeId;
+        heartbeatOutbox = new Outbox(counters, network, nodeId, Lane.HEARTBEAT, this::writeSender);
+        replicationOutbox = new Outbox(counters, network, nodeId, Lane.REPLICATION, this::writeEnvelope);
+        bulkOutbox = new Outbox(counters, network, nodeId, Lane.BULK, this::writeEnvelope);
     }
 
     public int getNodeId() {
@@ -199,8 +201,9 @@ public final class Peer {
     public void closeSession() {
         session = 0;
         confirmedHolders.clear();
-        replicationMessages.clear();
-        bulkMessages.clear();
+        replicationOutbox.discardMessages();
+        bulkOutbox.discardMessages();
+        deferredMessages.discardMessages();
     }
 
     public void recordHeartbeat(Heartbeat heartbeat) {
@@ -219,7 +222,7 @@ public final class Peer {
     }
 
     /** Returns whether both ends of {@code frame} are the established sessions, and if so notes its position. */
-    public boolean acceptFrame(PeerFrame frame) {
+    public boolean acceptFrame(PeerFrameOrBuilder frame) {
         if (session == 0
                 || frame.getSession() != session
                 || frame.getPeerSession() != localSession.getId()
@@ -251,57 +254,57 @@ public final class Peer {
 
     public void send(PeerMessage.Builder message) {
         if (session != 0) {
-            replicationMessages.add(message.build());
+            replicationOutbox.addMessage(message.build());
         }
     }
 
     public void sendBulk(PeerMessage.Builder message) {
         if (session != 0) {
-            bulkMessages.add(message.build());
+            bulkOutbox.addMessage(message.build());
         }
     }
 
-    /** Sends once the write-ahead log is durable up to its present end, unless either session ends first. */
-    public void sendWhenDurable(PeerMessage.Builder message) {
-        long expectedSession = session;
-        long expectedLocalSession = localSession.getId();
-        durability.runWhenDurable(() -> {
-            if (session == expectedSession && localSession.getId() == expectedLocalSession) {
-                send(message);
-            }
-        });
-    }
-
-    public PeerFrame.Builder createFrame() {
-        return PeerFrame.newBuilder()
-                .setSession(localSession.getId())
+    public void sendHeartbeat(Heartbeat.Builder heartbeat) {
+        heartbeatOutbox.sendFields(PeerFrame.newBuilder()
                 .setPeerSession(session)
-                .setIncarnation(incarnations.getCurrent())
-                .setDurablePosition(log.getDurablePosition());
+                .setHeartbeat(heartbeat)
+                .build());
     }
 
-    public void sendFrame(Lane lane, PeerFrame.Builder frame) {
-        counters.count(Counter.PEER_FRAMES_SENT);
-        network.sendPeerFrame(nodeId, lane, frame.build().toByteString());
+    /** Answers a heartbeat of {@code senderSession}, which need not be the established one. */
+    public void sendHeartbeatReply(long senderSession, HeartbeatReply.Builder reply) {
+        heartbeatOutbox.sendFields(PeerFrame.newBuilder()
+                .setPeerSession(senderSession)
+                .setHeartbeatReply(reply)
+                .build());
     }
 
-    public void flush() {
-        flushLane(Lane.REPLICATION, replicationMessages);
-        flushLane(Lane.BULK, bulkMessages);
+    /** Returns the frame to which the caller adds a message of about {@code sizeBytes}. It needs an established session. */
+    ProtoWriter reserveMessage(int sizeBytes) {
+        return replicationOutbox.reserveMessage(sizeBytes);
     }
 
-    private void flushLane(Lane lane, List<PeerMessage> messages) {
-        int index = 0;
-        while (index < messages.size()) {
-            PeerFrame.Builder frame = createFrame();
-            long byteCount = 0;
-            do {
-                byteCount += messages.get(index).getSerializedSize();
-                frame.addMessages(messages.get(index++));
-            } while (index < messages.size() && byteCount + messages.get(index).getSerializedSize() <= FRAME_BYTES);
-            sendFrame(lane, frame);
+    /** Like {@link #reserveMessage}. It is sent once the log is durable up to its present end, unless either session ends. */
+    ProtoWriter reserveDeferredMessage() {
+        return deferredMessages.reserveMessage(localSession.getId(), log.getLastPosition());
+    }
+
+    void flush() {
+        if (!deferredMessages.isEmpty()) {
+            deferredMessages.releaseMessages(localSession.getId(), log.getDurablePosition(), replicationOutbox);
         }
-        counters.count(Counter.PEER_MESSAGES_SENT, messages.size());
-        messages.clear();
+        replicationOutbox.flush();
+        bulkOutbox.flush();
+    }
+
+    private void writeEnvelope(ProtoWriter frame) {
+        frame.writeFixed64(PeerFrame.PEER_SESSION_FIELD_NUMBER, session);
+        writeSender(frame);
+    }
+
+    private void writeSender(ProtoWriter frame) {
+        frame.writeFixed64(PeerFrame.SESSION_FIELD_NUMBER, localSession.getId());
+        frame.writeVarint(PeerFrame.DURABLE_POSITION_FIELD_NUMBER, log.getDurablePosition());
+        frame.writeVarint(PeerFrame.INCARNATION_FIELD_NUMBER, incarnations.getCurrent());
     }
 }

@@ -8,9 +8,11 @@ import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.storage.WriteAheadLog;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.List;
 
 /** Every peer that this shard has had contact with, and the disks abroad of which it is a witness. */
 public final class Peers {
@@ -24,7 +26,8 @@ public final class Peers {
     private final Incarnations incarnations;
     private final Session session;
     private final WitnessedDisks witnessedDisks;
-    private final Map<Integer, Peer> peersByNodeId = new LinkedHashMap<>();
+    private final Int2ObjectMap<Peer> peersByNodeId = new Int2ObjectOpenHashMap<>();
+    private final List<Peer> peers = new ArrayList<>();
 
     public Peers(
             LocalShard localShard,
@@ -49,23 +52,25 @@ public final class Peers {
     }
 
     public Peer get(int nodeId) {
-        return peersByNodeId.computeIfAbsent(
-                nodeId,
-                _ -> new Peer(
-                        localShard,
-                        settings,
-                        clock,
-                        counters,
-                        network,
-                        log,
-                        durability,
-                        incarnations,
-                        session,
-                        nodeId));
+        Peer peer = peersByNodeId.get(nodeId);
+        if (peer == null) {
+            peer = new Peer(
+                    localShard, settings, clock, counters, network, log, durability, incarnations, session, nodeId);
+            peersByNodeId.put(nodeId, peer);
+            peers.add(peer);
+        }
+        return peer;
+    }
+
+    /** Sends the frames of the batch, with the messages whose wait for the write-ahead log has ended. */
+    public void flush() {
+        for (int index = 0; index < peers.size(); index++) {
+            peers.get(index).flush();
+        }
     }
 
     public Collection<Peer> getAll() {
-        return peersByNodeId.values();
+        return peers;
     }
 
     public WitnessedDisks getWitnessedDisks() {

@@ -60,6 +60,17 @@ public final class ReplicaSet implements ReplicaDirectory {
         return resolve(replica.id(), peers.get(replica.nodeId()), replica.region());
     }
 
+    /** Returns the address of a replica on {@code peer}. It allocates only for one that the topology does not list. */
+    public Topology.Replica describeReplica(int replicaId, Peer peer) {
+        for (int index = 0; index < listed.size(); index++) {
+            Topology.Replica replica = listed.get(index);
+            if (replica.id() == replicaId && replica.nodeId() == peer.getNodeId()) {
+                return replica;
+            }
+        }
+        return peer.describeReplica(replicaId);
+    }
+
     public RemoteReplica resolve(int replicaId, Peer peer, int region) {
         return new RemoteReplica(partition, localId, replicaId, region, peer);
     }

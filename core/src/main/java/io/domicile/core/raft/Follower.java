@@ -1,12 +1,13 @@
 package io.domicile.core.raft;
 
 import io.domicile.protocol.Topology.Replica;
-import io.domicile.protocol.wire.Append;
+import io.domicile.protocol.wire.AppendOrBuilder;
 import io.domicile.protocol.wire.AppendReply;
 import io.domicile.protocol.wire.Claim;
 import io.domicile.protocol.wire.ClaimReply;
 import io.domicile.protocol.wire.PeerMessage;
-import java.util.List;
+import java.util.Iterator;
+import java.util.Objects;
 
 /** Accepts a leader's entries and claims. */
 final class Follower {
@@ -22,6 +23,7 @@ final class Follower {
     private final HolderAdmission admission;
     private final RoleTransitions transitions;
     private final RaftListener listener;
+    private final AppendReply.Builder acknowledgement = AppendReply.newBuilder().setAccepted(true);
 
     /** The leader's session and heartbeat round of the last claim; 0 before the first. */
     private long claimSession;
@@ -105,7 +107,7 @@ final class Follower {
         return withdrawn;
     }
 
-    void receiveAppend(Replica from, Append append, List<LogEntry> entries) {
+    void receiveAppend(Replica from, AppendOrBuilder append, Iterator<? extends LogEntry> entries) {
         if (append.getTerm() < state.getTerm()) {
             rejectAppend(from, append, 0);
             return;
@@ -129,7 +131,8 @@ final class Follower {
             return;
         }
         boolean acceptsContents = capacity.acceptsContents(state.getMembership(), from);
-        for (LogEntry entry : entries) {
+        while (entries.hasNext()) {
+            LogEntry entry = entries.next();
             if (index >= log.getBaseIndex() && !log.contains(index + 1, entry.getTerm())) {
                 if (entry.hasContents() && !(acceptsContents && capacity.hasLogCapacity())) {
                     break;
@@ -141,6 +144,7 @@ final class Follower {
         // Committed entries match the log of every leader of this term or a later one.
         long matchIndex = Math.max(index, log.getCommitIndex());
         unacknowledgedIndex = Math.max(unacknowledgedIndex, matchIndex);
+        listener.requestFlush();
         committer.advanceCommitIndex(Math.min(append.getCommitIndex(), matchIndex));
         recovery.observeMatch(matchIndex);
     }
@@ -155,12 +159,11 @@ final class Follower {
     void flush() {
         Replica leader = support.getLeader();
         if (leader != null && unacknowledgedIndex >= 0) {
-            AppendReply.Builder reply = AppendReply.newBuilder()
+            acknowledgement
                     .setTerm(state.getTerm())
-                    .setAccepted(true)
                     .setIndex(unacknowledgedIndex)
                     .setRecovering(state.isRecovering());
-            transport.sendWhenDurable(leader, PeerMessage.newBuilder().setAppendReply(reply));
+            transport.acknowledgeWhenDurable(leader, acknowledgement);
             unacknowledgedIndex = -1;
         }
     }
@@ -188,10 +191,10 @@ final class Follower {
             listener.countEvent(RaftEvent.LOG_CONFLICT);
             stateMachine.notifyTruncation(index);
         }
-        state.writeEntry(index, stateMachine.filterEntry(entry));
+        state.writeEntry(index, Objects.requireNonNullElse(stateMachine.filterEntry(entry), entry));
     }
 
-    private void rejectAppend(Replica from, Append append, long hintIndex) {
+    private void rejectAppend(Replica from, AppendOrBuilder append, long hintIndex) {
         AppendReply.Builder reply = AppendReply.newBuilder()
                 .setTerm(state.getTerm())
                 .setIndex(append.getPreviousIndex())

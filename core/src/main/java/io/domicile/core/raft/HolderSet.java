@@ -18,7 +18,7 @@ public final class HolderSet {
         return !holder.getRetired() && !holder.hasRelease();
     }
 
-    public void merge(Holder holder) {
+    void merge(Holder holder) {
         Holder existing = find(holder.getReplicaId(), holder.getDiskId());
         if (existing == null) {
             holders.add(holder);
@@ -27,8 +27,10 @@ public final class HolderSet {
         }
     }
 
-    public @Nullable Holder find(int replicaId, long diskId) {
-        for (Holder holder : holders) {
+    @Nullable
+    Holder find(int replicaId, long diskId) {
+        for (int index = 0; index < holders.size(); index++) {
+            Holder holder = holders.get(index);
             if (holder.getReplicaId() == replicaId && holder.getDiskId() == diskId) {
                 return holder;
             }
@@ -36,7 +38,7 @@ public final class HolderSet {
         return null;
     }
 
-    public List<Holder> getHolders() {
+    List<Holder> getHolders() {
         return Collections.unmodifiableList(holders);
     }
 }

@@ -5,7 +5,7 @@ import static io.domicile.core.raft.Invariants.checkInvariant;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
 import io.domicile.protocol.Topology.Replica;
-import io.domicile.protocol.wire.AppendReply;
+import io.domicile.protocol.wire.AppendReplyOrBuilder;
 import io.domicile.protocol.wire.Claim;
 import io.domicile.protocol.wire.ClaimReply;
 import io.domicile.protocol.wire.Heartbeat;
@@ -13,7 +13,8 @@ import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Membership;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One term of leadership: it appends, commits and holds the lease. It is discarded when the replica steps down. */
@@ -34,6 +35,8 @@ public final class Leader {
     private final RoleTransitions transitions;
     private final RaftListener listener;
     private final ReplyTimer commitTimer = new ReplyTimer();
+    private final LongConsumer syncListener = this::observeSync;
+    private final IntToLongFunction durableIndexes = this::getDurableIndex;
     private final long term;
 
     /** The index of the first entry of this term. */
@@ -124,6 +127,7 @@ public final class Leader {
         checkInvariant(
                 entry.getTerm() == term, identity, "an entry of term %d is proposed in term %d", entry.getTerm(), term);
         state.writeEntry(index, entry);
+        listener.requestFlush();
         lastMembershipIndex = entry.getMembership() != null ? index : lastMembershipIndex;
         return index;
     }
@@ -141,6 +145,7 @@ public final class Leader {
     /** Tells the followers the commit index at the next flush, instead of with the next entry or heartbeat. */
     public void announceCommit() {
         announceCommit = true;
+        listener.requestFlush();
     }
 
     /** Adds this leadership to a heartbeat for {@code nodeId}, if that node hosts one of its followers. */
@@ -181,7 +186,7 @@ public final class Leader {
                 membership.toBuilder()
                         .setReconciling(forced || membership.getReconciling())
                         .build(),
-                state.getHolders().getHolders());
+                state.getHolders());
     }
 
     void markSteppedDown() {
@@ -195,8 +200,8 @@ public final class Leader {
             return;
         }
         sender.receiveClaimReply(reply, heartbeat);
-        long round = computeQuorumValue(
-                Long.MAX_VALUE, replicator -> replicator.getLastSupport().getRound());
+        requestFlushIfPending();
+        long round = Quorums.computeQuorumValue(state.getMembership(), this::getSupportRound);
         if (round > lease.getConfirmedRound()) {
             lease.renewFrom(replicators.getAll().stream()
                     .map(Replicator::getLastSupport)
@@ -207,11 +212,12 @@ public final class Leader {
         }
     }
 
-    void receiveAppendReply(Replica from, AppendReply reply) {
+    void receiveAppendReply(Replica from, AppendReplyOrBuilder reply) {
         Replicator sender = replicators.findReplicator(from.id());
         if (sender != null) {
             sender.receiveAppendReply(reply);
             updateCommitIndex();
+            requestFlushIfPending();
         }
     }
 
@@ -245,6 +251,7 @@ public final class Leader {
         } else {
             replicators.getAll().forEach(Replicator::tick);
             transfer.tick();
+            requestFlushIfPending();
         }
     }
 
@@ -253,16 +260,9 @@ public final class Leader {
         long lastIndex = log.getLastIndex();
         if (lastIndex > syncRequestedIndex) {
             syncRequestedIndex = lastIndex;
-            state.runWhenDurable(() -> {
-                if (!steppedDown) {
-                    durableIndex = lastIndex;
-                    updateCommitIndex();
-                }
-            });
+            state.awaitDurability(syncListener);
         }
-        for (Replicator replicator : replicators.getAll()) {
-            replicator.flush(announceCommit);
-        }
+        replicators.flushAll(announceCommit);
         announceCommit = false;
         Replicator transferee = transfer.findReadyTransferee();
         if (transferee != null) {
@@ -292,7 +292,7 @@ public final class Leader {
      * by its own quorum, because a candidate whose last term is higher could still win and replace it.
      */
     private void updateCommitIndex() {
-        long quorumIndex = computeQuorumValue(durableIndex, Replicator::getQuorumIndex);
+        long quorumIndex = Quorums.computeQuorumValue(state.getMembership(), durableIndexes);
         if (quorumIndex >= firstIndex && quorumIndex > log.getCommitIndex()) {
             checkInvariant(
                     log.contains(quorumIndex, term),
@@ -304,13 +304,40 @@ public final class Leader {
             commitTimer.start(clock.getNowMillis(), COMMIT_TIMEOUT_MILLIS);
             committer.advanceCommitIndex(quorumIndex);
             if (firstCommit) {
-                announceCommit = true;
+                announceCommit();
                 listener.notifyLeadershipChange();
             }
         }
     }
 
-    private long computeQuorumValue(long localValue, ToLongFunction<Replicator> followerValue) {
-        return replicators.computeQuorumValue(state.getMembership(), localValue, followerValue);
+    private void observeSync(long index) {
+        if (!steppedDown) {
+            durableIndex = index;
+            updateCommitIndex();
+            requestFlushIfPending();
+        }
+    }
+
+    /** Follows each event that can open a window, reach a follower or complete a transfer. */
+    void requestFlushIfPending() {
+        if (transfer.isInProgress() || replicators.hasUnsentEntries()) {
+            listener.requestFlush();
+        }
+    }
+
+    private long getDurableIndex(int replicaId) {
+        Replicator replicator = replicators.findReplicator(replicaId);
+        if (replicator != null) {
+            return replicator.getQuorumIndex();
+        }
+        return replicaId == identity.getReplicaId() ? durableIndex : 0;
+    }
+
+    private long getSupportRound(int replicaId) {
+        Replicator replicator = replicators.findReplicator(replicaId);
+        if (replicator != null) {
+            return replicator.getLastSupport().getRound();
+        }
+        return replicaId == identity.getReplicaId() ? Long.MAX_VALUE : 0;
     }
 }

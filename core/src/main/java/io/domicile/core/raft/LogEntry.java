@@ -1,9 +1,14 @@
 package io.domicile.core.raft;
 
+import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Membership;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An entry of the log. The host implements it, and keeps in it a payload that Raft neither reads nor copies. */
+/**
+ * The host's view of an encoded entry. Raft copies the bytes without reading them, and keeps no reference to the view, so
+ * the host may reuse it after the call.
+ */
 public interface LogEntry {
     long getTerm();
 
@@ -11,9 +16,17 @@ public interface LogEntry {
     @Nullable
     Membership getMembership();
 
-    /** Returns the size that counts against replication windows and the retained log. */
-    int getSizeBytes();
+    /** Returns an immutable list of the holders that the entry's commit merges into the holder set. */
+    List<Holder> getHolders();
 
     /** Returns whether a follower may refuse the entry for lack of {@link DiskCapacity}. */
     boolean hasContents();
+
+    /** Returns the well-distributed key by which {@link RaftGroup#filterEntries} finds the entry. */
+    long getOwnerKey();
+
+    int getSizeBytes();
+
+    /** Writes the {@link #getSizeBytes} bytes that {@link LogStorage#decodeEntry} accepts. */
+    void copyTo(byte[] target, int targetOffset);
 }

@@ -1,28 +1,33 @@
 package io.domicile.core.raft;
 
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.HardState;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.LogBase;
 import io.domicile.protocol.wire.Membership;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The durable log of one replica. Records become durable in order, and a crash loses any suffix that is not. */
 public interface LogStorage {
-    /** Encodes an entry that Raft itself proposes. The state machine merges {@code holders} when it applies the entry. */
+    /** Encodes an entry that Raft itself proposes. */
     LogEntry createControlEntry(long term, @Nullable Membership membership, List<Holder> holders);
 
-    /** Appends a record that a restart passes to {@link PersistentState#replayHardState}. */
+    /** Returns a view of the bytes that {@link LogEntry#copyTo} wrote. */
+    LogEntry decodeEntry(Slice encoded);
+
+    /** Appends a record that a restart passes to {@link LogReplayer#replayHardState}. */
     void appendHardState(HardState hardState);
 
-    /** Appends a record that a restart passes to {@link PersistentState#replayEntry}. */
+    /** Appends a record that a restart passes to {@link LogReplayer#replayEntry}. */
     void appendEntry(long index, LogEntry entry);
 
-    /** Appends a record that a restart passes to {@link PersistentState#replayBase}. */
+    /** Appends a record that a restart passes to {@link LogReplayer#replayBase}. */
     void appendBase(LogBase base);
 
-    /** Runs {@code action} after this call has returned, once all records that were appended before it are durable. */
-    void runWhenDurable(Runnable action);
+    /** Passes {@code argument} to {@code action} after this call has returned, once all earlier records are durable. */
+    void runWhenDurable(LongConsumer action, long argument);
 
     /** Returns whether records have waited so long for a sync that the replica should neither lead nor campaign. */
     boolean isStalled();

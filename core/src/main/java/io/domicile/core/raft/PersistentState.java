@@ -2,16 +2,18 @@ package io.domicile.core.raft;
 
 import static io.domicile.core.raft.Invariants.checkInvariant;
 
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.HardState;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.LogBase;
 import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.Trust;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one group that survives a restart. Every change is appended to the {@link LogStorage}. */
-public final class PersistentState {
+final class PersistentState implements LogReplayer {
     static final int NO_VOTE = 0;
 
     /** After a truncation, entries are replayed before the record that gives their base's term. */
@@ -20,7 +22,7 @@ public final class PersistentState {
     private final GroupIdentity identity;
     private final LogStorage storage;
     private final RaftLog log;
-    private final HolderSet holders = new HolderSet();
+
     private long term;
     private int votedReplicaId = NO_VOTE;
     private Trust trust = Trust.TRUST_FULL;
@@ -34,20 +36,20 @@ public final class PersistentState {
         log = new RaftLog(identity);
     }
 
-    public RaftLog getLog() {
+    RaftLog getLog() {
         return log;
     }
 
-    public HolderSet getHolders() {
-        return holders;
+    List<Holder> getHolders() {
+        return log.getHolders().getHolders();
     }
 
     /** Returns the membership in force, which is the last one in the log even if it is not committed. */
-    public Membership getMembership() {
+    Membership getMembership() {
         return log.getLastMembership();
     }
 
-    public long getTerm() {
+    long getTerm() {
         return term;
     }
 
@@ -71,9 +73,9 @@ public final class PersistentState {
         return storage.isStalled();
     }
 
-    /** Runs {@code action} once the present state is durable. */
-    void runWhenDurable(Runnable action) {
-        storage.runWhenDurable(action);
+    /** Passes the present last index to {@code action} once it is durable. */
+    void awaitDurability(LongConsumer action) {
+        storage.runWhenDurable(action, log.getLastIndex());
     }
 
     void setTermAndVote(long newTerm, int candidateId) {
@@ -116,6 +118,10 @@ public final class PersistentState {
         return storage.createControlEntry(term, membership, changedHolders);
     }
 
+    LogEntry decodeEntry(long index) {
+        return storage.decodeEntry(log.readEntry(index, new Slice()));
+    }
+
     /** Writes {@code entry} at {@code index}, replacing the entries from there on. */
     void writeEntry(long index, LogEntry entry) {
         long entryTerm = entry.getTerm();
@@ -128,30 +134,30 @@ public final class PersistentState {
     }
 
     /** Returns the base that the log can have once the store has saved the entries up to {@code index}. */
-    public LogBase describeBase(long index) {
+    LogBase describeBase(long index) {
         return LogBase.newBuilder()
                 .setIndex(index)
                 .setTerm(log.getTerm(index))
                 .setMembership(log.getMembership(index))
-                .addAllHolders(holders.getHolders())
+                .addAllHolders(getHolders())
                 .build();
     }
 
     /** Appends everything that a restart needs besides {@code base}, so that older records can be truncated. */
-    public void rewriteAfter(LogBase base) {
+    void rewriteAfter(LogBase base) {
         persistHardState();
         for (long index = base.getIndex() + 1; index <= log.getLastIndex(); index++) {
-            storage.appendEntry(index, log.get(index));
+            storage.appendEntry(index, decodeEntry(index));
         }
     }
 
-    public void persistBase(LogBase base) {
+    void persistBase(LogBase base) {
         storage.appendBase(base);
     }
 
     /** Replaces the log by one that starts after {@code base}. */
     void resetLog(LogBase base) {
-        base.getHoldersList().forEach(holders::merge);
+        base.getHoldersList().forEach(log.getHolders()::merge);
         log.reset(base.getIndex(), base.getTerm(), base.getMembership());
         persistBase(base.toBuilder().setReset(true).build());
     }
@@ -161,12 +167,14 @@ public final class PersistentState {
         return log.getTerm(log.getBaseIndex()) != UNKNOWN_TERM;
     }
 
+    @Override
     public void replayHardState(HardState hardState) {
         term = hardState.getTerm();
         votedReplicaId = hardState.getVotedReplicaId();
         trust = hardState.getTrust();
     }
 
+    @Override
     public void replayEntry(long index, LogEntry entry) {
         if (index <= log.getBaseIndex() || log.contains(index, entry.getTerm())) {
             return;
@@ -178,8 +186,9 @@ public final class PersistentState {
         log.append(entry);
     }
 
+    @Override
     public void replayBase(LogBase base) {
-        base.getHoldersList().forEach(holders::merge);
+        base.getHoldersList().forEach(log.getHolders()::merge);
         if (base.getReset()) {
             log.reset(base.getIndex(), base.getTerm(), base.getMembership());
         } else if (base.getIndex() == log.getBaseIndex()) {

@@ -12,18 +12,10 @@ public final class Quorums {
 
     /** Returns the highest value that two regions have reached, both before and after a change in progress. */
     public static long computeQuorumValue(Membership membership, IntToLongFunction valueByReplicaId) {
-        long[] values = new long[membership.getVotersCount()];
-        for (int region = 0; region < values.length; region++) {
-            values[region] =
-                    valueByReplicaId.applyAsLong(membership.getVoters(region).getReplicaId());
-        }
-        long quorumValue = computeMedian(values);
-        if (membership.hasIncoming()) {
-            Voter incoming = membership.getIncoming();
-            values[incoming.getRegion()] = valueByReplicaId.applyAsLong(incoming.getReplicaId());
-            quorumValue = Math.min(quorumValue, computeMedian(values));
-        }
-        return quorumValue;
+        long quorumValue = computeMedian(membership, valueByReplicaId);
+        return membership.hasIncoming()
+                ? Math.min(quorumValue, computeMedian(complete(membership), valueByReplicaId))
+                : quorumValue;
     }
 
     /** Lists the voters, including the incoming one. */
@@ -51,7 +43,10 @@ public final class Quorums {
                 .build();
     }
 
-    private static long computeMedian(long[] values) {
-        return Math.max(Math.min(values[0], values[1]), Math.min(Math.max(values[0], values[1]), values[2]));
+    private static long computeMedian(Membership membership, IntToLongFunction valueByReplicaId) {
+        long first = valueByReplicaId.applyAsLong(membership.getVoters(0).getReplicaId());
+        long second = valueByReplicaId.applyAsLong(membership.getVoters(1).getReplicaId());
+        long third = valueByReplicaId.applyAsLong(membership.getVoters(2).getReplicaId());
+        return Math.max(Math.min(first, second), Math.min(Math.max(first, second), third));
     }
 }

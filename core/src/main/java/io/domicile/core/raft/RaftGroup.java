@@ -4,20 +4,26 @@ import static io.domicile.core.raft.Invariants.checkInvariant;
 
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Topology.Replica;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.AppendOrBuilder;
+import io.domicile.protocol.wire.AppendReplyOrBuilder;
 import io.domicile.protocol.wire.Claim;
 import io.domicile.protocol.wire.ClaimReply;
 import io.domicile.protocol.wire.HeartbeatReply;
+import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.LogBase;
 import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.Trust;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica of one Raft group. The host replays its log into {@link #getState}, calls {@link #start}, and then passes
- * in messages, claims and ticks, with a {@link #flush} after each batch. This class connects the roles, and makes the
- * transitions between them:
+ * One replica of one Raft group. The host replays its log into {@link #getReplayer}, calls {@link #start}, and then
+ * passes in messages, claims and ticks. It calls {@link #flush} after each batch in which the replica asked for that. This
+ * class connects the roles, and makes the transitions between them:
  *
  * <pre>
  * follower -> pre-candidate    support for the leader is ending                    {@link Election}
@@ -29,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * A replica leads at most once per term, so one that steps down never holds a lease in that term again.
  */
-public final class RaftGroup {
+public final class RaftGroup implements EntryReader {
     /** After a withdrawal, the time left to a transferee that the leader may have chosen. */
     private static final long TRANSFER_GRACE_MILLIS = 80;
 
@@ -112,8 +118,64 @@ public final class RaftGroup {
         return identity.getReplicaId();
     }
 
-    public PersistentState getState() {
+    public LogReplayer getReplayer() {
         return state;
+    }
+
+    PersistentState getState() {
+        return state;
+    }
+
+    public long getTerm() {
+        return state.getTerm();
+    }
+
+    /** Returns the index before the first retained entry. */
+    public long getBaseIndex() {
+        return log.getBaseIndex();
+    }
+
+    public long getLastIndex() {
+        return log.getLastIndex();
+    }
+
+    /** Returns the membership in force, which is the last one in the log even if it is not committed. */
+    public Membership getMembership() {
+        return state.getMembership();
+    }
+
+    /** Returns an unmodifiable view of the committed holder set. */
+    public List<Holder> getHolders() {
+        return state.getHolders();
+    }
+
+    public @Nullable Holder findHolder(int replicaId, long diskId) {
+        return log.getHolders().find(replicaId, diskId);
+    }
+
+    @Override
+    public Slice readEntry(long index, Slice target) {
+        return log.readEntry(index, target);
+    }
+
+    /** Passes the retained entries that have {@code ownerKey} through {@link StateMachine#filterEntry} again. */
+    public void filterEntries(long ownerKey) {
+        log.forEachIndex(ownerKey, this::filterEntry);
+    }
+
+    /** Returns the size of the entries that {@link #beginCheckpoint} would append. */
+    public long countUnappliedBytes() {
+        return log.countBytes(stateMachine.getAppliedIndex(), log.getLastIndex());
+    }
+
+    /**
+     * Appends the hard state and the unapplied entries again. The host runs the result once the state machine's present
+     * state is durable, and may then truncate the records from before this call.
+     */
+    public Runnable beginCheckpoint() {
+        LogBase base = state.describeBase(getAppliedIndex());
+        state.rewriteAfter(base);
+        return () -> state.persistBase(base);
     }
 
     public long getCommitIndex() {
@@ -212,7 +274,7 @@ public final class RaftGroup {
             state.persistHardState();
         }
         // The state machine may be ahead of the log, and would not filter the entries that it skips.
-        log.filterEntries(stateMachine::filterEntry);
+        LongStream.rangeClosed(log.getBaseIndex() + 1, log.getLastIndex()).forEach(this::filterEntry);
         log.setCommitIndex(log.getBaseIndex());
         recovery.requireMerge(state.getTrust() == Trust.TRUST_EMPTY ? log.getBaseIndex() : 0);
     }
@@ -237,16 +299,21 @@ public final class RaftGroup {
         recovery.reset();
     }
 
-    /** Processes {@code message}. For an append, the host has decoded its entries into {@code appendedEntries}. */
-    public void receiveMessage(Replica from, PeerMessage message, List<LogEntry> appendedEntries) {
+    /** Processes an append. Each of its {@code entries} needs to be valid only until the next is requested. */
+    public void receiveAppend(Replica from, AppendOrBuilder header, Iterator<? extends LogEntry> entries) {
+        follower.receiveAppend(from, header, entries);
+    }
+
+    public void receiveAppendReply(Replica from, AppendReplyOrBuilder reply) {
+        observeTerm(reply.getTerm());
+        if (leader != null && reply.getTerm() == state.getTerm()) {
+            leader.receiveAppendReply(from, reply);
+        }
+    }
+
+    /** Processes a message other than an append or its reply. */
+    public void receiveMessage(Replica from, PeerMessage message) {
         switch (message.getBodyCase()) {
-            case APPEND -> follower.receiveAppend(from, message.getAppend(), appendedEntries);
-            case APPEND_REPLY -> {
-                observeTerm(message.getAppendReply().getTerm());
-                if (leader != null && message.getAppendReply().getTerm() == state.getTerm()) {
-                    leader.receiveAppendReply(from, message.getAppendReply());
-                }
-            }
             case VOTE_REQUEST -> election.receiveVoteRequest(from, message.getVoteRequest(), leader != null);
             case VOTE_REPLY -> election.receiveVoteReply(from, message.getVoteReply());
             case TIMEOUT_NOW -> election.receiveTimeoutNow(message.getTimeoutNow());
@@ -271,7 +338,10 @@ public final class RaftGroup {
 
     /** Follows the claims of each heartbeat from {@code nodeId}. Support ends early if the leader's claim was missing. */
     public void checkWithdrawal(int nodeId, long round) {
-        if (follower.tryEndSupport(nodeId, round)) {
+        if (leader != null) {
+            // The node may have become reachable.
+            leader.requestFlushIfPending();
+        } else if (follower.tryEndSupport(nodeId, round)) {
             election.postponeCampaign(TRANSFER_GRACE_MILLIS);
         }
     }
@@ -350,6 +420,13 @@ public final class RaftGroup {
         return identity.partition() + "/" + directory.getRegionName(identity.home());
     }
 
+    private void filterEntry(long index) {
+        LogEntry filtered = stateMachine.filterEntry(state.decodeEntry(index));
+        if (filtered != null) {
+            log.replaceFiltered(index, filtered);
+        }
+    }
+
     private long getAppliedIndex() {
         long appliedIndex = stateMachine.getAppliedIndex();
         checkInvariant(
@@ -364,7 +441,6 @@ public final class RaftGroup {
     private Leader createLeader() {
         long term = state.getTerm();
         ReplicatorSet replicators = new ReplicatorSet(
-                getReplicaId(),
                 members.listRemoteReplicas(),
                 (replica, probing) ->
                         new Replicator(replica, term, settings, clock, log, transport, admission, probing));

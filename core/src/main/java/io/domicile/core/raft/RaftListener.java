@@ -11,5 +11,8 @@ public interface RaftListener {
     /** This replica stopped leading, so its uncommitted entries have an unknown outcome. */
     void notifyStepDown();
 
+    /** The replica may have something to send, so the host must call {@link RaftGroup#flush} at the end of the batch. */
+    void requestFlush();
+
     void countEvent(RaftEvent event);
 }

@@ -2,43 +2,38 @@ package io.domicile.core.raft;
 
 import static io.domicile.core.raft.Invariants.checkInvariant;
 
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Membership;
-import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongConsumer;
 
-/** The entries of one group that are in memory, in a ring: those after {@link #getBaseIndex}. Committed ones never change. */
-public final class RaftLog {
-    private static final int INITIAL_CAPACITY = 16;
-
+/** The entries of one group that are in memory: those after {@link #getBaseIndex}. Committed ones are never replaced. */
+final class RaftLog implements EntryReader {
     private final GroupIdentity identity;
-    private @Nullable LogEntry[] entries = new LogEntry[INITIAL_CAPACITY];
-
-    /** For each entry, the total size of all entries up to and including it. */
-    private long[] endOffsets = new long[INITIAL_CAPACITY];
+    private final EntryRing entries = new EntryRing();
+    private final HolderSet holders = new HolderSet();
 
     /** The memberships by the index from which they hold; the first is at or below the base. */
     private final TreeMap<Long, Membership> memberships = new TreeMap<>();
 
-    private long baseIndex;
+    private final TreeMap<Long, List<Holder>> uncommittedHolders = new TreeMap<>();
+    private Membership lastMembership = Membership.getDefaultInstance();
     private long baseTerm;
-    private long baseOffset;
-    private long lastIndex;
     private long commitIndex;
 
     RaftLog(GroupIdentity identity) {
         this.identity = identity;
     }
 
-    public long getBaseIndex() {
-        return baseIndex;
+    long getBaseIndex() {
+        return entries.getBaseIndex();
     }
 
-    public long getLastIndex() {
-        return lastIndex;
+    long getLastIndex() {
+        return entries.getLastIndex();
     }
 
     long getCommitIndex() {
@@ -47,17 +42,26 @@ public final class RaftLog {
 
     void setCommitIndex(long index) {
         checkInvariant(index >= commitIndex, identity, "commit index %d decreases to %d", commitIndex, index);
-        checkInvariant(index <= lastIndex, identity, "commit index %d is above last index %d", index, lastIndex);
+        checkInvariant(
+                index <= getLastIndex(), identity, "commit index %d is above last index %d", index, getLastIndex());
         commitIndex = index;
+        while (!uncommittedHolders.isEmpty() && uncommittedHolders.firstKey() <= index) {
+            uncommittedHolders.pollFirstEntry().getValue().forEach(holders::merge);
+        }
+    }
+
+    /** Returns the holders of the base and of the committed entries. */
+    HolderSet getHolders() {
+        return holders;
     }
 
     long getLastTerm() {
-        return getTerm(lastIndex);
+        return getTerm(getLastIndex());
     }
 
     /** Returns the term at an index from the base to the last. */
-    public long getTerm(long index) {
-        return index == baseIndex ? baseTerm : get(index).getTerm();
+    long getTerm(long index) {
+        return index == getBaseIndex() ? baseTerm : entries.getTerm(index);
     }
 
     /** Returns the membership in force at {@code index}; one without voters if this replica does not know it. */
@@ -67,41 +71,40 @@ public final class RaftLog {
     }
 
     Membership getLastMembership() {
-        return getMembership(lastIndex);
+        return lastMembership;
     }
 
     /** Returns whether the committed or the last membership has the flag {@code reconciling}. */
     boolean isReconciling() {
-        return getMembership(commitIndex).getReconciling()
-                || getLastMembership().getReconciling();
+        return lastMembership.getReconciling()
+                || (!memberships.isEmpty()
+                        && memberships.lastKey() > commitIndex
+                        && getMembership(commitIndex).getReconciling());
     }
 
-    public boolean contains(long index, long term) {
-        return index >= baseIndex && index <= lastIndex && getTerm(index) == term;
+    boolean contains(long index, long term) {
+        return index >= getBaseIndex() && index <= getLastIndex() && getTerm(index) == term;
     }
 
-    public LogEntry get(long index) {
-        if (index <= baseIndex || index > lastIndex) {
-            throw new IllegalStateException("index " + index + " is outside (" + baseIndex + ", " + lastIndex + "]");
-        }
-        return Objects.requireNonNull(entries[getRingIndex(index)]);
+    @Override
+    public Slice readEntry(long index, Slice target) {
+        return entries.readEntry(index, target);
     }
 
     /** Returns the size of the retained entries after {@code afterIndex}, up to {@code throughIndex}. */
-    public long countBytes(long afterIndex, long throughIndex) {
-        return getEndOffset(throughIndex) - getEndOffset(afterIndex);
+    long countBytes(long afterIndex, long throughIndex) {
+        return entries.getEndOffset(throughIndex) - entries.getEndOffset(afterIndex);
     }
 
     void append(LogEntry entry) {
-        if (lastIndex - baseIndex == entries.length) {
-            grow();
+        entries.appendEntry(entry);
+        Membership membership = entry.getMembership();
+        if (membership != null) {
+            memberships.put(getLastIndex(), membership);
+            lastMembership = membership;
         }
-        long endOffset = getEndOffset(lastIndex) + entry.getSizeBytes();
-        int ringIndex = getRingIndex(++lastIndex);
-        entries[ringIndex] = entry;
-        endOffsets[ringIndex] = endOffset;
-        if (entry.getMembership() != null) {
-            memberships.put(lastIndex, entry.getMembership());
+        if (!entry.getHolders().isEmpty()) {
+            uncommittedHolders.put(getLastIndex(), entry.getHolders());
         }
     }
 
@@ -109,76 +112,54 @@ public final class RaftLog {
     void truncateFrom(long index) {
         checkInvariant(
                 index > commitIndex, identity, "truncation from index %d reaches commit index %d", index, commitIndex);
-        for (; lastIndex >= index; lastIndex--) {
-            entries[getRingIndex(lastIndex)] = null;
-            memberships.remove(lastIndex);
+        if (index <= getLastIndex()) {
+            entries.removeFrom(index);
+            memberships.tailMap(index).clear();
+            uncommittedHolders.tailMap(index).clear();
+            lastMembership = getMembership(getLastIndex());
         }
     }
 
-    /** Removes the entries up to {@code index}, which becomes the base. */
+    /** Removes the entries up to {@code index}, which is at least the base and becomes the base. */
     void compactThrough(long index) {
-        if (index > baseIndex) {
+        if (memberships.size() > 1) {
             Membership membership = getMembership(index);
             memberships.headMap(index).clear();
             memberships.put(index, membership);
-            baseTerm = getTerm(index);
-            baseOffset = getEndOffset(index);
-            while (baseIndex < index) {
-                entries[getRingIndex(++baseIndex)] = null;
-            }
         }
+        if (!uncommittedHolders.isEmpty()) {
+            uncommittedHolders.headMap(index, true).clear();
+        }
+        baseTerm = getTerm(index);
+        entries.removeThrough(index);
     }
 
     void reset(long index, long term, Membership membership) {
         checkInvariant(
                 index >= commitIndex, identity, "new base index %d is below commit index %d", index, commitIndex);
-        Arrays.fill(entries, null);
+        entries.resetBase(index);
         memberships.clear();
-        baseIndex = index;
-        lastIndex = index;
+        uncommittedHolders.clear();
         setBaseState(term, membership);
     }
 
     /** Sets the term and the membership at the base index. */
     void setBaseState(long term, Membership membership) {
         baseTerm = term;
-        memberships.put(baseIndex, membership);
+        memberships.put(getBaseIndex(), membership);
+        lastMembership = getMembership(getLastIndex());
     }
 
-    /** Replaces each entry by the result of {@code filter}, which keeps its term and membership. */
-    public void filterEntries(UnaryOperator<LogEntry> filter) {
-        for (long index = baseIndex + 1; index <= lastIndex; index++) {
-            LogEntry entry = get(index);
-            LogEntry filtered = filter.apply(entry);
-            if (!filtered.equals(entry)) {
-                checkInvariant(
-                        filtered.getTerm() == entry.getTerm(),
-                        identity,
-                        "a filter changes term %d to %d",
-                        entry.getTerm(),
-                        filtered.getTerm());
-                entries[getRingIndex(index)] = filtered;
-            }
-        }
+    /** Visits the index of each entry whose {@link LogEntry#getOwnerKey} was {@code ownerKey}. */
+    void forEachIndex(long ownerKey, LongConsumer visitor) {
+        entries.forEachIndex(ownerKey, visitor);
     }
 
-    private long getEndOffset(long index) {
-        return index <= baseIndex ? baseOffset : endOffsets[getRingIndex(index)];
-    }
-
-    private int getRingIndex(long index) {
-        return (int) (index & (entries.length - 1));
-    }
-
-    private void grow() {
-        @Nullable LogEntry[] grownEntries = new LogEntry[entries.length * 2];
-        long[] grownOffsets = new long[grownEntries.length];
-        for (long index = baseIndex + 1; index <= lastIndex; index++) {
-            int ringIndex = (int) (index & (grownEntries.length - 1));
-            grownEntries[ringIndex] = entries[getRingIndex(index)];
-            grownOffsets[ringIndex] = endOffsets[getRingIndex(index)];
-        }
-        entries = grownEntries;
-        endOffsets = grownOffsets;
+    /** Overwrites the entry at {@code index} with the result of {@link StateMachine#filterEntry}. */
+    void replaceFiltered(long index, LogEntry filtered) {
+        long term = getTerm(index);
+        checkInvariant(
+                filtered.getTerm() == term, identity, "a filter changes term %d to %d", term, filtered.getTerm());
+        entries.replaceEntry(index, filtered);
     }
 }

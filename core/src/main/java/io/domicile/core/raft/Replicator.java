@@ -4,7 +4,7 @@ import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
 import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.wire.Append;
-import io.domicile.protocol.wire.AppendReply;
+import io.domicile.protocol.wire.AppendReplyOrBuilder;
 import io.domicile.protocol.wire.ClaimReply;
 import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.PeerMessage;
@@ -35,6 +35,7 @@ final class Replicator {
     private final RaftLog log;
     private final Transport transport;
     private final HolderAdmission admission;
+    private final Append.Builder appendHeader = Append.newBuilder();
     private long nextIndex;
     private long matchIndex;
 
@@ -101,6 +102,10 @@ final class Replicator {
         return transport.getBacklogMillis(replica);
     }
 
+    boolean hasUnsentEntries() {
+        return !probing && nextIndex <= log.getLastIndex();
+    }
+
     boolean isCaughtUp() {
         return caughtUp;
     }
@@ -141,7 +146,7 @@ final class Replicator {
         }
     }
 
-    void receiveAppendReply(AppendReply reply) {
+    void receiveAppendReply(AppendReplyOrBuilder reply) {
         if (reply.getMerging() || (reply.getAccepted() && reply.getIndex() > matchIndex)) {
             retainUntilMillis = clock.getNowMillis() + RETENTION_MILLIS;
             merging = reply.getMerging() || (merging && !caughtUp);
@@ -199,7 +204,7 @@ final class Replicator {
         boolean sent = false;
         while (nextIndex <= log.getLastIndex()
                 && log.countBytes(windowBaseIndex, nextIndex - 1) < (long) WINDOW_CHUNKS * chunkBytes) {
-            Append.Builder append = createAppend();
+            Append.Builder append = prepareAppend();
             do {
                 nextIndex++;
             } while (nextIndex <= log.getLastIndex()
@@ -220,7 +225,7 @@ final class Replicator {
     }
 
     private void sendEmptyAppend() {
-        transport.sendAppend(replica, createAppend(), log, nextIndex - 1);
+        transport.sendAppend(replica, prepareAppend(), log, nextIndex - 1);
     }
 
     private void sendProbe() {
@@ -235,8 +240,8 @@ final class Replicator {
         return transport.isReachable(replica) && admission.isHolder(replica);
     }
 
-    private Append.Builder createAppend() {
-        return Append.newBuilder()
+    private Append.Builder prepareAppend() {
+        return appendHeader
                 .setTerm(term)
                 .setPreviousIndex(nextIndex - 1)
                 .setPreviousTerm(log.getTerm(nextIndex - 1))

@@ -1,7 +1,6 @@
 package io.domicile.core.raft;
 
 import io.domicile.protocol.Topology.Replica;
-import io.domicile.protocol.wire.Membership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -14,13 +13,12 @@ final class ReplicatorSet {
         Replicator createReplicator(Replica replica, boolean probing);
     }
 
-    private final int localReplicaId;
     private final ReplicatorFactory factory;
     private final List<Replicator> replicators = new ArrayList<>();
 
     /** The first replicators assume that the logs match, which saves a round trip after most elections. */
-    ReplicatorSet(int localReplicaId, List<Replica> replicas, ReplicatorFactory factory) {
-        this.localReplicaId = localReplicaId;
+    ReplicatorSet(List<Replica> replicas, ReplicatorFactory factory) {
+
         this.factory = factory;
         replicas.forEach(replica -> replicators.add(factory.createReplicator(replica, false)));
     }
@@ -31,7 +29,8 @@ final class ReplicatorSet {
 
     @Nullable
     Replicator findReplicator(int replicaId) {
-        for (Replicator replicator : replicators) {
+        for (int index = 0; index < replicators.size(); index++) {
+            Replicator replicator = replicators.get(index);
             if (replicator.getReplica().id() == replicaId) {
                 return replicator;
             }
@@ -53,15 +52,19 @@ final class ReplicatorSet {
                 : replicator);
     }
 
-    /** Returns the highest value that a quorum of {@code membership} has reached. */
-    long computeQuorumValue(Membership membership, long localValue, ToLongFunction<Replicator> followerValue) {
-        return Quorums.computeQuorumValue(membership, replicaId -> {
-            Replicator replicator = findReplicator(replicaId);
-            if (replicator != null) {
-                return followerValue.applyAsLong(replicator);
+    boolean hasUnsentEntries() {
+        for (int index = 0; index < replicators.size(); index++) {
+            if (replicators.get(index).hasUnsentEntries()) {
+                return true;
             }
-            return replicaId == localReplicaId ? localValue : 0;
-        });
+        }
+        return false;
+    }
+
+    void flushAll(boolean announceCommit) {
+        for (int index = 0; index < replicators.size(); index++) {
+            replicators.get(index).flush(announceCommit);
+        }
     }
 
     /** Returns the highest index, up to {@code lastIndex}, that every follower has. */

@@ -1,6 +1,7 @@
 package io.domicile.core.raft;
 
 import io.domicile.protocol.Topology.Replica;
+import org.jspecify.annotations.Nullable;
 
 /** The state to which one replica applies its committed entries. A merge takes the role of Raft's snapshot. */
 public interface StateMachine {
@@ -10,7 +11,11 @@ public interface StateMachine {
     /** Returns the index up to which every entry has taken effect. */
     long getAppliedIndex();
 
-    /** Returns the entry to store instead of the received or replayed {@code entry}, with the same term and membership. */
+    /**
+     * Returns null, or an entry to store instead of {@code entry}. That differs only in its payload, is not longer, and
+     * shares no bytes with it.
+     */
+    @Nullable
     LogEntry filterEntry(LogEntry entry);
 
     /** Is told that the uncommitted entries from {@code index} on are about to leave the log. */

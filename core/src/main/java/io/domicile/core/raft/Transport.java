@@ -2,6 +2,7 @@ package io.domicile.core.raft;
 
 import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.wire.Append;
+import io.domicile.protocol.wire.AppendReply;
 import io.domicile.protocol.wire.PeerMessage;
 
 /**
@@ -14,8 +15,11 @@ public interface Transport {
     /** Sends once all records of the {@link LogStorage} so far are durable, unless the session ends first. */
     void sendWhenDurable(Replica to, PeerMessage.Builder message);
 
-    /** Sends {@code header} with the entries of {@code log} after its previous index, up to {@code throughIndex}. */
-    void sendAppend(Replica to, Append.Builder header, RaftLog log, long throughIndex);
+    /** Sends the {@code entries} after the previous index of {@code header}, up to {@code throughIndex}. The caller reuses {@code header}. */
+    void sendAppend(Replica to, Append.Builder header, EntryReader entries, long throughIndex);
+
+    /** Like {@link #sendWhenDurable}, for a {@code reply} that the caller reuses. */
+    void acknowledgeWhenDurable(Replica to, AppendReply.Builder reply);
 
     /** Returns the id of the established session with the node of {@code replica}, or 0. */
     long getSession(Replica replica);

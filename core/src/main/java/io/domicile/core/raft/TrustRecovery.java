@@ -2,7 +2,7 @@ package io.domicile.core.raft;
 
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Topology.Replica;
-import io.domicile.protocol.wire.Append;
+import io.domicile.protocol.wire.AppendOrBuilder;
 import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.PeerMessage;
@@ -127,7 +127,7 @@ final class TrustRecovery {
     }
 
     /** Returns whether this replica may process {@code append}, whose term is its own. */
-    boolean mayAppend(Replica leader, Append append) {
+    boolean mayAppend(Replica leader, AppendOrBuilder append) {
         if (termsKnown && awaitsMerge()) {
             stateMachine.requestMerge(leader);
         }

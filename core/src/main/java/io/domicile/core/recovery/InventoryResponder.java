@@ -83,7 +83,7 @@ final class InventoryResponder {
         for (RaftGroup group : partition == null ? List.<RaftGroup>of() : partition.getGroups()) {
             Leader leader = group.getLeader();
             if (partition != null && leader != null && queries.size() < MAX_PENDING_QUERIES) {
-                long lastIndex = group.getState().getLog().getLastIndex();
+                long lastIndex = group.getLastIndex();
                 queries.add(new PendingQuery(
                         message, partition, group, leader, lastIndex, clock.getNowMillis() + QUERY_TIMEOUT_MILLIS));
             }

@@ -138,8 +138,7 @@ final class Reconciliation {
 
     /** Takes the next step. {@code erasures} is null until this process has received the operator's order. */
     void advance(@Nullable ProvenErasures erasures) {
-        if (!leader.mayPropose()
-                || group.getCommitIndex() < group.getState().getLog().getLastIndex()) {
+        if (!leader.mayPropose() || group.getCommitIndex() < group.getLastIndex()) {
             return;
         }
         if (!hasAllCustomers) {
@@ -285,10 +284,7 @@ final class Reconciliation {
     /** A disk can have received data as a holder that only a lost entry named, and receipts must name it. */
     private void finish() {
         boolean knowsHolders = partition.listOtherVoters(group).stream()
-                .allMatch(voter -> group.getState()
-                                .getHolders()
-                                .find(voter.id(), voter.peer().getDiskId())
-                        != null);
+                .allMatch(voter -> group.findHolder(voter.id(), voter.peer().getDiskId()) != null);
         if (knowsHolders) {
             counters.count(Counter.GROUPS_RECONCILED);
             leader.finishReconciliation();

@@ -178,7 +178,7 @@ public final class RecoveryCoordinator {
         for (Partition partition : partitions.getAll()) {
             for (RaftGroup group : partition.getGroups()) {
                 Leader leader = group.getLeader();
-                if (leader != null && group.getState().getMembership().getReconciling()) {
+                if (leader != null && group.getMembership().getReconciling()) {
                     leaders.add(leader);
 
                     reconciliations
@@ -238,14 +238,12 @@ public final class RecoveryCoordinator {
     /** Returns whether the shard has a customer or a log entry. */
     public boolean hasData() {
         return !customers.getStore().listCustomers(Digest.MIN, Digest.MAX, 1).isEmpty()
-                || partitions.getGroups().stream()
-                        .anyMatch(group -> group.getState().getLog().getLastIndex() > 0);
+                || partitions.getGroups().stream().anyMatch(group -> group.getLastIndex() > 0);
     }
 
     private boolean hasAllCustomers(RaftGroup group) {
         Reconciliation reconciliation = reconciliations.get(group.getLeader());
-        return !group.getState().getMembership().getReconciling()
-                || (reconciliation != null && reconciliation.hasAllCustomers());
+        return !group.getMembership().getReconciling() || (reconciliation != null && reconciliation.hasAllCustomers());
     }
 
     private void reportUnrepeatedErasure(Digest digest) {

@@ -1,19 +1,17 @@
 package io.domicile.core.runtime;
 
-import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.storage.WriteAheadLog;
-import java.util.ArrayDeque;
+import java.util.function.LongConsumer;
 
 /** Appends to the write-ahead log, and defers actions until what was appended before them is durable. */
 public final class Durability {
     private static final long STALL_MILLIS = 2_000;
 
-    private record Action(long position, Runnable runnable) {}
-
     private final WriteAheadLog log;
-    private final ArrayDeque<Action> actions = new ArrayDeque<>();
+    private final ActionQueue actions = new ActionQueue();
     private final Runnable onSync;
     private long countedPosition;
     private long lastDurablePosition;
@@ -30,15 +28,30 @@ public final class Durability {
         log.append(new Slice().wrap(record.toByteArray()));
     }
 
-    /** Appends a record whose {@code contents} are merged into it at replay, unless they have been erased. */
-    public void append(LogRecord record, Digest owner, int generation, Slice contents) {
+    /** Appends an encoded {@link LogRecord}. */
+    public void append(Slice record) {
+        log.append(record);
+    }
+
+    /** Appends a record into which replay merges the two other parts, unless the contents of {@code change} were erased. */
+    public void append(Slice record, ChangeView change, Slice contentsPrefix, Slice contents) {
         log.append(
-                new Slice().wrap(record.toByteArray()), owner.high(), owner.low(), generation, new Slice(), contents);
+                record,
+                change.getDigestHigh(),
+                change.getDigestLow(),
+                change.getHeader().getGeneration(),
+                contentsPrefix,
+                contents);
     }
 
     /** Runs {@code action} in a later {@link #runDueActions}, in the order of registration. */
     public void runWhenDurable(Runnable action) {
-        actions.add(new Action(log.getLastPosition(), action));
+        runWhenDurable(_ -> action.run(), 0);
+    }
+
+    /** Like {@link #runWhenDurable(Runnable)}, for an {@code action} that is reused with another {@code argument}. */
+    public void runWhenDurable(LongConsumer action, long argument) {
+        actions.addAction(log.getLastPosition(), action, argument);
     }
 
     /** Returns whether any action ran. */
@@ -49,8 +62,7 @@ public final class Durability {
             onSync.run();
         }
         boolean ran = false;
-        while (!actions.isEmpty() && actions.peek().position() <= durablePosition) {
-            actions.remove().runnable().run();
+        while (actions.tryRunAction(durablePosition)) {
             ran = true;
         }
         return ran;

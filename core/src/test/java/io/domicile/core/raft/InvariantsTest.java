@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import io.domicile.protocol.wire.Append;
 import io.domicile.protocol.wire.AppendReply;
 import io.domicile.protocol.wire.LogBase;
-import io.domicile.protocol.wire.PeerMessage;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,7 +73,7 @@ class InvariantsTest {
     void refusesFilterThatChangesTerm() {
         assertViolation(
                 "a filter changes term 1 to 2",
-                () -> followerState.getLog().filterEntries(_ -> new TestEntry(2, "b", null)));
+                () -> followerState.getLog().replaceFiltered(2, new TestEntry(2, "b", null)));
     }
 
     @Test
@@ -101,14 +100,15 @@ class InvariantsTest {
 
     @Test
     void refusesQuorumBeyondLog() {
-        PeerMessage reply = PeerMessage.newBuilder()
-                .setAppendReply(
-                        AppendReply.newBuilder().setTerm(1).setAccepted(true).setIndex(9))
+        AppendReply reply = AppendReply.newBuilder()
+                .setTerm(1)
+                .setAccepted(true)
+                .setIndex(9)
                 .build();
-        leaderReplica.receiveMessage(group.getReplica(2).getAddress(), reply, List.of());
+        leaderReplica.receiveAppendReply(group.getReplica(2).getAddress(), reply);
         assertViolation(
                 "quorum index 9 is no entry of term 1",
-                () -> leaderReplica.receiveMessage(group.getReplica(3).getAddress(), reply, List.of()));
+                () -> leaderReplica.receiveAppendReply(group.getReplica(3).getAddress(), reply));
     }
 
     /** Delivers an append from replica 3, with one entry of {@code entryTerm} after {@code previousIndex}. */
@@ -117,10 +117,10 @@ class InvariantsTest {
                 .setTerm(term)
                 .setPreviousIndex(previousIndex)
                 .setPreviousTerm(1);
-        receiver.receiveMessage(
+        receiver.receiveAppend(
                 group.getReplica(3).getAddress(),
-                PeerMessage.newBuilder().setAppend(append).build(),
-                List.of(new TestEntry(entryTerm, "b", null)));
+                append,
+                List.of(new TestEntry(entryTerm, "b", null)).iterator());
     }
 
     private static void assertViolation(String expectedMessage, Runnable action) {

@@ -159,7 +159,7 @@ final class ScriptedGroup implements ReplicaDirectory {
             case "base" -> log.getBaseIndex();
             case "log" ->
                 joinValues(LongStream.rangeClosed(log.getBaseIndex() + 1, log.getLastIndex())
-                        .mapToObj(log::get));
+                        .mapToObj(index -> TestEntry.readEntry(log, index)));
             case "applied" -> joinValues(replica.getAppliedEntries().stream());
             case "voters" ->
                 joinValues(membership.getVotersList().stream().map(Voter::getReplicaId))

@@ -6,6 +6,7 @@ import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.wire.Append;
+import io.domicile.protocol.wire.AppendReply;
 import io.domicile.protocol.wire.Heartbeat;
 import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.Membership;
@@ -44,6 +45,7 @@ final class TestReplica
     private boolean shuttingDown;
     private boolean recoveryCommanded;
     private boolean diskFull;
+    private boolean flushRequested;
 
     TestReplica(
             Replica address, ReplicaDirectory directory, TestNetwork network, Map<Integer, TestReplica> replicasById) {
@@ -96,7 +98,7 @@ final class TestReplica
                 this,
                 this,
                 this);
-        storage.replayRecords(group.getState());
+        storage.replayRecords(group.getReplayer());
         group.start(untrusted, false);
     }
 
@@ -136,13 +138,13 @@ final class TestReplica
         if (group.getLeader() != null) {
             group.getLeader().reconfigure();
         }
-        group.flush();
+        flushIfRequested();
     }
 
     /** Returns whether the sync released any action. */
     boolean syncLog() {
         boolean released = storage.syncRecords();
-        group.flush();
+        flushIfRequested();
         return released;
     }
 
@@ -150,7 +152,7 @@ final class TestReplica
     boolean receiveMessages(int maxCount) {
         List<TestNetwork.Message> messages = network.takeMessages(address.id(), maxCount);
         messages.forEach(message -> message.delivery().accept(this));
-        group.flush();
+        flushIfRequested();
         return !messages.isEmpty();
     }
 
@@ -160,7 +162,7 @@ final class TestReplica
                 .as("replica %d is a serving leader", address.id())
                 .isTrue();
         leader.propose(new TestEntry(leader.getTerm(), payload, null));
-        group.flush();
+        flushIfRequested();
     }
 
     void sendHeartbeats() {
@@ -190,7 +192,7 @@ final class TestReplica
         appliedEntries.addAll(source.appliedEntries.subList(appliedEntries.size(), source.appliedEntries.size()));
         savedEntryCount = appliedEntries.size();
         mergeSource = null;
-        group.observeTerm(source.group.getState().getTerm());
+        group.observeTerm(source.group.getTerm());
         group.raiseBase(source.group.describeApplied());
     }
 
@@ -211,20 +213,26 @@ final class TestReplica
 
     @Override
     public void sendWhenDurable(Replica to, PeerMessage.Builder message) {
-        long expectedSession = getSession(to);
-        storage.runWhenDurable(() -> {
-            if (getSession(to) == expectedSession) {
-                send(to, message);
-            }
-        });
+        storage.runWhenDurable(
+                expectedSession -> {
+                    if (getSession(to) == expectedSession) {
+                        send(to, message);
+                    }
+                },
+                getSession(to));
     }
 
     @Override
-    public void sendAppend(Replica to, Append.Builder header, RaftLog log, long throughIndex) {
+    public void sendAppend(Replica to, Append.Builder header, EntryReader log, long throughIndex) {
         List<LogEntry> entries = LongStream.rangeClosed(header.getPreviousIndex() + 1, throughIndex)
-                .mapToObj(log::get)
+                .mapToObj(index -> (LogEntry) TestEntry.readEntry(log, index))
                 .toList();
         sendMessage(to, PeerMessage.newBuilder().setAppend(header).build(), entries);
+    }
+
+    @Override
+    public void acknowledgeWhenDurable(Replica to, AppendReply.Builder reply) {
+        sendWhenDurable(to, PeerMessage.newBuilder().setAppendReply(reply));
     }
 
     @Override
@@ -255,7 +263,7 @@ final class TestReplica
     @Override
     public void applyCommitted() {
         while (getAppliedIndex() < group.getCommitIndex()) {
-            appliedEntries.add(group.getState().getLog().get(getAppliedIndex() + 1));
+            appliedEntries.add(TestEntry.readEntry(group, getAppliedIndex() + 1));
         }
         traceEvent("commits index " + group.getCommitIndex());
     }
@@ -270,7 +278,7 @@ final class TestReplica
 
     @Override
     public LogEntry filterEntry(LogEntry entry) {
-        return entry;
+        return null;
     }
 
     @Override
@@ -329,7 +337,7 @@ final class TestReplica
 
     @Override
     public void notifyElection() {
-        traceEvent("leads term " + group.getState().getTerm());
+        traceEvent("leads term " + group.getTerm());
     }
 
     @Override
@@ -341,9 +349,29 @@ final class TestReplica
     }
 
     @Override
+    public void requestFlush() {
+        flushRequested = true;
+    }
+
+    @Override
     public void countEvent(RaftEvent event) {
         if (event != RaftEvent.VOTE_MESSAGE_SENT) {
             traceEvent("counts " + event);
+        }
+    }
+
+    private void flushIfRequested() {
+        if (flushRequested) {
+            flushRequested = false;
+            group.flush();
+        }
+    }
+
+    private void dispatchMessage(Replica from, PeerMessage message, List<LogEntry> entries) {
+        switch (message.getBodyCase()) {
+            case APPEND -> group.receiveAppend(from, message.getAppend(), entries.iterator());
+            case APPEND_REPLY -> group.receiveAppendReply(from, message.getAppendReply());
+            default -> group.receiveMessage(from, message);
         }
     }
 
@@ -367,7 +395,7 @@ final class TestReplica
         transmitMessage(
                 to,
                 TraceFormat.formatMessage(message, entries),
-                receiver -> receiver.group.receiveMessage(address, message, entries));
+                receiver -> receiver.dispatchMessage(address, message, entries));
     }
 
     private void transmitMessage(Replica to, String description, Consumer<TestReplica> delivery) {

@@ -1,5 +1,6 @@
 package io.domicile.core.raft;
 
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.HardState;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.LogBase;
@@ -7,11 +8,12 @@ import io.domicile.protocol.wire.Membership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** A log in memory that syncs only on request, and forgets its unsynced records in a crash. */
 final class TestStorage implements LogStorage {
     /** Each record, as the call that replays it. */
-    private final List<Consumer<PersistentState>> records = new ArrayList<>();
+    private final List<Consumer<LogReplayer>> records = new ArrayList<>();
 
     private final List<Runnable> waitingActions = new ArrayList<>();
     private int durableCount;
@@ -49,8 +51,8 @@ final class TestStorage implements LogStorage {
         stalled = true;
     }
 
-    void replayRecords(PersistentState state) {
-        records.forEach(record -> record.accept(state));
+    void replayRecords(LogReplayer replayer) {
+        records.forEach(record -> record.accept(replayer));
     }
 
     @Override
@@ -74,8 +76,13 @@ final class TestStorage implements LogStorage {
     }
 
     @Override
-    public void runWhenDurable(Runnable action) {
-        waitingActions.add(action);
+    public void runWhenDurable(LongConsumer action, long argument) {
+        waitingActions.add(() -> action.accept(argument));
+    }
+
+    @Override
+    public LogEntry decodeEntry(Slice encoded) {
+        return TestEntry.decodeEntry(encoded);
     }
 
     @Override

@@ -46,6 +46,14 @@ public final class ProtoWriter {
         length = newLength;
     }
 
+    /** Removes the first {@code byteCount} bytes, and moves the others to the start. */
+    public void removePrefix(int byteCount) {
+        if (byteCount > 0) {
+            System.arraycopy(array, byteCount, array, 0, length - byteCount);
+            truncate(length - byteCount);
+        }
+    }
+
     /** Writes a {@code uint64}, or a {@code uint32} or an enum that is not negative. */
     public void writeVarint(int fieldNumber, long value) {
         if (value != 0) {
@@ -135,13 +143,18 @@ public final class ProtoWriter {
     }
 
     public void endMessage(int messageOffset) {
+        endMessage(messageOffset, 0);
+    }
+
+    /** Ends a message whose last {@code remainingBytes} the caller writes next, so that those are not moved. */
+    public void endMessage(int messageOffset, int remainingBytes) {
         int byteCount = length - messageOffset;
-        int shift = CodedOutputStream.computeUInt32SizeNoTag(byteCount) - 1;
+        int shift = CodedOutputStream.computeUInt32SizeNoTag(byteCount + remainingBytes) - 1;
         if (shift > 0) {
             reserveBytes(shift);
             System.arraycopy(array, messageOffset, array, messageOffset + shift, byteCount);
         }
-        putVarint(messageOffset - 1, byteCount);
+        putVarint(messageOffset - 1, byteCount + remainingBytes);
     }
 
     private int putTag(int fieldNumber, int wireType) {

@@ -41,8 +41,8 @@ public final class ShardConnections implements Network {
     }
 
     @Override
-    public void sendPeerFrame(int nodeId, Lane lane, ByteString frame) {
-        peers.sendPeerFrame(nodeId, lane, Slice.copyOf(frame));
+    public void sendPeerFrame(int nodeId, Lane lane, Slice frame) {
+        peers.sendPeerFrame(nodeId, lane, frame);
     }
 
     @Override

@@ -56,7 +56,8 @@ class LinkTest implements Clock {
 
     @Test
     void identifiesTheSenderByItsCertificate() throws InterruptedException {
-        sender.runOnLoop(() -> sender.connections.sendPeerFrame(0, Lane.BULK, ByteString.copyFromUtf8("a")));
+        sender.runOnLoop(
+                () -> sender.connections.sendPeerFrame(0, Lane.BULK, Slice.copyOf(ByteString.copyFromUtf8("a"))));
         assertThat(receiver.takeFrame()).isEqualTo("peer 1 a");
 
         Topology borderTopology = cluster.createTopologyWithPort("eu-1-0", receiver.bindPort(true));
@@ -69,7 +70,7 @@ class LinkTest implements Clock {
 
     @Test
     void refusesADestinationOfTheOtherKind() {
-        assertThatThrownBy(() -> sender.connections.sendPeerFrame(3, Lane.REPLICATION, ByteString.EMPTY))
+        assertThatThrownBy(() -> sender.connections.sendPeerFrame(3, Lane.REPLICATION, Slice.copyOf(ByteString.EMPTY)))
                 .hasMessage("a peer frame must not be sent to node us-1-0");
         assertThatThrownBy(() -> sender.connections.sendBorderFrame(0, BorderLane.CONTROL, ByteString.EMPTY))
                 .hasMessage("a border frame must not be sent to node eu-1-0");
@@ -77,13 +78,14 @@ class LinkTest implements Clock {
 
     @Test
     void dropsFramesToUnknownAndRemovedNodesAndClosesTheirLinks() throws InterruptedException {
-        sender.runOnLoop(() -> sender.connections.sendPeerFrame(0, Lane.BULK, ByteString.copyFromUtf8("a")));
+        sender.runOnLoop(
+                () -> sender.connections.sendPeerFrame(0, Lane.BULK, Slice.copyOf(ByteString.copyFromUtf8("a"))));
         assertThat(receiver.takeFrame()).isEqualTo("peer 1 a");
 
         sender.runOnLoop(() -> {
             sender.connections.updateTopology(topology.withJurisdiction(TestCluster.removeNode(topology, "eu-1-0")));
-            sender.connections.sendPeerFrame(0, Lane.BULK, ByteString.EMPTY);
-            sender.connections.sendPeerFrame(77, Lane.BULK, ByteString.EMPTY);
+            sender.connections.sendPeerFrame(0, Lane.BULK, Slice.copyOf(ByteString.EMPTY));
+            sender.connections.sendPeerFrame(77, Lane.BULK, Slice.copyOf(ByteString.EMPTY));
         });
 
         assertThat(sender.getCounter("peer_link_dropped_frames")).isEqualTo(2);
@@ -92,7 +94,8 @@ class LinkTest implements Clock {
 
     @Test
     void closesIdleLinksAndRedialsOnDemand() throws InterruptedException {
-        sender.runOnLoop(() -> sender.connections.sendPeerFrame(0, Lane.BULK, ByteString.copyFromUtf8("a")));
+        sender.runOnLoop(
+                () -> sender.connections.sendPeerFrame(0, Lane.BULK, Slice.copyOf(ByteString.copyFromUtf8("a"))));
         assertThat(receiver.takeFrame()).isEqualTo("peer 1 a");
 
         List<Integer> connectionCounts = sender.callOnLoop(() -> {
@@ -101,7 +104,7 @@ class LinkTest implements Clock {
                 sender.connections.tick();
                 counts.add(sender.connections.countConnections().get("peer"));
             }
-            sender.connections.sendPeerFrame(0, Lane.BULK, ByteString.copyFromUtf8("b"));
+            sender.connections.sendPeerFrame(0, Lane.BULK, Slice.copyOf(ByteString.copyFromUtf8("b")));
             return counts;
         });
 
@@ -113,7 +116,7 @@ class LinkTest implements Clock {
     void reportsANodeThatDoesNotKnowTheSender() throws IOException, InterruptedException {
         cluster.issueNodeCertificate("eu-2-1", Duration.ofDays(1));
         try (TestNode unknown = new TestNode(topology, cluster.createTls("eu-2-1"))) {
-            unknown.runOnLoop(() -> unknown.connections.sendPeerFrame(0, Lane.BULK, ByteString.EMPTY));
+            unknown.runOnLoop(() -> unknown.connections.sendPeerFrame(0, Lane.BULK, Slice.copyOf(ByteString.EMPTY)));
 
             assertThat(unknown.refusingNodeIds.take()).isZero();
         }

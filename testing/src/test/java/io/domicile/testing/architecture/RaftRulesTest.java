@@ -15,6 +15,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import org.junit.jupiter.api.Test;
 
 /** Raft is a library: it knows neither the shard nor what its entries carry, and its classes are layered. */
@@ -25,8 +26,9 @@ class RaftRulesTest {
             .importPackages(RAFT_PACKAGE);
 
     /** Raft's own messages and records, and their envelopes. {@code Entry} is absent, since it holds the payload. */
-    private static final String WIRE_TYPES = "PeerMessage|Append|AppendReply|VoteRequest|VoteReply|TimeoutNow|Empty"
-            + "|TermReply|Heartbeat|HeartbeatReply|Claim|ClaimReply|HardState|Trust|LogBase|Membership|Voter|Holder";
+    private static final String WIRE_TYPES =
+            "PeerMessage|Append(Reply)?(OrBuilder)?|VoteRequest|VoteReply|TimeoutNow|Empty"
+                    + "|TermReply|Heartbeat|HeartbeatReply|Claim|ClaimReply|HardState|Trust|LogBase|Membership|Voter|Holder";
 
     @Test
     void dependsOnlyOnTimeAndItsOwnMessages() {
@@ -34,7 +36,7 @@ class RaftRulesTest {
                 .should()
                 .onlyDependOnClassesThat(
                         resideInAnyPackage(RAFT_PACKAGE, "io.domicile.core.time", "java..", "org.jspecify..")
-                                .or(belongToAnyOf(Topology.Replica.class))
+                                .or(belongToAnyOf(Topology.Replica.class, Slice.class))
                                 .or(nameMatching("io\\.domicile\\.protocol\\.wire\\.(" + WIRE_TYPES + ")(\\$.*)?")))
                 .check(RAFT);
     }

@@ -6,10 +6,13 @@ import java.util.List;
 /** Edits of the product's source, each of which breaks a promise. Matching ignores differences in white space. */
 enum PlantedBug {
     ACKNOWLEDGEMENT_BEFORE_SYNC(
-            "core.raft.Follower", "transport.sendWhenDurable(", "transport.send(", Invariant.DURABILITY),
+            "core.raft.Follower",
+            "transport.acknowledgeWhenDurable(leader, acknowledgement)",
+            "transport.send(leader, PeerMessage.newBuilder().setAppendReply(acknowledgement))",
+            Invariant.DURABILITY),
     COMMIT_IN_ONE_REGION(
             "core.raft.Leader",
-            "computeQuorumValue(durableIndex, Replicator::getQuorumIndex)",
+            "Quorums.computeQuorumValue(state.getMembership(), durableIndexes)",
             "durableIndex",
             Invariant.DURABILITY),
     /** A leader also steps down when its support lapses, which would hide the first edit. */

@@ -14,6 +14,7 @@ import io.domicile.core.host.ShardIdentity;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.PeerFrame;
@@ -97,7 +98,8 @@ class ShardFuzzTest {
                 case 1 -> {
                     ByteString frame =
                             fillFields(PeerFrame.newBuilder(), random).build().toByteString();
-                    shard.receivePeerFrame(random.nextInt(FOREIGN_NODE_ID + 1), damageSometimes(frame, random));
+                    shard.receivePeerFrame(
+                            random.nextInt(FOREIGN_NODE_ID + 1), Slice.copyOf(damageSometimes(frame, random)));
                 }
                 default -> {
                     unansweredCount++;
@@ -143,8 +145,9 @@ class ShardFuzzTest {
         SegmentedLog.format(openDirectory(disk, "log", nodeId), LogSettings.SIMULATION);
         Network network = new Network() {
             @Override
-            public void sendPeerFrame(int target, Lane lane, ByteString frame) {
-                events.scheduleMillis(1, () -> execute(target, shard -> shard.receivePeerFrame(nodeId, frame)));
+            public void sendPeerFrame(int target, Lane lane, Slice frame) {
+                Slice copy = new Slice().wrap(frame.toByteArray());
+                events.scheduleMillis(1, () -> execute(target, shard -> shard.receivePeerFrame(nodeId, copy)));
             }
 
             @Override

@@ -12,6 +12,7 @@ import io.domicile.core.host.ShardIdentity;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ShardStatus;
@@ -26,6 +27,7 @@ import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SegmentedLog;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -178,8 +180,8 @@ final class SimulatedShard implements Network {
     }
 
     @Override
-    public void sendPeerFrame(int nodeId, Lane lane, ByteString frame) {
-        sendFrame(cluster.getNode(nodeId), false, lane.ordinal(), frame);
+    public void sendPeerFrame(int nodeId, Lane lane, Slice frame) {
+        sendFrame(cluster.getNode(nodeId), false, lane.ordinal(), frame.toByteString());
     }
 
     @Override
@@ -231,7 +233,10 @@ final class SimulatedShard implements Network {
                     receiver.shard.receiveBorderFrame(node.nodeId, frame);
                 } else {
                     reportedPosition = Math.max(reportedPosition, durablePosition);
-                    receiver.shard.receivePeerFrame(node.nodeId, frame);
+                    Slice buffer = Slice.copyOf(frame);
+                    receiver.shard.receivePeerFrame(node.nodeId, buffer);
+                    // The server reuses its receive buffer.
+                    Arrays.fill(buffer.getArray(), (byte) 0);
                 }
             });
         });

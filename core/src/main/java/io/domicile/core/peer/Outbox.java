@@ -1,0 +1,63 @@
+package io.domicile.core.peer;
+
+import io.domicile.core.host.Network;
+import io.domicile.core.host.Network.Lane;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.Counters;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.wire.PeerFrame;
+import io.domicile.protocol.wire.PeerMessage;
+import java.util.function.Consumer;
+
+/** The next frame of one lane to one peer. Messages are encoded straight into it. */
+final class Outbox {
+    private static final int FRAME_BYTES = 1 << 20;
+
+    private final Counters counters;
+    private final Network network;
+    private final int nodeId;
+    private final Lane lane;
+    private final Consumer<ProtoWriter> envelopeWriter;
+    private final ProtoWriter frame = new ProtoWriter();
+
+    /** {@code envelopeWriter} adds the fields of a {@link PeerFrame} that name the sessions. */
+    Outbox(Counters counters, Network network, int nodeId, Lane lane, Consumer<ProtoWriter> envelopeWriter) {
+        this.counters = counters;
+        this.network = network;
+        this.nodeId = nodeId;
+        this.lane = lane;
+        this.envelopeWriter = envelopeWriter;
+    }
+
+    /** Returns the frame, to which the caller adds a message of about {@code sizeBytes}. A full one is sent first. */
+    ProtoWriter reserveMessage(int sizeBytes) {
+        if (frame.getLength() + sizeBytes > FRAME_BYTES) {
+            flush();
+        }
+        counters.count(Counter.PEER_MESSAGES_SENT);
+        return frame;
+    }
+
+    void addMessage(PeerMessage message) {
+        reserveMessage(message.getSerializedSize()).writeMessage(PeerFrame.MESSAGES_FIELD_NUMBER, message);
+    }
+
+    /** Sends the frame at once, with {@code fields} added. */
+    void sendFields(PeerFrame fields) {
+        frame.writeFields(fields);
+        flush();
+    }
+
+    void flush() {
+        if (frame.getLength() > 0) {
+            envelopeWriter.accept(frame);
+            counters.count(Counter.PEER_FRAMES_SENT);
+            network.sendPeerFrame(nodeId, lane, frame.getSlice());
+            frame.clear();
+        }
+    }
+
+    void discardMessages() {
+        frame.clear();
+    }
+}
