@@ -39,6 +39,7 @@ import io.domicile.core.request.CommandExecutor;
 import io.domicile.core.request.PlacementFeed;
 import io.domicile.core.request.Relay;
 import io.domicile.core.request.RequestHandler;
+import io.domicile.core.request.ResponseWriter;
 import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
@@ -52,6 +53,7 @@ import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -60,7 +62,6 @@ import io.domicile.protocol.wire.PeerFrameOrBuilder;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.RejectionReason;
 import io.domicile.protocol.wire.RelayedBorderMessage;
-import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.protocol.wire.Volume;
 import io.domicile.storage.RecordStore;
@@ -112,6 +113,7 @@ public final class Shard {
     private final Locator locator;
     private final BorderInbox borderInbox;
     private final OperatorCommands operatorCommands;
+    private final Router router;
     private final RequestHandler requests;
     private final PlacementFeed placementFeed;
     private final FrameValidator validator;
@@ -180,7 +182,7 @@ public final class Shard {
         catchUp = new CatchUp(
                 localShard, settings, clock, random, counters, health, store, partitions, customers, checkpointer);
         scrubber = new Scrubber(localShard, settings, clock, random, counters, store, partitions, customers);
-        Router router = new Router(settings, clock, counters, partitions, customers, waitList, heartbeats);
+        router = new Router(settings, clock, counters, partitions, customers, waitList, heartbeats);
         border = new Border(localShard, counters, network, incarnations);
         witnesses = new Witnesses(
                 localShard,
@@ -227,8 +229,19 @@ public final class Shard {
                 counters, health, incarnations, router, border, moveDriver, locator, recovery::receiveBorderMessage);
         operatorCommands =
                 new OperatorCommands(localShard, counters, store, partitions, customers, holders, recovery, moveDriver);
+        ResponseWriter responses = new ResponseWriter(incarnations);
         CommandExecutor executor = new CommandExecutor(
-                localShard, settings, clock, steadyClock, counters, health, store, incarnations, moveDriver, locator);
+                localShard,
+                settings,
+                clock,
+                steadyClock,
+                counters,
+                health,
+                store,
+                incarnations,
+                moveDriver,
+                locator,
+                responses);
         Relay relay = new Relay(settings, clock, counters);
         requests = new RequestHandler(
                 localShard,
@@ -239,6 +252,7 @@ public final class Shard {
                 customers,
                 router,
                 executor,
+                responses,
                 relay,
                 placementFeed,
                 operatorCommands::execute);
@@ -269,13 +283,19 @@ public final class Shard {
         });
     }
 
-    /** Hints that requests for these customers follow. It has no visible effect. */
-    public void prefetchCustomers(List<Digest> digests) {
-        store.prefetchCustomers(digests);
+    /**
+     * Runs {@code submitter}, which passes any of {@code batch} to {@link #receiveRequest} and calls nothing else. The
+     * requests have all arrived, so their cache misses overlap and they share one check of each lease.
+     */
+    public void receiveBatch(List<RequestView> batch, Runnable submitter) {
+        store.prefetchCustomers(batch.stream()
+                .map(request -> new Digest(request.getDigestHigh(), request.getDigestLow()))
+                .toList());
+        router.runBatch(submitter);
     }
 
-    /** Answers {@code request} exactly once, during this call or later. */
-    public void receiveRequest(Request request, Role role, Responder responder) {
+    /** Answers {@code request} exactly once, during this call or later. The view can be reused after the call. */
+    public void receiveRequest(RequestView request, Role role, Responder responder) {
         requests.receive(request, role, responder);
     }
 

@@ -19,6 +19,10 @@ public record Digest(long high, long low) implements Comparable<Digest> {
     }
 
     public boolean isCatalog() {
+        return isCatalog(high, low);
+    }
+
+    public static boolean isCatalog(long high, long low) {
         return high == -1 && low == -1;
     }
 

@@ -173,7 +173,13 @@ public record Topology(
     }
 
     public int getPartition(Digest digest) {
-        return digest.isCatalog() ? partitionCount : (int) (((digest.high() >>> 32) * partitionCount) >>> 32);
+        return getPartition(digest.high(), digest.low());
+    }
+
+    public int getPartition(long digestHigh, long digestLow) {
+        return Digest.isCatalog(digestHigh, digestLow)
+                ? partitionCount
+                : (int) (((digestHigh >>> 32) * partitionCount) >>> 32);
     }
 
     /** Returns the lowest digest of {@code partition}. */

@@ -8,12 +8,11 @@ import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardIdentity;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Clock;
-import io.domicile.protocol.Digest;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.GroupStatus;
-import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.server.audit.RequestAuditor;
 import io.domicile.server.metrics.NodeMetrics;
@@ -177,12 +176,12 @@ final class ShardRunner implements ShardInput {
     }
 
     @Override
-    public void prefetchCustomers(List<Digest> digests) {
-        shard.prefetchCustomers(digests);
+    public void receiveBatch(List<RequestView> batch, Runnable submitter) {
+        shard.receiveBatch(batch, submitter);
     }
 
     @Override
-    public void receiveRequest(Request request, Role role, Responder responder) {
+    public void receiveRequest(RequestView request, Role role, Responder responder) {
         // Called only from flushBatch, which handles errors.
         shard.receiveRequest(request, role, responder);
     }

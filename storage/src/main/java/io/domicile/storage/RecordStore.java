@@ -3,9 +3,15 @@ package io.domicile.storage;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.ProtoReader;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.ScanView;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -60,6 +66,52 @@ public interface RecordStore extends AutoCloseable {
      *     which records that are not in memory appear to be missing.
      */
     LoadStatus loadRecords(Runnable reads, Runnable onLoaded);
+
+    /** Returns false while {@link #loadRecords} would return {@code READY} without a trial. */
+    boolean isCold();
+
+    /** Copies the header to {@code target}, or returns false if the customer has none. */
+    default boolean readHeader(long digestHigh, long digestLow, HeaderView target) {
+        CustomerHeader header = getHeader(new Digest(digestHigh, digestLow));
+        if (header != null) {
+            target.copyFrom(header);
+        }
+        return header != null;
+    }
+
+    /** Points {@code target} at a record until the next call of the store, or returns false if there is none. */
+    default boolean readRecord(long digestHigh, long digestLow, Slice key, RecordView target) {
+        StoredRecord record = getRecord(new Digest(digestHigh, digestLow), key.toByteString());
+        if (record != null) {
+            target.readFields(new ProtoReader().wrap(new Slice().wrap(record.toByteArray())));
+        }
+        return record != null;
+    }
+
+    /**
+     * Visits the records that have the scan's prefix and follow its {@code after_key} in its direction, until {@code
+     * visitor} returns false. It omits the keys in which byte 0xFF follows the prefix, and therefore the system's keys.
+     * The visitor may modify the view, but must not call the store.
+     */
+    default void scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
+        Comparator<ByteString> keyOrder = ByteString.unsignedLexicographicalComparator();
+        ByteString fromKey = scan.getPrefix().toByteString();
+        ByteString toKey = fromKey.concat(ByteString.copyFrom(new byte[] {(byte) 0xFF}));
+        ByteString afterKey = scan.getAfterKey().toByteString();
+        if (!afterKey.isEmpty() && scan.getReverse() && keyOrder.compare(afterKey, toKey) < 0) {
+            toKey = afterKey;
+        } else if (!afterKey.isEmpty() && !scan.getReverse() && keyOrder.compare(afterKey, fromKey) >= 0) {
+            fromKey = afterKey.concat(ByteString.copyFrom(new byte[1]));
+        }
+        if (keyOrder.compare(fromKey, toKey) < 0) {
+            scanRecords(
+                    new Digest(digestHigh, digestLow),
+                    fromKey,
+                    toKey,
+                    scan.getReverse(),
+                    record -> visitor.test(RecordView.copyOf(record)));
+        }
+    }
 
     /** Hints that these customers are about to be read or changed. It has no visible effect, and does no I/O. */
     default void prefetchCustomers(List<Digest> digests) {}

@@ -49,6 +49,11 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public boolean isCold() {
+        return false;
+    }
+
+    @Override
     public LoadStatus loadRecords(Runnable reads, Runnable onLoaded) {
         return LoadStatus.READY;
     }

@@ -4,6 +4,8 @@ import com.google.protobuf.CodedOutputStream;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
+import io.domicile.protocol.codec.RequestValidator;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestId;
@@ -128,7 +130,7 @@ public abstract class Call {
         command = request.getCommandCase();
         isQuorumRead = request.getQuorumRead();
         isWrite = Requests.isWrite(request);
-        validationFailure = Requests.validate(request);
+        validationFailure = RequestValidator.validate(RequestView.copyOf(request));
         placementFields = request.hasRehome() || request.hasStartMove() ? Request.newBuilder() : null;
         Request commonFields = request;
         if (placementFields != null && !request.getIdempotencyKeyDigest().isEmpty()) {

@@ -129,8 +129,8 @@ public final class BorderInbox {
         private final int hopCount;
 
         BorderTask(RelayedBorderMessage relayed) {
-            super(Border.getDigest(relayed.getMessage()), relayed.getMinSequence(), false);
             message = relayed.getMessage();
+            resetTask(message.getDigestHigh(), message.getDigestLow(), relayed.getMinSequence(), false);
             hopCount = relayed.getHopCount();
         }
 

@@ -3,6 +3,7 @@ package io.domicile.core.partition;
 import com.google.protobuf.ByteString;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Placement;
@@ -41,7 +42,11 @@ public final class Customers {
     }
 
     public static boolean isResident(CustomerHeader header) {
-        Residence residence = header.getPlacement().getResidence();
+        return isResident(header.getPlacement());
+    }
+
+    public static boolean isResident(Placement placement) {
+        Residence residence = placement.getResidence();
         return residence == Residence.RESIDENCE_RESIDENT || residence == Residence.RESIDENCE_FROZEN;
     }
 
@@ -84,6 +89,13 @@ public final class Customers {
         return header;
     }
 
+    /** Copies the result of {@link #getHeader} to {@code target}. */
+    public void readHeader(long digestHigh, long digestLow, HeaderView target) {
+        if (!store.readHeader(digestHigh, digestLow, target)) {
+            target.copyFrom(getHeader(new Digest(digestHigh, digestLow)));
+        }
+    }
+
     /** Reads about {@code maxBytes} of records from {@code fromKey} on as a trial, and returns their size. */
     public long tryScan(Digest digest, ByteString fromKey, long maxBytes) {
         long[] byteCount = {0};
@@ -104,6 +116,10 @@ public final class Customers {
                 ? damages.computeIfAbsent(
                         digest, _ -> new Damage(getHeader(digest).getSequence()))
                 : null;
+    }
+
+    public @Nullable Damage findDamage(long digestHigh, long digestLow) {
+        return findDamage(new Digest(digestHigh, digestLow));
     }
 
     /** Returns the highest sequence number of a copy that this replica would not install. */

@@ -5,6 +5,10 @@ import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.ProtoReader;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Placement;
@@ -17,41 +21,68 @@ import org.jspecify.annotations.Nullable;
  * the owning group, for the current call only. The placement is committed, because no change to it is pending.
  */
 public final class OwnedCustomer {
-    private final Digest digest;
-    private final Partition partition;
-    private final RaftGroup group;
-    private final Leader leader;
-    private final Customers customers;
-    private final CustomerHeader appliedHeader;
-    /** No replica has intact records, so an erasure must be evaluated without the stored results. */
-    private final boolean recordsLost;
+    private final HeaderView header = new HeaderView();
+    private long digestHigh;
+    private long digestLow;
+    private Partition partition;
+    private RaftGroup group;
+    private Leader leader;
+    private Customers customers;
+    private @Nullable CustomerHeader appliedHeader;
 
-    private final Proposals.@Nullable PendingCustomer pending;
+    /** No replica has intact records, so an erasure must be evaluated without the stored results. */
+    private boolean recordsLost;
+
+    private Proposals.@Nullable PendingCustomer pending;
 
     /** The time of this call, or 0 until {@link #getClockReading} takes it. */
     private long clockReading;
 
     private long watermarkMillis;
 
-    OwnedCustomer(
-            Digest digest,
-            Partition partition,
-            Leader leader,
-            Customers customers,
-            CustomerHeader header,
-            boolean recordsLost) {
-        this.recordsLost = recordsLost;
-        this.digest = digest;
-        this.partition = partition;
-        this.leader = leader;
-        this.customers = customers;
-        group = partition.getOwner(header);
-        appliedHeader = header;
+    @SuppressWarnings("NullAway.Init") // The router calls readState and tryAcquire before it passes the object on.
+    OwnedCustomer() {}
+
+    /** Points this reusable object at a customer's applied state. */
+    void readState(long newDigestHigh, long newDigestLow, Partition newPartition, Customers newCustomers) {
+        digestHigh = newDigestHigh;
+        digestLow = newDigestLow;
+        partition = newPartition;
+        customers = newCustomers;
+        customers.readHeader(digestHigh, digestLow, header);
+        group = partition.getGroups().get(header.getPlacement().getHome());
+        appliedHeader = null;
+        recordsLost = false;
+        clockReading = 0;
+    }
+
+    /** Returns false while a change of the customer's placement is pending, or any of its changes is held. */
+    boolean tryAcquire(Leader confirmedLeader) {
+        leader = confirmedLeader;
+        Digest digest = getDigest();
         pending = partition.getProposals(group).find(digest);
+        return (pending == null || !pending.changesPlacement) && !partition.isHeld(digest);
+    }
+
+    void setRecordsLost(boolean lost) {
+        recordsLost = lost;
+    }
+
+    /** Drops the reference to the pending changes, which hold contents. */
+    void releaseProposals() {
+        pending = null;
     }
 
     public Digest getDigest() {
-        return digest;
+        return new Digest(digestHigh, digestLow);
+    }
+
+    public long getDigestHigh() {
+        return digestHigh;
+    }
+
+    public long getDigestLow() {
+        return digestLow;
     }
 
     public Partition getPartition() {
@@ -67,16 +98,25 @@ public final class OwnedCustomer {
     }
 
     public Placement getPlacement() {
-        return appliedHeader.getPlacement();
+        return header.getPlacement();
     }
 
+    /** Returns the applied header, which the caller must not modify. */
+    public HeaderView getHeader() {
+        return header;
+    }
+
+    /** Returns {@link #getHeader} as a message. */
     public CustomerHeader getAppliedHeader() {
+        if (appliedHeader == null) {
+            appliedHeader = header.toMessage();
+        }
         return appliedHeader;
     }
 
     /** Returns the header as of the last proposal. */
     public CustomerHeader getLatestHeader() {
-        return pending != null ? pending.header : appliedHeader;
+        return pending != null ? pending.header : getAppliedHeader();
     }
 
     /** Returns the time of this call on the shard's {@link SteadyClock}. */
@@ -98,14 +138,14 @@ public final class OwnedCustomer {
             CustomerHeader latest = getLatestHeader();
             clockReading = clock.getReading();
             watermarkMillis = latest.getWatermarkMillis();
-            if (Customers.isResident(appliedHeader)) {
+            if (Customers.isResident(getPlacement())) {
                 watermarkMillis += clock.measureElapsedMillis(latest.getClockReading(), clockReading);
             }
         }
     }
 
     public @Nullable StoredRecord getAppliedRecord(ByteString key) {
-        return recordsLost ? null : customers.getStore().getRecord(digest, key);
+        return recordsLost ? null : customers.getStore().getRecord(getDigest(), key);
     }
 
     /** Returns the record as of the last proposal. */
@@ -117,6 +157,18 @@ public final class OwnedCustomer {
         return record == null || record.getDeleted() || Customers.isExpired(record, getWatermarkMillis())
                 ? null
                 : record;
+    }
+
+    /** Points {@code target} at the record as of the last proposal until the next read, or returns false. */
+    public boolean readLatestRecord(Slice key, RecordView target) {
+        StoredRecord mutation = pending != null ? pending.findRecord(key.toByteString()) : null;
+        if (mutation != null) {
+            target.readFields(new ProtoReader().wrap(new Slice().wrap(mutation.toByteArray())));
+        } else if (recordsLost || !customers.getStore().readRecord(digestHigh, digestLow, key, target)) {
+            return false;
+        }
+        return !target.isDeleted()
+                && (target.getExpiresAtMillis() == 0 || target.getExpiresAtMillis() > getWatermarkMillis());
     }
 
     /** Returns whether this shard and a quorum of the owning group have disk space for a change with contents. */
@@ -147,8 +199,8 @@ public final class OwnedCustomer {
     public Change.Builder createChange() {
         CustomerHeader latest = getLatestHeader();
         return Change.newBuilder()
-                .setDigestHigh(digest.high())
-                .setDigestLow(digest.low())
+                .setDigestHigh(digestHigh)
+                .setDigestLow(digestLow)
                 .setHeader(latest.toBuilder()
                         .clearPlacement()
                         .setSequence(latest.getSequence() + 1)
@@ -159,12 +211,12 @@ public final class OwnedCustomer {
     public void propose(Change.Builder builder, Completion completion) {
         Change change = builder.build();
         CustomerHeader header = change.getHeader();
-        boolean raisesGeneration = header.getGeneration() != appliedHeader.getGeneration();
+        boolean raisesGeneration = header.getGeneration() != getHeader().getGeneration();
         if ((raisesGeneration && !change.getClear()) || (change.getClear() && !header.hasPlacement())) {
             throw new IllegalStateException("a new generation needs clear, and clear needs a placement");
         }
         List<StoredRecord> mutations = change.getMutationsList();
         long index = leader.propose(PartitionEntry.encodeChange(leader.getTerm(), change));
-        partition.getProposals(group).add(index, digest, header, header.hasPlacement(), mutations, completion);
+        partition.getProposals(group).add(index, getDigest(), header, header.hasPlacement(), mutations, completion);
     }
 }

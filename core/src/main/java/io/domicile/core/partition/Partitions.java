@@ -58,7 +58,11 @@ public final class Partitions implements Heartbeats.Groups {
     }
 
     public @Nullable Partition find(Digest digest) {
-        return find(localShard.getTopology().getPartition(digest));
+        return find(digest.high(), digest.low());
+    }
+
+    public @Nullable Partition find(long digestHigh, long digestLow) {
+        return find(localShard.getTopology().getPartition(digestHigh, digestLow));
     }
 
     /** Flushes the groups that asked for it. Returns whether one has a leadership that no heartbeat has claimed yet. */

@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Work that must run at the leader of the group that owns a customer. The {@link Router} ends it in exactly one way. */
 public abstract class RoutedTask {
-    final Digest digest;
-    final long minSequence;
-    final boolean needsQuorum;
+    final OwnedCustomer customer = new OwnedCustomer();
+    long digestHigh;
+    long digestLow;
+    long minSequence;
+    boolean needsQuorum;
     final RecordLoad recordLoad = new RecordLoad();
 
     /** When the task first had to wait, or -1. */
@@ -24,16 +26,25 @@ public abstract class RoutedTask {
     long awaitedRound;
 
     /**
-     * Creates a task.
+     * Sets the target of a task that has never waited.
      *
      * @param minSequence a sequence number that the sender has seen for the customer
      * @param needsQuorum confirm the leadership by a heartbeat round even if it has a lease
      */
-    protected RoutedTask(Digest digest, long minSequence, boolean needsQuorum) {
-        this.digest = digest;
+    protected final void resetTask(long digestHigh, long digestLow, long minSequence, boolean needsQuorum) {
+        this.digestHigh = digestHigh;
+        this.digestLow = digestLow;
+        awaitedLeader = null;
         this.minSequence = minSequence;
         this.needsQuorum = needsQuorum;
     }
+
+    Digest getDigest() {
+        return new Digest(digestHigh, digestLow);
+    }
+
+    /** Called once, before the task first outlives the call of {@link Router#dispatch}. */
+    protected void prepareToWait() {}
 
     /** Makes the reads that {@link #execute} will probably make, and ignores their results. */
     protected void tryReads(RecordStore store) {}

@@ -10,6 +10,7 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
@@ -28,6 +29,14 @@ public final class Router {
     private final WaitList waitList;
     private final Heartbeats heartbeats;
 
+    /** By a hash of the group: a leader that had its lease at some time during the running batch. */
+    private final @Nullable Leader[] leaseHolders = new Leader[Long.SIZE];
+
+    /** The elements of {@link #leaseHolders} that are set. */
+    private long leaseHolderMask;
+
+    private boolean isInBatch;
+
     public Router(
             ShardSettings settings,
             LocalClock clock,
@@ -45,87 +54,124 @@ public final class Router {
         this.heartbeats = heartbeats;
     }
 
+    /**
+     * Runs {@code batch}, which dispatches only tasks that arrived before this call and delivers no other event. One
+     * valid lease per group then confirms them all, because applied state does not change until the call returns.
+     */
+    public void runBatch(Runnable batch) {
+        isInBatch = true;
+        try {
+            batch.run();
+        } finally {
+            isInBatch = false;
+            forgetLeases();
+        }
+    }
+
     /** Returns the customer if this replica can act on it right now. */
     public @Nullable OwnedCustomer tryAcquire(Digest digest) {
         Partition partition = partitions.find(digest);
         if (partition == null) {
             return null;
         }
-        CustomerHeader header = customers.getHeader(digest);
-        RaftGroup group = partition.getOwner(header);
-        Leader leader = group.getLeader();
-        return leader != null && leader.isServing() && leader.hasLease() && !isBlocked(partition, group, digest)
-                ? new OwnedCustomer(digest, partition, leader, customers, header, false)
+        OwnedCustomer customer = new OwnedCustomer();
+        customer.readState(digest.high(), digest.low(), partition, customers);
+        Leader leader = customer.getGroup().getLeader();
+        return leader != null && leader.isServing() && leader.hasLease() && customer.tryAcquire(leader)
+                ? customer
                 : null;
     }
 
     /** Executes, redirects or refuses {@code task}, now or after it has waited. */
     public void dispatch(RoutedTask task) {
-        Digest digest = task.digest;
-        Partition partition = partitions.find(digest);
+        Partition partition = partitions.find(task.digestHigh, task.digestLow);
         if (partition == null) {
             task.reportNotHosted();
             return;
         }
-        CustomerHeader header = customers.getHeader(digest);
-        RaftGroup group = partition.getOwner(header);
+        OwnedCustomer customer = task.customer;
+        customer.readState(task.digestHigh, task.digestLow, partition, customers);
+        RaftGroup group = customer.getGroup();
         Leader leader = group.getLeader();
-        if (header.getSequence() < task.minSequence && partition.isLeadingAnyGroup()) {
+        if (customer.getHeader().getSequence() < task.minSequence && partition.isLeadingAnyGroup()) {
             // A release to a group that this replica leads may be on its way, or the old leader may be cut off.
             if (getWaitedMillis(task) >= Partition.COPY_DELAY_MILLIS) {
-                partition.requestCopy(digest, task.minSequence);
+                partition.requestCopy(task.getDigest(), task.minSequence);
             }
-            defer(task, digest, header);
+            deferTask(task, task.getDigest());
         } else if (leader == null) {
             RemoteReplica knownLeader = partition.findRemoteLeader(group);
             // A replica that has been replaced loses its leader before its map says why, and no other will follow.
             boolean electing =
                     knownLeader == null && group.isVoter() && group.getLeaderlessMillis() < ELECTION_WAIT_MILLIS;
-            if (electing || !task.redirect(partition, header, knownLeader)) {
-                defer(task, group, header);
+            if (electing || !task.redirect(partition, customer.getAppliedHeader(), knownLeader)) {
+                deferTask(task, group);
             }
         } else if (!leader.isServing() || !confirmLeadership(task, leader)) {
-            defer(task, group, header);
+            deferTask(task, group);
         } else if (!isLoaded(task)) {
-            defer(task, task, header);
-        } else if (isBlocked(partition, group, digest) || !tryExecute(task, partition, leader, header)) {
-            defer(task, digest, header);
+            deferTask(task, task);
+        } else if (!tryExecute(task, leader)) {
+            deferTask(task, task.getDigest());
         } else {
             partition.countWork();
         }
     }
 
     /** Returns false if the task must wait for the customer's next change or its repair. */
-    private boolean tryExecute(RoutedTask task, Partition partition, Leader leader, CustomerHeader header) {
-        Damage damage = customers.findDamage(task.digest);
-        boolean unrepairable = damage != null && damage.isUnrepairable();
-        if (damage != null && task.needsIntactRecords(header)) {
-            if (unrepairable) {
-                task.refuseDamaged(header, true);
-            }
-            return unrepairable;
-        }
+    private boolean tryExecute(RoutedTask task, Leader leader) {
+        OwnedCustomer customer = task.customer;
         try {
-            return task.execute(new OwnedCustomer(task.digest, partition, leader, customers, header, unrepairable));
+            if (!customer.tryAcquire(leader)) {
+                return false;
+            }
+            Damage damage = customers.findDamage(task.digestHigh, task.digestLow);
+            if (damage != null && task.needsIntactRecords(customer.getAppliedHeader())) {
+                if (damage.isUnrepairable()) {
+                    task.refuseDamaged(customer.getAppliedHeader(), true);
+                }
+                return damage.isUnrepairable();
+            }
+            customer.setRecordsLost(damage != null && damage.isUnrepairable());
+            return task.execute(customer);
         } catch (DamagedCustomerException _) {
             // A task reads before it proposes or answers, so it has had no effect.
             return false;
+        } finally {
+            customer.releaseProposals();
         }
     }
 
     private boolean isLoaded(RoutedTask task) {
         RecordStore store = customers.getStore();
-        return task.recordLoad.isReady(store, clock, () -> task.tryReads(store), () -> waitList.wake(task));
+        return (task.waitingSinceMillis < 0 && !store.isCold())
+                || task.recordLoad.isReady(store, clock, () -> task.tryReads(store), () -> waitList.wake(task));
     }
 
-    private static boolean isBlocked(Partition partition, RaftGroup group, Digest digest) {
-        Proposals.PendingCustomer pending = partition.getProposals(group).find(digest);
-        return (pending != null && pending.changesPlacement) || partition.isHeld(digest);
+    private boolean hasLease(OwnedCustomer customer, Leader leader) {
+        int index = (customer.getPartition().getIndex() * Topology.REGION_COUNT
+                        + customer.getPlacement().getHome())
+                & (leaseHolders.length - 1);
+        if (leader.equals(leaseHolders[index])) {
+            return true;
+        }
+        boolean hasLease = leader.hasLease();
+        if (hasLease && isInBatch) {
+            leaseHolders[index] = leader;
+            leaseHolderMask |= 1L << index;
+        }
+        return hasLease;
+    }
+
+    private void forgetLeases() {
+        for (; leaseHolderMask != 0; leaseHolderMask &= leaseHolderMask - 1) {
+            leaseHolders[Long.numberOfTrailingZeros(leaseHolderMask)] = null;
+        }
     }
 
     /** Returns whether {@code leader} was the only leader at some time after the task arrived. */
     private boolean confirmLeadership(RoutedTask task, Leader leader) {
-        if (!task.needsQuorum && leader.hasLease()) {
+        if (!task.needsQuorum && hasLease(task.customer, leader)) {
             return true;
         }
         if (!leader.equals(task.awaitedLeader)) {
@@ -136,13 +182,14 @@ public final class Router {
         return leader.getConfirmedRound() >= task.awaitedRound;
     }
 
-    private void defer(RoutedTask task, Object key, CustomerHeader header) {
+    private void deferTask(RoutedTask task, Object key) {
         if (task.waitingSinceMillis < 0) {
             task.waitingSinceMillis = clock.getNowMillis();
+            task.prepareToWait();
         }
         if (waitList.getSize() >= settings.maxPendingRequests()) {
             counters.count(Counter.REQUESTS_SHED);
-            task.refuse(header, true);
+            task.refuse(task.customer.getAppliedHeader(), true);
         } else {
             waitList.add(key, () -> resume(task));
         }
@@ -151,8 +198,8 @@ public final class Router {
     private void resume(RoutedTask task) {
         if (getWaitedMillis(task) >= Limits.MAX_SERVER_WAIT_MILLIS) {
             counters.count(Counter.REQUESTS_EXPIRED);
-            CustomerHeader header = customers.getHeader(task.digest);
-            if (customers.isDamaged(task.digest)) {
+            CustomerHeader header = customers.getHeader(task.getDigest());
+            if (customers.isDamaged(task.getDigest())) {
                 task.refuseDamaged(header, false);
             } else {
                 task.refuse(header, false);

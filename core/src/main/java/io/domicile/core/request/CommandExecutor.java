@@ -1,5 +1,6 @@
 package io.domicile.core.request;
 
+import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.move.Locator;
 import io.domicile.core.move.MoveDriver;
@@ -14,33 +15,30 @@ import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Requests;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
 import io.domicile.storage.RecordStore;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Runs a request at the customer's accepting home. A read sees applied state. A write is evaluated against applied plus
- * pending state, so writes to one record pipeline, and is answered once everything that it saw or wrote is committed.
- */
+/** Runs a request at the customer's accepting home. A read sees applied state. */
 public final class CommandExecutor {
-    private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
-
     private final LocalShard localShard;
-    private final ShardSettings settings;
     private final LocalClock clock;
     private final Counters counters;
-    private final ShardHealth health;
     private final RecordStore store;
     private final Locator locator;
+    private final ResponseWriter responses;
     private final Deduplicator deduplicator;
     private final PlacementCommands placements;
     private final HomeAdvisor homeAdvisor;
+    private final ReadExecutor reads;
+    private final WriteExecutor writes;
 
     public CommandExecutor(
             LocalShard localShard,
@@ -52,55 +50,72 @@ public final class CommandExecutor {
             RecordStore store,
             Incarnations incarnations,
             MoveDriver driver,
-            Locator locator) {
+            Locator locator,
+            ResponseWriter responses) {
         this.localShard = localShard;
-        this.settings = settings;
         this.clock = clock;
         this.counters = counters;
-        this.health = health;
+        this.responses = responses;
         this.store = store;
         this.locator = locator;
         deduplicator = new Deduplicator(settings, clock, counters, steadyClock);
         homeAdvisor = new HomeAdvisor(localShard, settings, clock);
         placements = new PlacementCommands(localShard, clock, counters, incarnations, driver);
+        reads = new ReadExecutor(localShard, store, responses);
+        writes = new WriteExecutor(localShard, settings, counters, health, deduplicator, placements, responses);
     }
 
-    Response.Builder confirmResidence(CustomerHeader header) {
-        return markResidence(placements.describe(header.getPlacement()), header);
+    /** Answers a probe for a resident customer. */
+    void confirmResidence(Placement placement, RequestView request, Responder responder) {
+        reads.sendPlacement(placement, request, responder);
+    }
+
+    /** Makes the reads that {@link #execute} will probably make, and ignores their results. */
+    void tryReads(RequestView request) {
+        if (request.hasScan()) {
+            reads.tryScan(request);
+        }
+        TrialReads.readRecords(store, request);
     }
 
     /** Answers {@code request}, now or later, or returns false if it must wait for the customer's next change. */
-    boolean execute(OwnedCustomer customer, Request request, Consumer<Response.Builder> responder) {
-        CustomerHeader header = customer.getAppliedHeader();
-        Residence residence = header.getPlacement().getResidence();
-        if (request.hasGetMove()) {
-            responder.accept(placements.getMove(customer, request.getGetMove().getAttempt()));
-        } else if (request.hasAbortMove()) {
-            Change.Builder change = customer.createChange();
-            Response.Builder response =
-                    placements.abortMove(customer, request.getAbortMove().getAttempt(), change);
-            if (change.getHeader().hasPlacement()) {
-                propose(customer, change, response, responder);
-            } else {
-                responder.accept(response);
-            }
+    boolean execute(OwnedCustomer customer, RequestView request, Responder responder) {
+        Residence residence = customer.getPlacement().getResidence();
+        boolean resident = Customers.isResident(customer.getPlacement());
+        if (request.refersToMove()) {
+            executeMoveCommand(customer, request.toMessage(), responses.bindCall(responder, request.getCallId()));
         } else if (residence == Residence.RESIDENCE_PREPARED) {
             return false;
-        } else if (!Customers.isResident(header) && !acceptsWhileAbsent(request, header)) {
-            answerAbsent(customer, request, responder);
-        } else if (Customers.isResident(header) && followTraffic(customer, request)) {
+        } else if (!resident && !acceptsWhileAbsent(request.toMessage(), customer.getAppliedHeader())) {
+            answerAbsent(customer, request.toMessage(), responses.bindCall(responder, request.getCallId()));
+        } else if (resident && followTraffic(customer, request)) {
             return false;
-        } else if (!Requests.isWrite(request)) {
-            responder.accept(markResidence(read(customer, request), header));
+        } else if (!request.isWrite()) {
+            reads.executeRead(customer, request, responder);
         } else if (residence == Residence.RESIDENCE_FROZEN) {
             return false;
         } else {
             long startNanos = clock.getNowNanos();
-            write(customer, request, responder);
+            writes.executeWrite(customer, request, responder);
             counters.count(Counter.WRITES_EXECUTED);
             counters.count(Counter.WRITE_EXECUTION_NANOS, clock.getNowNanos() - startNanos);
         }
         return true;
+    }
+
+    private void executeMoveCommand(OwnedCustomer customer, Request request, Consumer<Response.Builder> responder) {
+        if (request.hasGetMove()) {
+            responder.accept(placements.getMove(customer, request.getGetMove().getAttempt()));
+            return;
+        }
+        Change.Builder change = customer.createChange();
+        Response.Builder response =
+                placements.abortMove(customer, request.getAbortMove().getAttempt(), change);
+        if (change.getHeader().hasPlacement()) {
+            WriteExecutor.propose(customer, change, response, responder);
+        } else {
+            responder.accept(response);
+        }
     }
 
     private static boolean acceptsWhileAbsent(Request request, CustomerHeader header) {
@@ -133,106 +148,10 @@ public final class CommandExecutor {
         }
     }
 
-    private Response.Builder read(OwnedCustomer customer, Request request) {
-        return switch (request.getCommandCase()) {
-            case TRANSACTION ->
-                new TransactionEvaluator(
-                                customer::getAppliedRecord,
-                                customer.getAppliedHeader().getVersion())
-                        .evaluate(request.getTransaction());
-            case SCAN -> Response.newBuilder().setScan(ScanPage.read(store, customer.getDigest(), request.getScan()));
-            default -> placements.describe(customer.getPlacement());
-        };
-    }
-
-    private void write(OwnedCustomer customer, Request request, Consumer<Response.Builder> responder) {
-        Response.Builder refusal = checkAdmission(customer, request);
-        if (refusal != null) {
-            counters.count(Counter.REQUESTS_SHED);
-            responder.accept(refusal);
-            return;
-        }
-        long clockReading = customer.getClockReading();
-        Response.Builder response = null;
-        refusal = placements.checkAdmission(customer, request);
-        if (refusal == null) {
-            response = deduplicator.findAnswer(customer, request);
-            refusal = response == null ? deduplicator.checkDelay(customer, request, clockReading) : null;
-        }
-        if (refusal != null) {
-            responder.accept(markResidence(refusal, customer.getAppliedHeader()).setClockReading(clockReading));
-            return;
-        }
-        Change.Builder change = customer.createChange();
-        boolean evaluated = response == null;
-        if (response == null) {
-            response = evaluate(customer, request, change);
-        }
-        boolean mismatch = response.getFailure().getCode() == FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH;
-        if (response.hasFailure() && evaluated && Deduplicator.isStoredUnderKey(request, response)) {
-            counters.count(Counter.FAILED_CONDITIONS_STORED);
-            response.getFailureBuilder().setFenced(true);
-        } else if (response.hasFailure() && request.getAfterUnknownOutcome() && (evaluated || mismatch)) {
-            // An earlier attempt may still arrive. Recording the failure makes it definite.
-            counters.count(Counter.FAILURES_FENCED);
-            response.getFailureBuilder().setFenced(true);
-        } else if (response.hasFailure() || !evaluated) {
-            Response.Builder answer =
-                    markResidence(response, customer.getAppliedHeader()).setClockReading(clockReading);
-            customer.awaitPending(committed -> responder.accept(
-                    committed ? answer : Failures.createUnavailable("the leader changed during the request")));
-            return;
-        }
-        deduplicator.recordAnswer(change, request, response.build());
-        CreationResults.recordSummary(
-                customer, request, localShard.getJurisdiction().name(), change);
-        propose(customer, change, response.setClockReading(clockReading), responder);
-    }
-
-    private Response.Builder evaluate(OwnedCustomer customer, Request request, Change.Builder change) {
-        return switch (request.getCommandCase()) {
-            case CREATE_CUSTOMER -> placements.create(customer, request.getCreateCustomer(), change);
-            case REHOME -> placements.rehome(customer, request, change);
-            case START_MOVE -> placements.startMove(customer, request, change);
-            default -> {
-                long version = customer.getLatestHeader().getVersion() + 1;
-                TransactionEvaluator evaluator = new TransactionEvaluator(customer::getLatestRecord, version);
-                Response.Builder response = evaluator.evaluate(request.getTransaction());
-                if (!response.hasFailure()) {
-                    change.addAllMutations(evaluator.getMutations())
-                            .getHeaderBuilder()
-                            .setVersion(version);
-                }
-                yield response;
-            }
-        };
-    }
-
-    /** Returns why the write cannot be accepted now, or null. An erase is accepted on a full disk, since it frees space. */
-    private Response.@Nullable Builder checkAdmission(OwnedCustomer customer, Request request) {
-        if (!Requests.isErase(request) && !customer.admitsContents() && !isReplay(customer, request)) {
-            Response.Builder refusal = Failures.createUnavailable("too few replicas have free disk space");
-            refusal.getFailureBuilder().setOutOfSpace(customer.isSpaceExhausted());
-            return markResidence(refusal, customer.getAppliedHeader());
-        }
-        if (customer.countGroupProposals() >= settings.maxPendingRequests()
-                || customer.getLeader().getUncommittedBytes() >= MAX_UNCOMMITTED_BYTES
-                || health.isBacklogged()) {
-            return Failures.create(FailureCode.FAILURE_CODE_OVERLOADED, "too many writes are in progress");
-        }
-        return null;
-    }
-
-    /** A replay writes nothing, and it is how a caller learns the outcome of a write from before the disks filled. */
-    private boolean isReplay(OwnedCustomer customer, Request request) {
-        Response.Builder answer = deduplicator.findAnswer(customer, request);
-        return answer != null && answer.getFailure().getCode() != FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH;
-    }
-
     /** Re-homes the customer if its traffic has moved. The request that triggers it waits, and is then redirected. */
-    private boolean followTraffic(OwnedCustomer customer, Request request) {
+    private boolean followTraffic(OwnedCustomer customer, RequestView request) {
         if (!request.hasClientRegion()
-                || !Requests.needsResidence(request)
+                || !request.needsResidence()
                 || !homeAdvisor.observeRequest(customer, request.getClientRegion())) {
             return false;
         }
@@ -242,27 +161,5 @@ public final class CommandExecutor {
                 customer, request.getClientRegion(), customer.getPlacement().getPinned(), change);
         customer.propose(change, Completion.IGNORE);
         return true;
-    }
-
-    private static void propose(
-            OwnedCustomer customer,
-            Change.Builder change,
-            Response.Builder response,
-            Consumer<Response.Builder> responder) {
-        markResidence(
-                response, change.getHeaderBuilder().hasPlacement() ? change.getHeader() : customer.getAppliedHeader());
-        customer.propose(
-                change,
-                committed -> responder.accept(
-                        committed
-                                ? response
-                                : Failures.create(
-                                        FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN,
-                                        "the leader changed before the write was committed")));
-    }
-
-    private static Response.Builder markResidence(Response.Builder response, CustomerHeader header) {
-        return response.setResident(Customers.isResident(header))
-                .setHome(header.getPlacement().getHome());
     }
 }

@@ -47,7 +47,7 @@ final class HomeAdvisor {
     /** Counts a request, and returns whether the home should now move to {@code clientRegion}. */
     boolean observeRequest(OwnedCustomer customer, int clientRegion) {
         Placement placement = customer.getPlacement();
-        Streak streak = streaks.remove(customer.getDigest().low());
+        Streak streak = streaks.remove(customer.getDigestLow());
         if (clientRegion == placement.getHome()
                 || localShard.getRegion() != placement.getHome()
                 || placement.getPinned()) {
@@ -62,7 +62,7 @@ final class HomeAdvisor {
                 && Moves.findUndecided(placement) == null) {
             return true;
         }
-        streaks.put(customer.getDigest().low(), streak);
+        streaks.put(customer.getDigestLow(), streak);
         if (streaks.size() > MAX_TRACKED_CUSTOMERS) {
             streaks.removeFirst();
         }

@@ -66,7 +66,7 @@ public final class Relay {
     void receiveResponse(Response response) {
         Call call = calls.remove(response.getCallId());
         if (call != null) {
-            call.responder().accept(response.toBuilder());
+            call.responder().accept(response.toBuilder().clearCallId().clearIncarnation());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.domicile.core.request;
 
+import com.google.protobuf.ByteString;
 import io.domicile.core.host.Responder;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
@@ -13,10 +14,14 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
-import io.domicile.protocol.Digest;
 import io.domicile.protocol.Permission;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.MalformedMessageException;
+import io.domicile.protocol.codec.RequestValidator;
+import io.domicile.protocol.codec.RequestView;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
@@ -27,9 +32,6 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
 import io.domicile.storage.RecordStore;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +56,12 @@ public final class RequestHandler {
     private final Relay relay;
     private final PlacementFeed placementFeed;
     private final Function<Request, Response.Builder> operatorCommands;
-    private final Set<String> jurisdictionNames = new HashSet<>();
+    private final ResponseWriter responses;
+    private final Slice[] jurisdictionNames;
+    private final HeaderView probedHeader = new HeaderView();
+
+    /** The task of the request that is being received. It is replaced when a request has to wait. */
+    private ClientTask reusableTask = new ClientTask();
 
     public RequestHandler(
             LocalShard localShard,
@@ -65,6 +72,7 @@ public final class RequestHandler {
             Customers customers,
             Router router,
             CommandExecutor executor,
+            ResponseWriter responses,
             Relay relay,
             PlacementFeed placementFeed,
             Function<Request, Response.Builder> operatorCommands) {
@@ -79,47 +87,37 @@ public final class RequestHandler {
         this.operatorCommands = operatorCommands;
         this.executor = executor;
         this.relay = relay;
-        localShard.getTopology().jurisdictions().forEach(jurisdiction -> jurisdictionNames.add(jurisdiction.name()));
+        this.responses = responses;
+        jurisdictionNames = localShard.getTopology().jurisdictions().stream()
+                .map(jurisdiction -> Slice.copyOf(ByteString.copyFromUtf8(jurisdiction.name())))
+                .toArray(Slice[]::new);
     }
 
-    public void receive(Request request, Role role, Responder responder) {
+    /** Answers {@code request} exactly once. A request that waits is copied. */
+    public void receive(RequestView request, Role role, Responder responder) {
         counters.count(Counter.REQUESTS);
-        Digest digest = Requests.getDigest(request);
-        ClientTask task = new ClientTask(digest, request, role, responder);
-        Permission permission = Requests.getRequiredPermission(request);
-        if (!role.hasPermission(permission)) {
-            task.accept(Failures.create(
-                    FailureCode.FAILURE_CODE_PERMISSION_DENIED, role.describeRefusal("the request", permission)));
-            return;
-        }
-        if (request.hasRenewLease()) {
-            task.accept(Response.newBuilder().setLeaseRenewal(placementFeed.renewLease(request.getRenewLease())));
-            return;
-        }
-        if (request.hasGetShardStatus()
-                || request.hasRetireDisk()
-                || request.hasForceRebuild()
-                || request.hasGetTopology()) {
-            task.accept(operatorCommands.apply(request));
-            return;
-        }
-        Response.Builder answer = validate(request, digest);
-        if (answer == null && request.hasProbe()) {
-            answer = confirmLocally(digest);
-        }
-        if (answer == null) {
-            router.dispatch(task);
-        } else {
-            task.accept(answer);
+        Response.Builder answer = findShardAnswer(request, role);
+        if (answer != null) {
+            responses.sendResponse(responder, request.getCallId(), answer);
+        } else if (!request.hasProbe() || !tryConfirmLocally(request, responder)) {
+            reusableTask.dispatchRequest(request, role, responder);
         }
     }
 
     public void receiveRelayedRequest(RemoteReplica from, RelayedRequest relayed) {
+        RequestView request;
+        try {
+            request = RequestView.copyOf(relayed.getRequest());
+        } catch (MalformedMessageException _) {
+            // No correct peer sends this, since it has decoded the request in the same way.
+            return;
+        }
         if (relay.acceptOnce(from.peer(), relayed.getRequest())) {
             long requesterSession = from.getSession();
-            receive(relayed.getRequest(), relayed.getAdmin() ? Role.ADMIN : Role.APP, response -> {
+            receive(request, relayed.getAdmin() ? Role.ADMIN : Role.APP, response -> {
                 if (from.getSession() == requesterSession) {
-                    from.sendBulk(PeerMessage.newBuilder().setRelayedResponse(response));
+                    from.sendBulk(
+                            PeerMessage.newBuilder().setRelayedResponse(response.parseMessage(Response.parser())));
                 }
             });
         }
@@ -133,76 +131,107 @@ public final class RequestHandler {
         relay.tick();
     }
 
-    private Response.@Nullable Builder validate(Request request, Digest digest) {
-        Failure failure = Requests.validate(request);
+    /** Returns the answer to a request that is refused or addresses the shard, or null. */
+    private Response.@Nullable Builder findShardAnswer(RequestView request, Role role) {
+        Permission permission = Requests.getRequiredPermission(request.getCommandCase(), request.isForCatalog());
+        if (!role.hasPermission(permission)) {
+            return Failures.create(
+                    FailureCode.FAILURE_CODE_PERMISSION_DENIED, role.describeRefusal("the request", permission));
+        }
+        return switch (request.getCommandCase()) {
+            case RENEW_LEASE ->
+                Response.newBuilder()
+                        .setLeaseRenewal(
+                                placementFeed.renewLease(request.toMessage().getRenewLease()));
+            case GET_SHARD_STATUS, RETIRE_DISK, FORCE_REBUILD, GET_TOPOLOGY ->
+                operatorCommands.apply(request.toMessage());
+            default -> validate(request);
+        };
+    }
+
+    private Response.@Nullable Builder validate(RequestView request) {
+        Failure failure = RequestValidator.validate(request);
         if (failure != null) {
             return Response.newBuilder().setFailure(failure);
         }
-        if (!partitions.belongsToShard(digest)) {
+        if (!partitions.belongsToShard(
+                localShard.getTopology().getPartition(request.getDigestHigh(), request.getDigestLow()))) {
             return Failures.createInvalid("the customer's partition does not belong to shard " + localShard);
         }
-        if (digest.isCatalog() && !request.hasTransaction() && !request.hasScan() && !request.hasProbe()) {
+        if (request.isForCatalog() && !request.hasTransaction() && !request.hasScan() && !request.hasProbe()) {
             return Failures.createInvalid("the catalog cannot be created, moved or erased");
         }
-        // A move id holds only the digest, so requests by move id name no issuer.
-        if (!jurisdictionNames.contains(request.getIssuer()) && !request.hasGetMove() && !request.hasAbortMove()) {
+        if (!isJurisdictionName(request.getIssuer()) && !request.refersToMove()) {
             return Failures.createInvalid("the customer id does not start with the name of a jurisdiction");
         }
         long createdAtMillis = request.getRequestId().getCreatedAtMillis();
-        if (Requests.isWrite(request) && (createdAtMillis <= 0 || createdAtMillis > MAX_REQUEST_TIME_MILLIS)) {
+        if (request.isWrite() && (createdAtMillis <= 0 || createdAtMillis > MAX_REQUEST_TIME_MILLIS)) {
             return Failures.createInvalid("a write needs a request id with its creation time");
         }
         String jurisdiction = localShard.getJurisdiction().name();
-        if (request.hasCreateCustomer()
-                && !request.getCreateCustomer().getCustomerId().startsWith(jurisdiction + ":")) {
+        if (request.getCommandCase() == Request.CommandCase.CREATE_CUSTOMER
+                && !request.toMessage().getCreateCustomer().getCustomerId().startsWith(jurisdiction + ":")) {
             return Failures.createInvalid("jurisdiction " + jurisdiction + " creates only the ids that it issues");
         }
         return null;
+    }
+
+    private boolean isJurisdictionName(Slice name) {
+        for (Slice jurisdictionName : jurisdictionNames) {
+            if (jurisdictionName.hasSameBytes(name)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**
      * Confirms residence from this replica's state, however old. That is safe because a move is not done until this
      * replica has applied its commit and the confirmation has expired.
      */
-    private Response.@Nullable Builder confirmLocally(Digest digest) {
-        CustomerHeader header = customers.getHeader(digest);
-        Partition partition = partitions.find(digest);
-        return partition != null && Customers.isResident(header) && isTrusted(partition)
-                ? executor.confirmResidence(header)
-                : null;
+    private boolean tryConfirmLocally(RequestView request, Responder responder) {
+        Partition partition = partitions.find(request.getDigestHigh(), request.getDigestLow());
+        customers.readHeader(request.getDigestHigh(), request.getDigestLow(), probedHeader);
+        boolean confirms =
+                partition != null && Customers.isResident(probedHeader.getPlacement()) && isTrusted(partition);
+        if (confirms) {
+            executor.confirmResidence(probedHeader.getPlacement(), request, responder);
+        }
+        return confirms;
     }
 
     private boolean isTrusted(Partition partition) {
         return session.isSettled() && !partition.isRecovering() && !partition.isReconciling();
     }
 
-    private final class ClientTask extends RoutedTask implements Consumer<Response.Builder> {
-        private final Request request;
-        private final Role role;
-        private final Responder responder;
+    private final class ClientTask extends RoutedTask {
+        private RequestView request = new RequestView();
+        private Role role = Role.APP;
+        private Responder responder = _ -> {};
 
-        ClientTask(Digest digest, Request request, Role role, Responder responder) {
-            super(digest, request.getMinSequence(), request.getQuorumRead());
-            this.request = request;
-            this.role = role;
-            this.responder = responder;
+        void dispatchRequest(RequestView newRequest, Role newRole, Responder newResponder) {
+            request = newRequest;
+            role = newRole;
+            responder = newResponder;
+            resetTask(
+                    request.getDigestHigh(), request.getDigestLow(), request.getMinSequence(), request.getQuorumRead());
+            router.dispatch(this);
         }
 
         @Override
-        public void accept(Response.Builder response) {
-            responder.respond(response.setCallId(request.getCallId())
-                    .setIncarnation(incarnations.getCurrent())
-                    .build());
+        protected void prepareToWait() {
+            reusableTask = new ClientTask();
+            request = request.copyRequest();
         }
 
         @Override
         protected void tryReads(RecordStore store) {
-            TrialReads.readRecords(store, Requests.getDigest(request), request);
+            executor.tryReads(request);
         }
 
         @Override
         protected boolean execute(OwnedCustomer customer) {
-            return executor.execute(customer, request, this);
+            return executor.execute(customer, request, responder);
         }
 
         @Override
@@ -211,10 +240,14 @@ public final class RequestHandler {
                 if (leader.peer().getSilenceMillis() > MAX_RELAY_SILENCE_MILLIS) {
                     return false;
                 }
-                Request relayed = request.toBuilder()
+                Request relayed = request.toMessage().toBuilder()
                         .setMinSequence(Math.max(request.getMinSequence(), header.getSequence()))
                         .build();
-                relay.send(leader, relayed, role.hasPermission(Permission.OPERATE), this);
+                relay.send(
+                        leader,
+                        relayed,
+                        role.hasPermission(Permission.OPERATE),
+                        responses.bindCall(responder, request.getCallId()));
                 return true;
             }
             counters.count(Counter.REDIRECTS);
@@ -230,22 +263,22 @@ public final class RequestHandler {
                         .setLeaderNodeId(leader.peer().getNodeId());
             } else if (!Customers.isResident(header)
                     && !request.getIssuer().isEmpty()
-                    && !request.hasCreateCustomer()) {
+                    && !request.toMessage().hasCreateCustomer()) {
                 // Without a leader this replica may have missed an arrival, so it passes on the hint but no refusal.
                 Failure absence = Failures.describeAbsence(
                                 header,
-                                request.getIssuer(),
+                                request.toMessage().getIssuer(),
                                 localShard.getJurisdiction().name())
                         .getFailure();
                 redirect.setHintJurisdiction(absence.getHintJurisdiction()).setHintEpoch(absence.getHintEpoch());
             }
-            accept(Response.newBuilder().setRedirect(redirect));
+            sendResponse(Response.newBuilder().setRedirect(redirect));
             return true;
         }
 
         @Override
         protected void reportNotHosted() {
-            accept(Response.newBuilder()
+            sendResponse(Response.newBuilder()
                     .setRedirect(Redirect.newBuilder()
                             .setNotHosted(true)
                             .setTopologyVersion(localShard.getJurisdiction().version())));
@@ -255,33 +288,39 @@ public final class RequestHandler {
         protected void refuse(CustomerHeader header, boolean overloaded) {
             Residence residence = header.getPlacement().getResidence();
             if (overloaded) {
-                accept(Failures.create(FailureCode.FAILURE_CODE_OVERLOADED, "too many requests are waiting"));
+                sendResponse(Failures.create(FailureCode.FAILURE_CODE_OVERLOADED, "too many requests are waiting"));
             } else if (residence == Residence.RESIDENCE_FROZEN || residence == Residence.RESIDENCE_PREPARED) {
-                accept(Failures.create(
+                sendResponse(Failures.create(
                         FailureCode.FAILURE_CODE_MOVING, "the customer is moving between jurisdictions"));
             } else {
-                accept(Failures.createUnavailable("the customer's home has no confirmed leader"));
+                sendResponse(Failures.createUnavailable("the customer's home has no confirmed leader"));
             }
         }
 
         /** An erasure, and the status of one, need no records. */
         @Override
         protected boolean needsIntactRecords(CustomerHeader header) {
-            return !Requests.isErase(request) && !request.hasGetMove() && !request.hasLocate() && !request.hasProbe();
+            Request message = request.toMessage();
+            return !Requests.isErase(message) && !message.hasGetMove() && !message.hasLocate() && !message.hasProbe();
         }
 
         @Override
         protected void refuseDamaged(CustomerHeader header, boolean unrepairable) {
-            accept(Failures.createUnavailable(
+            sendResponse(Failures.createUnavailable(
                     unrepairable
                             ? "the customer's records are damaged on every replica; it can only be erased"
                             : "the customer's records are damaged, and are being repaired from another replica"));
         }
 
+        private void sendResponse(Response.Builder response) {
+            responses.sendResponse(responder, request.getCallId(), response);
+        }
+
         /** Contents are forwarded only under the same residence check that a client makes. */
         private boolean mayRelay(Partition partition, CustomerHeader header) {
-            boolean hasContents = Requests.needsResidence(request) || request.hasCreateCustomer();
-            boolean unused = request.hasCreateCustomer() && header.getSequence() == 0;
+            boolean hasContents =
+                    request.needsResidence() || request.toMessage().hasCreateCustomer();
+            boolean unused = request.toMessage().hasCreateCustomer() && header.getSequence() == 0;
             return !relay.isFull()
                     && (!hasContents || (isTrusted(partition) && (unused || Customers.isResident(header))));
         }

@@ -1,53 +1,52 @@
 package io.domicile.core.request;
 
-import com.google.protobuf.ByteString;
-import io.domicile.core.customer.SystemKeys;
-import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
-import io.domicile.protocol.wire.Scan;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.RequestView;
+import io.domicile.protocol.codec.ScanView;
+import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ScanResult;
-import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
-import java.util.Comparator;
+import java.util.function.Predicate;
 
-/** Reads one page of a scan from applied state, in one step and therefore consistently. */
+/** Encodes one page of a scan from applied state, in one step and therefore consistently. It is reusable. */
 final class ScanPage {
-    private static final Comparator<ByteString> KEY_ORDER = ByteString.unsignedLexicographicalComparator();
-    private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
-
-    private final Scan scan;
-    private final ScanResult.Builder result = ScanResult.newBuilder();
+    private final RecordStore store;
+    private final Predicate<RecordView> visitor = this::addRecord;
+    private ProtoWriter output = new ProtoWriter();
+    private boolean keysOnly;
+    private int remainingCount;
     private long byteCount;
 
-    private ScanPage(Scan scan) {
-        this.scan = scan;
+    ScanPage(RecordStore store) {
+        this.store = store;
     }
 
-    static ScanResult.Builder read(RecordStore store, Digest digest, Scan scan) {
-        ByteString fromKey = scan.getPrefix();
-        // No user key contains 0xFF, so this bounds the keys with the prefix and excludes the system keys.
-        ByteString toKey = scan.getPrefix().concat(SystemKeys.FIRST);
-        ByteString afterKey = scan.getAfterKey();
-        if (!afterKey.isEmpty() && scan.getReverse() && KEY_ORDER.compare(afterKey, toKey) < 0) {
-            toKey = afterKey;
-        } else if (!afterKey.isEmpty() && !scan.getReverse() && KEY_ORDER.compare(afterKey, fromKey) >= 0) {
-            fromKey = afterKey.concat(ZERO_BYTE);
-        }
-        ScanPage page = new ScanPage(scan);
-        if (KEY_ORDER.compare(fromKey, toKey) < 0) {
-            store.scanRecords(digest, fromKey, toKey, scan.getReverse(), page::add);
-        }
-        return page.result;
+    /** Writes the result of the request's scan as a field of a {@link Response}. */
+    void writePage(RequestView request, ProtoWriter response) {
+        ScanView scan = request.getScan();
+        output = response;
+        keysOnly = scan.getKeysOnly();
+        remainingCount = scan.getLimit();
+        byteCount = 0;
+        int resultOffset = output.beginMessage(Response.SCAN_FIELD_NUMBER);
+        store.scanPrefix(request.getDigestHigh(), request.getDigestLow(), scan, visitor);
+        output.endMessage(resultOffset);
     }
 
-    private boolean add(StoredRecord record) {
-        if (result.getRecordsCount() == scan.getLimit() || byteCount >= Limits.SCAN_PAGE_BYTES) {
-            result.setHasMore(true);
+    private boolean addRecord(RecordView record) {
+        if (remainingCount == 0 || byteCount >= Limits.SCAN_PAGE_BYTES) {
+            output.writeBool(ScanResult.HAS_MORE_FIELD_NUMBER, true);
             return false;
         }
+        remainingCount--;
         // Values count even when they are left out, because reading them occupies the shard.
-        byteCount += record.getKey().size() + record.getValue().size();
-        result.addRecords(scan.getKeysOnly() ? record.toBuilder().clearValue().build() : record);
+        byteCount += record.getKey().getLength() + record.getValue().getLength();
+        if (keysOnly) {
+            record.getValue().clear();
+        }
+        record.writeTo(output, ScanResult.RECORDS_FIELD_NUMBER);
         return true;
     }
 }

@@ -1,79 +1,88 @@
 package io.domicile.core.request;
 
-import com.google.protobuf.ByteString;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.codec.OperationView;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.RequestView;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
-import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationResult;
-import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Response;
-import io.domicile.protocol.wire.StoredRecord;
-import io.domicile.protocol.wire.Transaction;
 import io.domicile.protocol.wire.TransactionResult;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates one transaction into its response and its mutations. Each operation sees the earlier ones. */
+/**
+ * Evaluates one transaction at a time into its encoded result and its mutations. Each operation sees the earlier ones.
+ */
 final class TransactionEvaluator {
     private static final int MAX_INTEGER_BYTES = 20;
 
     /** The state on which the transaction runs. */
     interface RecordReader {
-        @Nullable
-        StoredRecord read(ByteString key);
+        /** Points {@code target} at the record until the next call, or returns false if there is none. */
+        boolean readRecord(Slice key, RecordView target);
     }
 
-    private final RecordReader reader;
-    private final long version;
-    private final List<StoredRecord> mutations = new ArrayList<>();
+    private final Slice emptyValue = new Slice();
+    private final RecordView storedRecord = new RecordView();
+    private final List<RecordView> mutations = new ArrayList<>();
+    private int mutationCount;
+    private long version;
+    private long resultBytes;
 
-    /** Prepares a transaction whose result, and every record that it writes, has {@code version}. */
-    TransactionEvaluator(RecordReader reader, long version) {
-        this.reader = reader;
-        this.version = version;
-    }
-
-    /** Returns the mutations of a successful evaluation, at most one per key. */
-    List<StoredRecord> getMutations() {
-        return mutations;
-    }
-
-    Response.Builder evaluate(Transaction transaction) {
-        TransactionResult.Builder results = TransactionResult.newBuilder().setVersion(version);
-        long resultBytes = 0;
-        for (int index = 0; index < transaction.getOperationsCount(); index++) {
-            Operation operation = transaction.getOperations(index);
-            StoredRecord current = needsRecord(operation) ? read(operation.getKey()) : null;
-            OperationResult.Builder result = OperationResult.newBuilder();
+    /**
+     * Writes the result as a field of a {@link Response}, or else writes nothing and returns the failure. The caller
+     * ends each evaluation with {@link #clear}, also after an exception.
+     *
+     * @param resultVersion of the result, and of every record that the transaction writes
+     */
+    @Nullable
+    Failure evaluate(RequestView request, RecordReader reader, long resultVersion, ProtoWriter response) {
+        version = resultVersion;
+        resultBytes = 0;
+        int initialLength = response.getLength();
+        int resultOffset = response.beginMessage(Response.TRANSACTION_FIELD_NUMBER);
+        response.writeVarint(TransactionResult.VERSION_FIELD_NUMBER, version);
+        for (int index = 0; index < request.getOperationCount(); index++) {
+            OperationView operation = request.getOperation(index);
+            RecordView current = operation.needsRecord() ? findRecord(reader, operation.getKey()) : null;
             String violation = checkConditions(operation, current);
             if (violation == null) {
-                violation = apply(operation, current, result);
+                violation = applyOperation(operation, current, response);
             }
-            if (violation != null) {
-                return fail(FailureCode.FAILURE_CODE_CONDITION_FAILED, index, violation);
+            if (violation != null || resultBytes > Limits.MAX_TRANSACTION_BYTES) {
+                response.truncate(initialLength);
+                return createFailure(index, violation);
             }
-            resultBytes += result.getValue().size();
-            if (resultBytes > Limits.MAX_TRANSACTION_BYTES) {
-                return fail(
-                        FailureCode.FAILURE_CODE_TOO_LARGE,
-                        index,
-                        "the values read exceed " + Limits.MAX_TRANSACTION_BYTES + " bytes");
-            }
-            results.addResults(result);
         }
-        return Response.newBuilder().setTransaction(results);
+        response.endMessage(resultOffset);
+        return null;
     }
 
-    static boolean needsRecord(Operation operation) {
-        boolean overwrites = operation.getType() == OperationType.OPERATION_TYPE_PUT
-                || operation.getType() == OperationType.OPERATION_TYPE_DELETE;
-        return !overwrites || operation.hasIfVersion() || operation.getIfAbsent() || operation.getIfPresent();
+    /** Returns the number of mutations of a successful evaluation, at most one per key. */
+    int getMutationCount() {
+        return mutationCount;
     }
 
-    private static @Nullable String checkConditions(Operation operation, @Nullable StoredRecord current) {
+    /** Returns a mutation, which refers to the bytes of the request. */
+    RecordView getMutation(int index) {
+        return mutations.get(index);
+    }
+
+    /** Drops the mutations, and every reference to contents. */
+    void clear() {
+        storedRecord.clear();
+        while (mutationCount > 0) {
+            mutations.get(--mutationCount).clear();
+        }
+    }
+
+    private static @Nullable String checkConditions(OperationView operation, @Nullable RecordView current) {
         if (current == null) {
             return operation.hasIfVersion() || operation.getIfPresent() ? "the record does not exist" : null;
         }
@@ -86,29 +95,30 @@ final class TransactionEvaluator {
                 : null;
     }
 
-    /** Fills {@code result}, and returns the violated condition or null. */
-    private @Nullable String apply(
-            Operation operation, @Nullable StoredRecord current, OperationResult.Builder result) {
+    /** Writes the operation's result, and returns the violated condition or null. */
+    private @Nullable String applyOperation(
+            OperationView operation, @Nullable RecordView current, ProtoWriter response) {
+        long currentVersion = current == null ? 0 : current.getVersion();
         switch (operation.getType()) {
+            case OPERATION_TYPE_GET ->
+                writeResult(currentVersion, current == null ? emptyValue : current.getValue(), response);
             case OPERATION_TYPE_PUT -> {
-                write(createRecord(operation).setValue(operation.getValue()));
-                result.setVersion(version);
+                addMutation(operation.getKey(), operation.getValue(), false);
+                writeResult(version, emptyValue, response);
             }
-            case OPERATION_TYPE_DELETE -> write(createRecord(operation).setDeleted(true));
+            case OPERATION_TYPE_DELETE -> {
+                addMutation(operation.getKey(), emptyValue, true);
+                writeResult(0, emptyValue, response);
+            }
             case OPERATION_TYPE_ADD -> {
-                return add(operation, current, result);
+                return addAmount(operation, current, response);
             }
-            default -> {
-                if (current != null) {
-                    boolean get = operation.getType() == OperationType.OPERATION_TYPE_GET;
-                    result.setVersion(current.getVersion()).setValue(get ? current.getValue() : ByteString.EMPTY);
-                }
-            }
+            default -> writeResult(currentVersion, emptyValue, response);
         }
         return null;
     }
 
-    private @Nullable String add(Operation operation, @Nullable StoredRecord current, OperationResult.Builder result) {
+    private @Nullable String addAmount(OperationView operation, @Nullable RecordView current, ProtoWriter response) {
         long sum;
         try {
             sum = Math.addExact(current == null ? 0 : parseInteger(current.getValue()), operation.getAmount());
@@ -120,43 +130,72 @@ final class TransactionEvaluator {
         if (operation.hasMin() && sum < operation.getMin()) {
             return "the sum is under min";
         }
-        ByteString value = ByteString.copyFromUtf8(Long.toString(sum));
-        write(createRecord(operation).setValue(value));
-        result.setVersion(version).setValue(value);
+        Slice value = new Slice().wrap(Long.toString(sum).getBytes(StandardCharsets.US_ASCII));
+        addMutation(operation.getKey(), value, false);
+        writeResult(version, value, response);
         return null;
     }
 
     /** Decodes as ASCII, because {@link Long#parseLong} also accepts the digits of other scripts. */
-    private static long parseInteger(ByteString value) {
-        if (value.size() > MAX_INTEGER_BYTES) {
+    private static long parseInteger(Slice value) {
+        if (value.getLength() > MAX_INTEGER_BYTES) {
             throw new NumberFormatException();
         }
-        return Long.parseLong(value.toString(StandardCharsets.US_ASCII));
+        return Long.parseLong(
+                new String(value.getArray(), value.getOffset(), value.getLength(), StandardCharsets.US_ASCII));
     }
 
-    private StoredRecord.Builder createRecord(Operation operation) {
-        return StoredRecord.newBuilder().setKey(operation.getKey()).setVersion(version);
+    private void writeResult(long recordVersion, Slice value, ProtoWriter response) {
+        resultBytes += value.getLength();
+        response.writeLengthPrefix(
+                TransactionResult.RESULTS_FIELD_NUMBER,
+                ProtoWriter.computeVarintBytes(OperationResult.VERSION_FIELD_NUMBER, recordVersion)
+                        + ProtoWriter.computeFieldBytes(OperationResult.VALUE_FIELD_NUMBER, value));
+        response.writeVarint(OperationResult.VERSION_FIELD_NUMBER, recordVersion);
+        response.writeBytes(OperationResult.VALUE_FIELD_NUMBER, value);
     }
 
-    private @Nullable StoredRecord read(ByteString key) {
-        for (StoredRecord mutation : mutations) {
-            if (mutation.getKey().equals(key)) {
-                return mutation.getDeleted() ? null : mutation;
+    private @Nullable RecordView findRecord(RecordReader reader, Slice key) {
+        RecordView mutation = findMutation(key);
+        if (mutation != null) {
+            return mutation.isDeleted() ? null : mutation;
+        }
+        return reader.readRecord(key, storedRecord) ? storedRecord : null;
+    }
+
+    private @Nullable RecordView findMutation(Slice key) {
+        for (int index = 0; index < mutationCount; index++) {
+            if (mutations.get(index).getKey().hasSameBytes(key)) {
+                return mutations.get(index);
             }
         }
-        return reader.read(key);
+        return null;
     }
 
-    private void write(StoredRecord.Builder record) {
-        mutations.removeIf(mutation -> mutation.getKey().equals(record.getKey()));
-        mutations.add(record.build());
+    private void addMutation(Slice key, Slice value, boolean deleted) {
+        RecordView mutation = findMutation(key);
+        if (mutation == null) {
+            if (mutationCount == mutations.size()) {
+                mutations.add(new RecordView());
+            }
+            mutation = mutations.get(mutationCount++);
+            mutation.getKey().wrap(key);
+        }
+        mutation.getValue().wrap(value);
+        mutation.setMetadata(version, deleted, 0);
     }
 
-    private static Response.Builder fail(FailureCode code, int operationIndex, String detail) {
-        return Response.newBuilder()
-                .setFailure(Failure.newBuilder()
-                        .setCode(code)
-                        .setOperationIndex(operationIndex)
-                        .setDetail("operation " + operationIndex + ": " + detail));
+    /** Without a {@code violation}, the result is too large. */
+    private static Failure createFailure(int operationIndex, @Nullable String violation) {
+        String detail =
+                violation != null ? violation : "the values read exceed " + Limits.MAX_TRANSACTION_BYTES + " bytes";
+        return Failure.newBuilder()
+                .setCode(
+                        violation != null
+                                ? FailureCode.FAILURE_CODE_CONDITION_FAILED
+                                : FailureCode.FAILURE_CODE_TOO_LARGE)
+                .setOperationIndex(operationIndex)
+                .setDetail("operation " + operationIndex + ": " + detail)
+                .build();
     }
 }

@@ -5,8 +5,10 @@ import io.domicile.core.customer.SystemKeys;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.IdempotencyKeys;
 import io.domicile.protocol.Requests;
+import io.domicile.protocol.codec.OperationView;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.CustomerHeader;
-import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.Request;
 import io.domicile.storage.RecordStore;
 
@@ -14,16 +16,20 @@ import io.domicile.storage.RecordStore;
 final class TrialReads {
     private TrialReads() {}
 
-    static void readRecords(RecordStore store, Digest digest, Request request) {
-        if (request.hasScan()) {
-            ScanPage.read(store, digest, request.getScan());
-        }
-        for (Operation operation : request.getTransaction().getOperationsList()) {
-            if (TransactionEvaluator.needsRecord(operation)) {
-                store.getRecord(digest, operation.getKey());
+    static void readRecords(RecordStore store, RequestView view) {
+        RecordView record = new RecordView();
+        for (int index = 0; index < view.getOperationCount(); index++) {
+            OperationView operation = view.getOperation(index);
+            if (operation.needsRecord()) {
+                store.readRecord(view.getDigestHigh(), view.getDigestLow(), operation.getKey(), record);
             }
         }
-        CustomerHeader header = Requests.isWrite(request) ? store.getHeader(digest) : null;
+        if (!view.isWrite()) {
+            return;
+        }
+        Request request = view.toMessage();
+        Digest digest = Requests.getDigest(request);
+        CustomerHeader header = store.getHeader(digest);
         if (header != null && request.getRequestId().getCreatedAtMillis() <= header.getLatestRequestMillis()) {
             store.getRecord(digest, SystemKeys.forRequestId(request.getRequestId()));
         }

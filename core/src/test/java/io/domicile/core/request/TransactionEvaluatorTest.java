@@ -4,14 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.codec.ProtoReader;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.RequestView;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.Transaction;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,7 +30,8 @@ class TransactionEvaluatorTest {
     private static final long NEXT_VERSION = 10;
 
     private final Map<ByteString, StoredRecord> records = new HashMap<>();
-    private final TransactionEvaluator evaluator = new TransactionEvaluator(records::get, NEXT_VERSION);
+    private final TransactionEvaluator evaluator = new TransactionEvaluator();
+    private List<StoredRecord> mutations;
 
     @Test
     void addTreatsMissingRecordAsZeroAndSeesEarlierOperations() {
@@ -30,7 +40,7 @@ class TransactionEvaluatorTest {
         assertThat(response.getTransaction().getResultsList())
                 .extracting(result -> result.getValue().toStringUtf8())
                 .containsExactly("500", "300");
-        assertThat(evaluator.getMutations()).singleElement().satisfies(mutation -> {
+        assertThat(mutations).singleElement().satisfies(mutation -> {
             assertThat(mutation.getValue().toStringUtf8()).isEqualTo("300");
             assertThat(mutation.getVersion()).isEqualTo(NEXT_VERSION);
         });
@@ -77,7 +87,7 @@ class TransactionEvaluatorTest {
         assertThat(response.getTransaction().getResultsList())
                 .extracting(result -> result.getVersion())
                 .containsExactly(0L, 0L, NEXT_VERSION);
-        assertThat(evaluator.getMutations()).singleElement().matches(mutation -> !mutation.getDeleted());
+        assertThat(mutations).singleElement().matches(mutation -> !mutation.getDeleted());
     }
 
     @Test
@@ -118,6 +128,26 @@ class TransactionEvaluatorTest {
         for (Operation.Builder operation : operations) {
             transaction.addOperations(operation);
         }
-        return evaluator.evaluate(transaction.build()).build();
+        RequestView request = RequestView.copyOf(
+                Request.newBuilder().setTransaction(transaction).build());
+        ProtoWriter response = new ProtoWriter();
+        Failure failure = evaluator.evaluate(request, this::readRecord, NEXT_VERSION, response);
+        mutations = IntStream.range(0, evaluator.getMutationCount())
+                .mapToObj(index -> evaluator.getMutation(index).toMessage())
+                .toList();
+        evaluator.clear();
+        if (failure != null) {
+            assertThat(response.getLength()).isZero();
+            return Response.newBuilder().setFailure(failure).build();
+        }
+        return response.getSlice().parseMessage(Response.parser());
+    }
+
+    private boolean readRecord(Slice key, RecordView target) {
+        StoredRecord record = records.get(key.toByteString());
+        if (record != null) {
+            target.readFields(new ProtoReader().wrap(Slice.copyOf(record.toByteString())));
+        }
+        return record != null;
     }
 }

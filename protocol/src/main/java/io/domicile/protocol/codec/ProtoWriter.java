@@ -22,6 +22,16 @@ public final class ProtoWriter {
     private byte[] array = new byte[INITIAL_CAPACITY_BYTES];
     private int length;
 
+    /** Returns the number of bytes that {@link #writeVarint} writes. */
+    public static int computeVarintBytes(int fieldNumber, long value) {
+        return value == 0 ? 0 : CodedOutputStream.computeUInt64Size(fieldNumber, value);
+    }
+
+    /** Returns the number of bytes that {@link #writeBytes} writes. */
+    public static int computeFieldBytes(int fieldNumber, Slice value) {
+        return computeVarintBytes(fieldNumber, value.getLength()) + value.getLength();
+    }
+
     public int getLength() {
         return length;
     }

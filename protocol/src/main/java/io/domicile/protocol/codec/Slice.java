@@ -3,6 +3,7 @@ package io.domicile.protocol.codec;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -73,6 +74,15 @@ public final class Slice {
     /** Compares lexicographically, as unsigned bytes. */
     public int compareBytes(Slice other) {
         return Arrays.compareUnsigned(array, offset, offset + length, other.array, other.offset, other.getEndOffset());
+    }
+
+    public boolean isValidUtf8() {
+        for (int index = offset; index < offset + length; index++) {
+            if (array[index] < 0) {
+                return UnsafeByteOperations.unsafeWrap(array, offset, length).isValidUtf8();
+            }
+        }
+        return true;
     }
 
     public void copyTo(byte[] target, int targetOffset) {

@@ -1,10 +1,10 @@
 package io.domicile.server.audit;
 
-import io.domicile.core.host.Responder;
 import io.domicile.protocol.Permission;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.Request;
@@ -28,11 +28,11 @@ public record RequestAuditor(
         TopologySource topologySource,
         Function<ForcedRebuild, CompletableFuture<Void>> recoveryPreparer) {
     /** The shard refuses the orders of any other role, which therefore cannot fill the log. */
-    public static boolean needsAudit(Request request, Identity user) {
+    public static boolean needsAudit(RequestView request, Identity user) {
+        boolean accessesData = request.hasTransaction() || request.hasScan() || request.hasProbe();
         return user.role().hasPermission(Permission.OPERATE)
-                && (Order.isOrder(request)
-                        || (user.role() != Role.NODE
-                                && Requests.getDigest(request).isCatalog()));
+                && ((!accessesData && Order.isOrder(request.toMessage()))
+                        || (user.role() != Role.NODE && request.isForCatalog()));
     }
 
     /**
@@ -41,7 +41,11 @@ public record RequestAuditor(
      */
     @SuppressWarnings("FutureReturnValueIgnored") // Only a stopped executor can fail it.
     public void auditRequest(
-            Request request, Identity user, Responder responder, Executor executor, Consumer<Responder> submitter) {
+            Request request,
+            Identity user,
+            Consumer<Response> responder,
+            Executor executor,
+            Consumer<Consumer<Response>> submitter) {
         Topology topology = topologySource.getTopology();
         Optional<Order> order = Order.isOrder(request)
                 ? Optional.of(Order.describeRequest(request, topology))
@@ -53,14 +57,14 @@ public record RequestAuditor(
         log.recordOrder(user, AuditLog.Protocol.CLIENT, order.get())
                 .whenComplete((recorded, error) -> executor.execute(() -> {
                     if (error != null) {
-                        responder.respond(createRefusal(request, AuditLog.FAILURE_DETAIL));
+                        responder.accept(createRefusal(request, AuditLog.FAILURE_DETAIL));
                         return;
                     }
-                    Responder audited = response -> {
+                    Consumer<Response> audited = response -> {
                         recorded.recordResult(
                                 describeOutcome(response),
                                 response.hasMove() ? response.getMove().getMoveId() : null);
-                        responder.respond(response);
+                        responder.accept(response);
                     };
                     if (!request.hasForceRebuild() || request.getForceRebuild().getStart()) {
                         submitter.accept(audited);
@@ -73,7 +77,7 @@ public record RequestAuditor(
                                         if (failure == null) {
                                             submitter.accept(audited);
                                         } else {
-                                            audited.respond(createRefusal(
+                                            audited.accept(createRefusal(
                                                     request, "the node cannot fetch or store the revocations"));
                                         }
                                     },

@@ -3,16 +3,12 @@ package io.domicile.server.net;
 import io.domicile.server.limits.MemoryBudget;
 import io.domicile.server.limits.PortLimits;
 import io.domicile.transport.Connection;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Charges the requests and responses of one {@link ClientSession} to the node's budget. Only its event loop calls it. */
 final class ClientMemory {
     /** A frame is buffered in direct memory, and then copied to the heap. */
     private static final int CHARGE_PER_FRAME_BYTE = 2;
-
-    /** The header of an array and its element in a queue. */
-    private static final int REQUEST_OVERHEAD_BYTES = 24;
 
     /** Longer than a shard keeps any request. */
     private static final long MAX_RUNNING_SECONDS = 10;
@@ -46,18 +42,16 @@ final class ClientMemory {
         return fits;
     }
 
-    /** Replaces the reserved frame by its requests. Only requests smaller than any valid one can exceed the budget. */
-    boolean tryQueueRequests(List<byte[]> requests) {
-        for (byte[] request : requests) {
-            waitingBytes += request.length + REQUEST_OVERHEAD_BYTES;
-        }
+    /** Replaces the reserved frame by the new size of the waiting requests. */
+    boolean tryQueueFrame(int newWaitingBytes) {
+        waitingBytes = newWaitingBytes;
         input.recordTransfer(frameBytes / CHARGE_PER_FRAME_BYTE);
         frameBytes = 0;
         return input.tryResize(waitingBytes);
     }
 
-    void dequeueRequest(byte[] request) {
-        waitingBytes -= request.length + REQUEST_OVERHEAD_BYTES;
+    void setWaitingBytes(int newWaitingBytes) {
+        waitingBytes = newWaitingBytes;
         input.tryResize(waitingBytes + frameBytes);
     }
 

@@ -1,13 +1,12 @@
 package io.domicile.server.net;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.host.Responder;
-import io.domicile.protocol.Messages;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
+import io.domicile.protocol.codec.MalformedMessageException;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.FailureCode;
-import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ResponseFrame;
 import io.domicile.server.limits.ConnectionLimit;
@@ -16,10 +15,6 @@ import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,9 +53,7 @@ final class ClientSession implements ConnectionListener {
     /** Null for another node, whose connections the topology bounds. */
     private final ConnectionLimit.@Nullable Entry limitEntry;
 
-    /** Encoded, since a parsed request would have left the CPU cache by its turn. */
-    private final ArrayDeque<byte[]> waitingRequests = new ArrayDeque<>();
-
+    private final RequestQueue waitingRequests = new RequestQueue();
     private final Responder readResponder = response -> addResponse(response, FailureCode.FAILURE_CODE_OVERLOADED);
     private final Responder writeResponder =
             response -> addResponse(response, FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
@@ -72,6 +65,7 @@ final class ClientSession implements ConnectionListener {
     private boolean isFrameWaiting;
     private boolean isOutputWithinBudget = true;
     private boolean isQueuedToRun;
+    private boolean isTurnOver;
     private boolean isQueuedToFlush;
     private boolean hasPing;
     private boolean hasPartialFrame;
@@ -103,21 +97,19 @@ final class ClientSession implements ConnectionListener {
     public void receiveFrame(Slice bytes) throws IOException {
         idleTicks = 0;
         hasPartialFrame = false;
-        List<byte[]> requests;
         try {
-            requests = RequestFrames.splitFrame(bytes);
-        } catch (InvalidProtocolBufferException e) {
+            waitingRequests.addFrame(bytes);
+        } catch (MalformedMessageException e) {
             reportMalformedInput(e);
             throw e;
         }
-        if (!memory.tryQueueRequests(requests)) {
-            throw new IOException("the " + requests.size() + " requests of a frame exceed the memory budget");
+        if (!memory.tryQueueFrame(waitingRequests.getChargedBytes())) {
+            throw new IOException("a frame of " + bytes.getLength() + " bytes exceeds the memory budget");
         }
-        if (requests.isEmpty()) {
+        if (bytes.isEmpty()) {
             hasPing = true;
             queueToFlush();
         } else {
-            waitingRequests.addAll(requests);
             queueToRun();
         }
     }
@@ -142,14 +134,50 @@ final class ClientSession implements ConnectionListener {
         waitingRequests.clear();
     }
 
-    /** Passes at most {@code maxCount} waiting requests to the shard, and queues itself again if more can run. */
-    void runRequests(int maxCount) {
-        isQueuedToRun = false;
-        List<Request> requests = parseRequests(maxCount);
-        sessions.prefetchCustomers(requests);
-        for (int index = 0; index < requests.size() && canWrite(); index++) {
-            submitRequest(requests.get(index), waitingRequests.remove());
+    /** Decodes the next request for a batch, or returns false. If it is malformed, the connection is closed. */
+    boolean tryDecodeRequest(RequestView target) {
+        if (!waitingRequests.hasUndecodedRequests()) {
+            return false;
         }
+        try {
+            waitingRequests.decodeNextRequest(target);
+            return true;
+        } catch (MalformedMessageException e) {
+            reportMalformedInput(e);
+            target.clear();
+            waitingRequests.clear();
+            isTurnOver = true;
+            connection.close();
+            return false;
+        }
+    }
+
+    /** Passes the next decoded request to the shard, unless its response would have to wait. */
+    void submitRequest(RequestView request) {
+        isTurnOver |= closed || !canWrite();
+        if (isTurnOver) {
+            return;
+        }
+        waitingRequests.markSubmitted(request);
+        Responder responder = request.isWrite() ? writeResponder : readResponder;
+        int byteCount = request.getEncoded().getLength();
+        if (byteCount <= SMALL_MESSAGE_BYTES) {
+            sessions.submitRequest(request, connection.getPeer(), responder);
+            return;
+        }
+        memory.addRunningBytes(byteCount);
+        sessions.submitRequest(request, connection.getPeer(), response -> {
+            memory.addRunningBytes(-byteCount);
+            responder.respond(response);
+        });
+    }
+
+    /** Ends the session's turn, and queues it again if more requests can run. */
+    void finishBatch() {
+        isQueuedToRun = false;
+        isTurnOver = false;
+        waitingRequests.finishBatch();
+        memory.setWaitingBytes(waitingRequests.getChargedBytes());
         if (!waitingRequests.isEmpty() && canWrite()) {
             queueToRun();
         }
@@ -229,60 +257,27 @@ final class ClientSession implements ConnectionListener {
         }
     }
 
-    private void submitRequest(Request request, byte[] encoded) {
-        memory.dequeueRequest(encoded);
-        boolean isWrite = Requests.isWrite(request);
-        Responder responder = isWrite ? writeResponder : readResponder;
-        int byteCount = encoded.length;
-        if (byteCount <= SMALL_MESSAGE_BYTES) {
-            sessions.submitRequest(request, connection.getPeer(), isWrite, responder);
-            return;
-        }
-        memory.addRunningBytes(byteCount);
-        sessions.submitRequest(request, connection.getPeer(), isWrite, response -> {
-            memory.addRunningBytes(-byteCount);
-            responder.respond(response);
-        });
-    }
-
-    private void addResponse(Response response, FailureCode overflowCode) {
+    private void addResponse(Slice response, FailureCode overflowCode) {
         if (closed) {
             return;
         }
         if (connection.isWritable()) {
             bytesSinceWritable = 0;
         }
-        Response admitted = response;
-        int byteCount = response.getSerializedSize();
+        int byteCount = response.getLength();
         if (byteCount > SMALL_MESSAGE_BYTES
                 && (bytesSinceWritable > MAX_UNSENT_BYTES || !memory.tryReserveResponse(byteCount))) {
-            admitted = response.toBuilder()
+            connection.sendBatched(response.parseMessage(Response.parser()).toBuilder()
                     .setFailure(Requests.createFailure(overflowCode, "the node is buffering too many unread responses"))
-                    .build();
+                    .build());
+        } else {
+            bytesSinceWritable += byteCount;
+            connection.sendBatched(response);
         }
-        bytesSinceWritable += admitted.getSerializedSize();
-        connection.sendBatched(admitted);
         queueToFlush();
     }
 
-    /** Parses the first {@code maxCount} waiting requests. If one is malformed, it closes the connection. */
-    private List<Request> parseRequests(int maxCount) {
-        List<Request> requests = new ArrayList<>(maxCount);
-        try {
-            for (Iterator<byte[]> iterator = waitingRequests.iterator();
-                    iterator.hasNext() && requests.size() < maxCount; ) {
-                requests.add(Messages.parseShared(Request.parser(), iterator.next()));
-            }
-            return requests;
-        } catch (InvalidProtocolBufferException e) {
-            reportMalformedInput(e);
-            waitingRequests.clear();
-            connection.close();
-            return List.of();
-        }
-    }
-
-    private void reportMalformedInput(InvalidProtocolBufferException cause) {
+    private void reportMalformedInput(MalformedMessageException cause) {
         LOG.warn("Closing a connection of {}: {}", connection.getPeer().name(), cause.getMessage());
     }
 

@@ -2,9 +2,8 @@ package io.domicile.server.net;
 
 import io.domicile.core.catalog.CatalogAgent;
 import io.domicile.core.host.Responder;
-import io.domicile.protocol.Digest;
-import io.domicile.protocol.Requests;
-import io.domicile.protocol.Role;
+import io.domicile.protocol.codec.RequestView;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.server.audit.RequestAuditor;
@@ -26,13 +25,13 @@ import java.util.concurrent.TimeUnit;
  */
 final class ClientSessions {
     private static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-    private static final int REQUESTS_PER_TURN = 16;
 
     /** A prime, so that the sample does not lock onto a periodic mix of requests. */
     private static final int LATENCY_SAMPLE_INTERVAL = 61;
 
     private final EventLoop loop;
     private final ShardInput shard;
+    private final RequestBatch batch;
     private final RequestAuditor auditor;
     private final NodeMetrics metrics;
     private final int shardIndex;
@@ -58,6 +57,7 @@ final class ClientSessions {
         this.shardIndex = shardIndex;
         this.loop = loop;
         this.shard = shard;
+        batch = new RequestBatch(shard);
         this.readLatency = new LatencyRecorder(metrics.getRequestLatency(shardIndex, false));
         this.writeLatency = new LatencyRecorder(metrics.getRequestLatency(shardIndex, true));
     }
@@ -76,7 +76,7 @@ final class ClientSessions {
         }
         long deadlineNanos = System.nanoTime() + TIME_SLICE_NANOS;
         while (!awaitsPoll && !runQueue.isEmpty()) {
-            runQueue.remove().runRequests(REQUESTS_PER_TURN);
+            batch.runSessions(runQueue);
             if (!runQueue.isEmpty() && System.nanoTime() - deadlineNanos >= 0) {
                 awaitsPoll = true;
                 exhaustedSliceCount++;
@@ -128,36 +128,38 @@ final class ClientSessions {
         shard.requestFlush();
     }
 
-    void prefetchCustomers(List<Request> requests) {
-        List<Digest> digests = new ArrayList<>(requests.size());
-        for (Request request : requests) {
-            digests.add(Requests.getDigest(request));
+    void submitRequest(RequestView request, Identity user, Responder responder) {
+        boolean isSampled = requestCount++ % LATENCY_SAMPLE_INTERVAL == 0;
+        if (RequestAuditor.needsAudit(request, user)) {
+            auditRequest(request.copyRequest(), user, responder);
+            return;
         }
-        shard.prefetchCustomers(digests);
+        Responder observer = responder;
+        if (request.getCommandCase() == Request.CommandCase.GET_SHARD_STATUS) {
+            observer = response -> sendResponse(responder, addNodeState(response.parseMessage(Response.parser())));
+        } else if (isSampled) {
+            LatencyRecorder latency = request.isWrite() ? writeLatency : readLatency;
+            long startNanos = System.nanoTime();
+            observer = response -> {
+                latency.recordDuration(System.nanoTime() - startNanos);
+                responder.respond(response);
+            };
+        }
+        shard.receiveRequest(request, user.role(), observer);
     }
 
-    void submitRequest(Request request, Identity user, boolean isWrite, Responder responder) {
-        Role role = user.role();
-        if (RequestAuditor.needsAudit(request, user)) {
-            requestCount++;
-            auditor.auditRequest(
-                    request, user, responder, this::postOrder, audited -> shard.receiveRequest(request, role, audited));
-            return;
-        }
-        if (request.hasGetShardStatus()) {
-            requestCount++;
-            shard.receiveRequest(request, role, response -> responder.respond(addNodeState(response)));
-            return;
-        }
-        if (requestCount++ % LATENCY_SAMPLE_INTERVAL != 0) {
-            shard.receiveRequest(request, role, responder);
-            return;
-        }
-        long startNanos = System.nanoTime();
-        shard.receiveRequest(request, role, response -> {
-            (isWrite ? writeLatency : readLatency).recordDuration(System.nanoTime() - startNanos);
-            responder.respond(response);
-        });
+    private void auditRequest(RequestView request, Identity user, Responder responder) {
+        auditor.auditRequest(
+                request.toMessage(),
+                user,
+                response -> sendResponse(responder, response),
+                this::postOrder,
+                audited -> shard.receiveRequest(
+                        request, user.role(), response -> audited.accept(response.parseMessage(Response.parser()))));
+    }
+
+    private static void sendResponse(Responder responder, Response response) {
+        responder.respond(new Slice().wrap(response.toByteArray()));
     }
 
     private Response addNodeState(Response response) {

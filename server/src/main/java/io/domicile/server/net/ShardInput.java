@@ -1,18 +1,17 @@
 package io.domicile.server.net;
 
 import io.domicile.core.host.Responder;
-import io.domicile.protocol.Digest;
 import io.domicile.protocol.Role;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
-import io.domicile.protocol.wire.Request;
 import java.util.List;
 
 /** Where the connections of a shard deliver what they receive. */
 public interface ShardInput {
-    /** Hints that requests for these customers follow. */
-    default void prefetchCustomers(List<Digest> digests) {}
+    /** Runs {@code submitter}, which passes any of {@code batch} to {@link #receiveRequest}. */
+    void receiveBatch(List<RequestView> batch, Runnable submitter);
 
-    void receiveRequest(Request request, Role role, Responder responder);
+    void receiveRequest(RequestView request, Role role, Responder responder);
 
     /** Returns false if the frame is malformed. */
     boolean receivePeerFrame(int fromNodeId, Slice frame);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.protocol.wire.Operation;
@@ -136,7 +137,8 @@ class ClientSessionTest implements ConnectionListener {
     @Test
     void refusesAFrameWithTooManyFields() throws InterruptedException {
         Transaction.Builder transaction = Transaction.newBuilder()
-                .addAllOperations(Collections.nCopies(RequestFrames.MAX_FIELD_COUNT, Operation.getDefaultInstance()));
+                .addAllOperations(
+                        Collections.nCopies(RequestView.MAX_DECODED_OPERATIONS + 1, Operation.getDefaultInstance()));
         sendBytes(RequestFrame.newBuilder()
                 .addRequests(Request.newBuilder().setTransaction(transaction))
                 .build()

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import io.domicile.core.host.Responder;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
-import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ScanResult;
 import io.domicile.protocol.wire.StoredRecord;
@@ -19,6 +19,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -90,13 +91,20 @@ final class TestNode implements ShardInput, AutoCloseable {
     }
 
     @Override
-    public void receiveRequest(Request request, Role role, Responder responder) {
+    public void receiveBatch(List<RequestView> batch, Runnable submitter) {
+        submitter.run();
+    }
+
+    @Override
+    public void receiveRequest(RequestView request, Role role, Responder responder) {
         ByteString value = ByteString.copyFrom(new byte[request.getScan().getLimit() << 10]);
-        responder.respond(Response.newBuilder()
-                .setCallId(request.getCallId())
-                .setScan(ScanResult.newBuilder()
-                        .addRecords(StoredRecord.newBuilder().setValue(value)))
-                .build());
+        responder.respond(new Slice()
+                .wrap(Response.newBuilder()
+                        .setCallId(request.getCallId())
+                        .setScan(ScanResult.newBuilder()
+                                .addRecords(StoredRecord.newBuilder().setValue(value)))
+                        .build()
+                        .toByteArray()));
     }
 
     @Override

@@ -124,6 +124,11 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public boolean isCold() {
+        return reader.isCold();
+    }
+
+    @Override
     public LoadStatus loadRecords(Runnable reads, Runnable onLoaded) {
         return reader.loadRecords(reads, onLoaded);
     }

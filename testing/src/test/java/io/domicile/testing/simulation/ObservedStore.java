@@ -54,6 +54,11 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
+    public boolean isCold() {
+        return delegate.isCold();
+    }
+
+    @Override
     public LoadStatus loadRecords(Runnable reads, Runnable onLoaded) {
         return delegate.loadRecords(reads, onLoaded);
     }

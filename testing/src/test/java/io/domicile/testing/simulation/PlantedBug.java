@@ -125,9 +125,9 @@ enum PlantedBug {
             Invariant.ERASURE),
     VALUE_IN_LOG_LINE(
             "core.request.TransactionEvaluator",
-            "mutations.add(record.build());",
-            "mutations.add(record.build());"
-                    + " org.slf4j.LoggerFactory.getLogger(getClass()).trace(\"{}\", record.getValue().toStringUtf8());",
+            "mutation.getValue().wrap(value);",
+            "mutation.getValue().wrap(value);"
+                    + " org.slf4j.LoggerFactory.getLogger(getClass()).trace(\"{}\", value.toByteString().toStringUtf8());",
             Invariant.NO_CONTENTS_IN_LOGS),
     RECOVERY_WITHOUT_ORDER(
             List.of(

@@ -14,6 +14,7 @@ import io.domicile.core.host.ShardIdentity;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.CreateCustomer;
@@ -103,7 +104,8 @@ class ShardFuzzTest {
                 }
                 default -> {
                     unansweredCount++;
-                    shard.receiveRequest(drawRequest(customer, random), Role.ADMIN, _ -> unansweredCount--);
+                    shard.receiveRequest(
+                            RequestView.copyOf(drawRequest(customer, random)), Role.ADMIN, _ -> unansweredCount--);
                 }
             }
         } catch (MalformedFrameException refusal) {

@@ -63,7 +63,7 @@ final class SimulatedClient implements ClientNetwork {
                 if (frame.getRequestsCount() == 0) {
                     notifyClient(() -> core.receiveFrame(address, List.of()));
                 }
-                frame.getRequestsList().forEach(request -> shard.receiveRequest(request, this::sendResponse));
+                shard.receiveRequests(frame.getRequestsList(), this::sendResponse);
             });
         }
 

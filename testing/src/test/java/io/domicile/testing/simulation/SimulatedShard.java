@@ -12,6 +12,7 @@ import io.domicile.core.host.ShardIdentity;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
@@ -29,6 +30,7 @@ import io.domicile.testing.simulation.Environment.TraceLevel;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -160,13 +162,32 @@ final class SimulatedShard implements Network {
 
     /** Must be called from a task of {@link #execute}. */
     void receiveRequest(Request request, Consumer<Response> responder) {
+        receiveRequests(List.of(request), responder);
+    }
+
+    /** Passes one batch. Like the server, it overwrites the requests' bytes afterwards. */
+    void receiveRequests(List<Request> requests, Consumer<Response> responder) {
+        List<RequestView> views = requests.stream().map(RequestView::copyOf).toList();
+        shard.receiveBatch(views, () -> {
+            for (int requestIndex = 0; requestIndex < views.size(); requestIndex++) {
+                submitRequest(requests.get(requestIndex), views.get(requestIndex), responder);
+            }
+        });
+        for (RequestView view : views) {
+            Arrays.fill(view.getEncoded().getArray(), (byte) 0);
+            view.clear();
+        }
+    }
+
+    private void submitRequest(Request request, RequestView view, Consumer<Response> responder) {
         boolean[] answered = {false};
         // The catalog agents never stop, so a count of their requests would rarely be 0 on all nodes at once.
         int countedRequests = Requests.getDigest(request).isCatalog() ? 0 : 1;
         unansweredCount += countedRequests;
         Consumer<Response> leaderCheck =
                 cluster.monitor.leaders.createResponseCheck(cluster.scenario.topology(), machine, request);
-        shard.receiveRequest(request, Role.ADMIN, response -> {
+        shard.receiveRequest(view, Role.ADMIN, encoded -> {
+            Response response = encoded.parseMessage(Response.parser());
             require(
                     !answered[0] && response.getCallId() == request.getCallId(),
                     Invariant.PROTOCOL,

@@ -59,6 +59,10 @@ public final class RecordReader implements AutoCloseable {
         prefetcher.prefetchChanges(digests);
     }
 
+    public boolean isCold() {
+        return extentReader.getSource().isCold();
+    }
+
     public RecordStore.LoadStatus loadRecords(Runnable reads, Runnable onLoaded) {
         return loader.loadRecords(reads, onLoaded);
     }

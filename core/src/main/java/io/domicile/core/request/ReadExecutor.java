@@ -1,0 +1,92 @@
+package io.domicile.core.request;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.host.Responder;
+import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.RequestView;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.PlacementResult;
+import io.domicile.protocol.wire.Response;
+import io.domicile.storage.RecordStore;
+
+/** Answers a request that changes nothing from applied state, at once and without allocation. */
+final class ReadExecutor {
+    private final Slice jurisdictionName;
+    private final RecordStore store;
+    private final ResponseWriter responses;
+    private final ScanPage scanPage;
+    private final TransactionEvaluator evaluator = new TransactionEvaluator();
+    private final TransactionEvaluator.RecordReader recordReader = this::readRecord;
+    private long digestHigh;
+    private long digestLow;
+
+    ReadExecutor(LocalShard localShard, RecordStore store, ResponseWriter responses) {
+        jurisdictionName = Slice.copyOf(
+                ByteString.copyFromUtf8(localShard.getJurisdiction().name()));
+        this.store = store;
+        this.responses = responses;
+        scanPage = new ScanPage(store);
+    }
+
+    void executeRead(OwnedCustomer customer, RequestView request, Responder responder) {
+        if (!request.hasTransaction() && !request.hasScan()) {
+            sendPlacement(customer.getPlacement(), request, responder);
+            return;
+        }
+        ProtoWriter response = responses.beginResponse();
+        try {
+            if (request.hasScan()) {
+                scanPage.writePage(request, response);
+            } else {
+                evaluateTransaction(customer, request, response);
+            }
+        } catch (RuntimeException e) {
+            responses.discardResponse();
+            throw e;
+        } finally {
+            evaluator.clear();
+        }
+        responses.markResidence(customer.getPlacement());
+        responses.sendResponse(responder, request.getCallId());
+    }
+
+    void sendPlacement(Placement placement, RequestView request, Responder responder) {
+        ProtoWriter response = responses.beginResponse();
+        int resultOffset = response.beginMessage(Response.PLACEMENT_FIELD_NUMBER);
+        response.writeBytes(PlacementResult.JURISDICTION_FIELD_NUMBER, jurisdictionName);
+        response.writeVarint(PlacementResult.HOME_FIELD_NUMBER, placement.getHome());
+        response.writeVarint(PlacementResult.EPOCH_FIELD_NUMBER, placement.getEpoch());
+        response.writeBool(PlacementResult.PINNED_FIELD_NUMBER, placement.getPinned());
+        response.endMessage(resultOffset);
+        responses.markResidence(placement);
+        responses.sendResponse(responder, request.getCallId());
+    }
+
+    /** Reads the page of the request's scan, and discards it. */
+    void tryScan(RequestView request) {
+        try {
+            scanPage.writePage(request, responses.beginResponse());
+        } finally {
+            responses.discardResponse();
+        }
+    }
+
+    private void evaluateTransaction(OwnedCustomer customer, RequestView request, ProtoWriter response) {
+        digestHigh = customer.getDigestHigh();
+        digestLow = customer.getDigestLow();
+        Failure failure =
+                evaluator.evaluate(request, recordReader, customer.getHeader().getVersion(), response);
+        if (failure != null) {
+            response.writeMessage(Response.FAILURE_FIELD_NUMBER, failure);
+        }
+    }
+
+    private boolean readRecord(Slice key, RecordView target) {
+        return store.readRecord(digestHigh, digestLow, key, target);
+    }
+}

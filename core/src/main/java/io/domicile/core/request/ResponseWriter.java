@@ -1,0 +1,55 @@
+package io.domicile.core.request;
+
+import io.domicile.core.host.Responder;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.runtime.Incarnations;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.Response;
+import java.util.function.Consumer;
+
+/** Encodes a shard's responses, one at a time, in a buffer that is zeroed after each. */
+public final class ResponseWriter {
+    private final Incarnations incarnations;
+    private final ProtoWriter fields = new ProtoWriter();
+
+    public ResponseWriter(Incarnations incarnations) {
+        this.incarnations = incarnations;
+    }
+
+    /** Returns the empty buffer for the fields of a response. The caller then sends or discards it. */
+    ProtoWriter beginResponse() {
+        if (fields.getLength() != 0) {
+            throw new IllegalStateException("the previous response was neither sent nor discarded");
+        }
+        return fields;
+    }
+
+    /** Adds the confirmation of residence to the open response. */
+    void markResidence(Placement placement) {
+        fields.writeBool(Response.RESIDENT_FIELD_NUMBER, Customers.isResident(placement));
+        fields.writeVarint(Response.HOME_FIELD_NUMBER, placement.getHome());
+    }
+
+    /** Sends the open response. */
+    void sendResponse(Responder responder, long callId) {
+        fields.writeVarint(Response.CALL_ID_FIELD_NUMBER, callId);
+        fields.writeVarint(Response.INCARNATION_FIELD_NUMBER, incarnations.getCurrent());
+        responder.respond(fields.getSlice());
+        fields.clear();
+    }
+
+    void sendResponse(Responder responder, long callId, Response.Builder response) {
+        beginResponse().writeFields(response.build());
+        sendResponse(responder, callId);
+    }
+
+    void discardResponse() {
+        fields.clear();
+    }
+
+    /** Returns an action that answers the call now or later. */
+    Consumer<Response.Builder> bindCall(Responder responder, long callId) {
+        return response -> sendResponse(responder, callId, response);
+    }
+}

@@ -1,0 +1,111 @@
+package io.domicile.protocol.codec;
+
+import static io.domicile.protocol.codec.ProtoReader.LENGTH_DELIMITED;
+import static io.domicile.protocol.codec.ProtoReader.VARINT;
+
+import io.domicile.protocol.wire.Operation;
+import io.domicile.protocol.wire.OperationType;
+
+/** One {@link Operation} of a {@link RequestView}. */
+public final class OperationView {
+    private final Slice key = new Slice();
+    private final Slice value = new Slice();
+    private int typeNumber;
+    private boolean hasIfVersion;
+    private long ifVersion;
+    private boolean ifAbsent;
+    private boolean ifPresent;
+    private long amount;
+    private boolean hasMin;
+    private long min;
+
+    public OperationType getType() {
+        OperationType type = OperationType.forNumber(typeNumber);
+        return type != null ? type : OperationType.UNRECOGNIZED;
+    }
+
+    public Slice getKey() {
+        return key;
+    }
+
+    public Slice getValue() {
+        return value;
+    }
+
+    public boolean hasIfVersion() {
+        return hasIfVersion;
+    }
+
+    public long getIfVersion() {
+        return ifVersion;
+    }
+
+    public boolean getIfAbsent() {
+        return ifAbsent;
+    }
+
+    public boolean getIfPresent() {
+        return ifPresent;
+    }
+
+    public long getAmount() {
+        return amount;
+    }
+
+    public boolean hasMin() {
+        return hasMin;
+    }
+
+    public long getMin() {
+        return min;
+    }
+
+    /** An operation of an unknown type counts as a mutation. */
+    public boolean isMutation() {
+        return typeNumber != OperationType.OPERATION_TYPE_GET_VALUE
+                && typeNumber != OperationType.OPERATION_TYPE_CHECK_VALUE;
+    }
+
+    /** Returns whether the result depends on the existing record. */
+    public boolean needsRecord() {
+        boolean overwrites = typeNumber == OperationType.OPERATION_TYPE_PUT_VALUE
+                || typeNumber == OperationType.OPERATION_TYPE_DELETE_VALUE;
+        return !overwrites || hasIfVersion || ifAbsent || ifPresent;
+    }
+
+    void clear() {
+        key.clear();
+        value.clear();
+        typeNumber = 0;
+        hasIfVersion = false;
+        ifVersion = 0;
+        ifAbsent = false;
+        ifPresent = false;
+        amount = 0;
+        hasMin = false;
+        min = 0;
+    }
+
+    void mergeFields(ProtoReader reader) {
+        while (reader.hasRemaining()) {
+            int tag = reader.readTag();
+            switch (tag) {
+                case (Operation.TYPE_FIELD_NUMBER << 3) | VARINT -> typeNumber = (int) reader.readVarint();
+                case (Operation.KEY_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> reader.readBytes(key);
+                case (Operation.VALUE_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> reader.readBytes(value);
+                case (Operation.IF_VERSION_FIELD_NUMBER << 3) | VARINT -> {
+                    hasIfVersion = true;
+                    ifVersion = reader.readVarint();
+                }
+                case (Operation.IF_ABSENT_FIELD_NUMBER << 3) | VARINT -> ifAbsent = reader.readBool();
+                case (Operation.IF_PRESENT_FIELD_NUMBER << 3) | VARINT -> ifPresent = reader.readBool();
+                case (Operation.AMOUNT_FIELD_NUMBER << 3) | VARINT -> amount = reader.readSint64();
+                case (Operation.MIN_FIELD_NUMBER << 3) | VARINT -> {
+                    hasMin = true;
+                    min = reader.readSint64();
+                }
+                default -> reader.skipField(tag);
+            }
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package io.domicile.protocol.codec;
+
+import static io.domicile.protocol.Requests.createFailure;
+import static io.domicile.protocol.Requests.reportInvalid;
+import static io.domicile.protocol.Requests.reportTooLarge;
+import static io.domicile.protocol.Requests.validateCustomerId;
+
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.OperationType;
+import org.jspecify.annotations.Nullable;
+
+/** Validates requests. Clients call it before sending, and nodes again on receipt. */
+public final class RequestValidator {
+    private RequestValidator() {}
+
+    /** Returns why the request's command is malformed or too large, or null. */
+    public static @Nullable Failure validate(RequestView request) {
+        int keySize = request.getIdempotencyKey().getLength();
+        if (keySize > Limits.MAX_IDEMPOTENCY_KEY_BYTES) {
+            return reportTooLarge("idempotency key", keySize, Limits.MAX_IDEMPOTENCY_KEY_BYTES);
+        }
+        Failure regionFailure = validateHome(request.getClientRegion());
+        if (regionFailure != null) {
+            return regionFailure;
+        }
+        return switch (request.getCommandCase()) {
+            case TRANSACTION -> validateTransaction(request);
+            case SCAN -> validateScan(request.getScan());
+            case CREATE_CUSTOMER -> {
+                Failure failure =
+                        validateHome(request.toMessage().getCreateCustomer().getHome());
+                yield failure != null
+                        ? failure
+                        : validateCustomerId(
+                                request.toMessage().getCreateCustomer().getCustomerId());
+            }
+            case REHOME -> validateHome(request.toMessage().getRehome().getHome());
+            case START_MOVE -> validateHome(request.toMessage().getStartMove().getDestinationHome());
+            case COMMAND_NOT_SET -> reportInvalid("the request has no known command");
+            default -> null;
+        };
+    }
+
+    private static @Nullable Failure validateTransaction(RequestView request) {
+        int count = request.getOperationCount();
+        if (count == 0) {
+            return reportInvalid("a transaction needs at least one operation");
+        }
+        if (count > Limits.MAX_OPERATIONS) {
+            return createFailure(
+                    FailureCode.FAILURE_CODE_TOO_LARGE,
+                    "the transaction has " + count + " operations; the limit is " + Limits.MAX_OPERATIONS);
+        }
+        long byteCount = 0;
+        for (int index = 0; index < count; index++) {
+            OperationView operation = request.getOperation(index);
+            Failure failure = validateOperation(operation);
+            if (failure != null) {
+                return failure.toBuilder()
+                        .setDetail("operation " + index + ": " + failure.getDetail())
+                        .setOperationIndex(index)
+                        .build();
+            }
+            byteCount += operation.getKey().getLength() + operation.getValue().getLength();
+        }
+        return byteCount > Limits.MAX_TRANSACTION_BYTES
+                ? reportTooLarge("transaction", byteCount, Limits.MAX_TRANSACTION_BYTES)
+                : null;
+    }
+
+    private static @Nullable Failure validateOperation(OperationView operation) {
+        if (operation.getType() == OperationType.UNRECOGNIZED) {
+            return reportInvalid("the type is unknown");
+        }
+        if (operation.getValue().getLength() > Limits.MAX_VALUE_BYTES) {
+            return reportTooLarge("value", operation.getValue().getLength(), Limits.MAX_VALUE_BYTES);
+        }
+        boolean needsRecord = operation.hasIfVersion() || operation.getIfPresent();
+        if (needsRecord && operation.getIfAbsent()) {
+            return reportInvalid("if_absent contradicts if_version and if_present");
+        }
+        if (operation.getType() == OperationType.OPERATION_TYPE_CHECK && !needsRecord && !operation.getIfAbsent()) {
+            return reportInvalid("check needs if_version, if_present or if_absent");
+        }
+        return operation.getKey().isEmpty()
+                ? reportInvalid("the record key is empty")
+                : validateKey("record key", operation.getKey());
+    }
+
+    private static @Nullable Failure validateScan(ScanView scan) {
+        if (scan.getLimit() < 1 || scan.getLimit() > Limits.MAX_SCAN_RECORDS) {
+            return reportInvalid("limit must be from 1 to " + Limits.MAX_SCAN_RECORDS + ", not " + scan.getLimit());
+        }
+        Failure failure = validateKey("prefix", scan.getPrefix());
+        return failure != null ? failure : validateKey("cursor", scan.getAfterKey());
+    }
+
+    /** UTF-8 never contains byte 0xFF, so this check also keeps users out of the system keys. */
+    private static @Nullable Failure validateKey(String name, Slice key) {
+        if (key.getLength() > Limits.MAX_KEY_BYTES) {
+            return reportTooLarge(name, key.getLength(), Limits.MAX_KEY_BYTES);
+        }
+        return key.isValidUtf8() ? null : reportInvalid("the " + name + " is not valid UTF-8");
+    }
+
+    private static @Nullable Failure validateHome(int home) {
+        return home >= 0 && home < Topology.REGION_COUNT
+                ? null
+                : reportInvalid("home must be a region index from 0 to 2, not " + home);
+    }
+}

@@ -1,0 +1,315 @@
+package io.domicile.protocol.codec;
+
+import static io.domicile.protocol.codec.ProtoReader.FIXED64;
+import static io.domicile.protocol.codec.ProtoReader.LENGTH_DELIMITED;
+import static io.domicile.protocol.codec.ProtoReader.VARINT;
+
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
+import com.google.protobuf.WireFormat;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Request.CommandCase;
+import io.domicile.protocol.wire.Transaction;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reusable view of an encoded {@link Request}. Transactions, scans and probes are decoded without allocation. The
+ * fields of the other commands are in {@link #toMessage}.
+ */
+public final class RequestView {
+    /** Bounds the objects that {@link #toMessage} can allocate. A request with more operations is malformed. */
+    public static final int MAX_DECODED_OPERATIONS = 1 << 18;
+
+    private static final Parser<Request> PARSER = DiscardUnknownFieldsParser.wrap(Request.parser());
+    private static final int OPERATION_TAG = (Transaction.OPERATIONS_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
+
+    private final ProtoReader reader = new ProtoReader();
+    private final Slice encoded = new Slice();
+    private final Slice encodedCommand = new Slice();
+    private final Slice issuer = new Slice();
+    private final Slice idempotencyKey = new Slice();
+    private final RequestIdView requestId = new RequestIdView();
+    private final ScanView scan = new ScanView();
+
+    /** The elements from {@link #operationCount} on are cleared. Operations above the limit share the last one. */
+    private OperationView[] operations = {new OperationView()};
+
+    private int operationCount;
+    private int commandNumber;
+    private boolean isWrite;
+    private long callId;
+    private long digestHigh;
+    private long digestLow;
+    private long minSequence;
+    private boolean relay;
+    private boolean quorumRead;
+    private boolean afterUnknownOutcome;
+    private boolean hasClientRegion;
+    private int clientRegion;
+    private long clockReading;
+    private @Nullable Request message;
+
+    public static RequestView copyOf(Request request) {
+        return new RequestView().wrap(new Slice().wrap(request.toByteArray()));
+    }
+
+    /**
+     * Decodes {@code request}, whose bytes must not change until the next {@code wrap} or {@link #clear}.
+     *
+     * @throws MalformedMessageException also for a second command, which protobuf-java would merge with the first
+     */
+    public RequestView wrap(Slice request) {
+        clear();
+        reader.wrap(encoded.wrap(request));
+        while (reader.hasRemaining()) {
+            readField(reader.readTag());
+        }
+        if (!hasTransaction() && !hasScan() && !hasProbe()) {
+            isWrite = Requests.isWrite(toMessage());
+        }
+        return this;
+    }
+
+    /** Returns a view of a copy of the bytes, which outlives this one. */
+    public RequestView copyRequest() {
+        return new RequestView().wrap(new Slice().wrap(encoded.toByteArray()));
+    }
+
+    /** Resets every field, and drops the references to the bytes. */
+    public void clear() {
+        if (encoded.getArray().length == 0) {
+            return;
+        }
+        reader.clear();
+        encoded.clear();
+        encodedCommand.clear();
+        issuer.clear();
+        idempotencyKey.clear();
+        requestId.clear();
+        if (hasScan()) {
+            scan.clear();
+        }
+        for (int index = Math.min(operationCount, operations.length) - 1; index >= 0; index--) {
+            operations[index].clear();
+        }
+        operationCount = 0;
+        commandNumber = 0;
+        isWrite = false;
+        callId = 0;
+        digestHigh = 0;
+        digestLow = 0;
+        minSequence = 0;
+        relay = false;
+        quorumRead = false;
+        afterUnknownOutcome = false;
+        hasClientRegion = false;
+        clientRegion = 0;
+        clockReading = 0;
+        message = null;
+    }
+
+    /** Returns the request without its unknown fields. It shares no bytes with the view. */
+    public Request toMessage() {
+        if (encoded.isEmpty()) {
+            return Request.getDefaultInstance();
+        }
+        if (message == null) {
+            message = encoded.parseMessage(PARSER);
+        }
+        return message;
+    }
+
+    public Slice getEncoded() {
+        return encoded;
+    }
+
+    public long getCallId() {
+        return callId;
+    }
+
+    public long getDigestHigh() {
+        return digestHigh;
+    }
+
+    public long getDigestLow() {
+        return digestLow;
+    }
+
+    public Slice getIssuer() {
+        return issuer;
+    }
+
+    public long getMinSequence() {
+        return minSequence;
+    }
+
+    public boolean getRelay() {
+        return relay;
+    }
+
+    public boolean getQuorumRead() {
+        return quorumRead;
+    }
+
+    public RequestIdView getRequestId() {
+        return requestId;
+    }
+
+    public Slice getIdempotencyKey() {
+        return idempotencyKey;
+    }
+
+    public boolean getAfterUnknownOutcome() {
+        return afterUnknownOutcome;
+    }
+
+    public boolean hasClientRegion() {
+        return hasClientRegion;
+    }
+
+    public int getClientRegion() {
+        return clientRegion;
+    }
+
+    public long getClockReading() {
+        return clockReading;
+    }
+
+    public boolean isForCatalog() {
+        return Digest.isCatalog(digestHigh, digestLow);
+    }
+
+    public CommandCase getCommandCase() {
+        return CommandCase.forNumber(commandNumber);
+    }
+
+    /** Returns the command's message, without its tag and length. */
+    public Slice getEncodedCommand() {
+        return encodedCommand;
+    }
+
+    /** See {@link Requests#isWrite}. */
+    public boolean isWrite() {
+        return isWrite;
+    }
+
+    public boolean hasTransaction() {
+        return commandNumber == Request.TRANSACTION_FIELD_NUMBER;
+    }
+
+    public boolean hasScan() {
+        return commandNumber == Request.SCAN_FIELD_NUMBER;
+    }
+
+    public boolean hasProbe() {
+        return commandNumber == Request.PROBE_FIELD_NUMBER;
+    }
+
+    /** Returns whether the request names a move by its id, which holds the digest but no issuer. */
+    public boolean refersToMove() {
+        return commandNumber == Request.GET_MOVE_FIELD_NUMBER || commandNumber == Request.ABORT_MOVE_FIELD_NUMBER;
+    }
+
+    /** See {@link Requests#needsResidence}. */
+    public boolean needsResidence() {
+        return hasTransaction() || hasScan() || (!idempotencyKey.isEmpty() && Requests.needsResidence(toMessage()));
+    }
+
+    public ScanView getScan() {
+        return scan;
+    }
+
+    public int getOperationCount() {
+        return operationCount;
+    }
+
+    /** Returns an operation of the transaction. {@code index} must also be below {@link Limits#MAX_OPERATIONS}. */
+    public OperationView getOperation(int index) {
+        return operations[Objects.checkIndex(index, Math.min(operationCount, Limits.MAX_OPERATIONS))];
+    }
+
+    private void readField(int tag) {
+        switch (tag) {
+            case (Request.CALL_ID_FIELD_NUMBER << 3) | VARINT -> callId = reader.readVarint();
+            case (Request.DIGEST_HIGH_FIELD_NUMBER << 3) | FIXED64 -> digestHigh = reader.readFixed64();
+            case (Request.DIGEST_LOW_FIELD_NUMBER << 3) | FIXED64 -> digestLow = reader.readFixed64();
+            case (Request.ISSUER_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> readIssuer();
+            case (Request.MIN_SEQUENCE_FIELD_NUMBER << 3) | VARINT -> minSequence = reader.readVarint();
+            case (Request.RELAY_FIELD_NUMBER << 3) | VARINT -> relay = reader.readBool();
+            case (Request.QUORUM_READ_FIELD_NUMBER << 3) | VARINT -> quorumRead = reader.readBool();
+            case (Request.REQUEST_ID_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> {
+                int outerLimit = reader.enterMessage();
+                requestId.mergeFields(reader);
+                reader.exitMessage(outerLimit);
+            }
+            case (Request.IDEMPOTENCY_KEY_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> reader.readBytes(idempotencyKey);
+            case (Request.AFTER_UNKNOWN_OUTCOME_FIELD_NUMBER << 3) | VARINT -> afterUnknownOutcome = reader.readBool();
+            case (Request.CLIENT_REGION_FIELD_NUMBER << 3) | VARINT -> {
+                hasClientRegion = true;
+                clientRegion = (int) reader.readVarint();
+            }
+            case (Request.CLOCK_READING_FIELD_NUMBER << 3) | FIXED64 -> clockReading = reader.readFixed64();
+            default -> {
+                int fieldNumber = WireFormat.getTagFieldNumber(tag);
+                if (WireFormat.getTagWireType(tag) == LENGTH_DELIMITED && CommandCase.forNumber(fieldNumber) != null) {
+                    readCommand(fieldNumber);
+                } else {
+                    reader.skipField(tag);
+                }
+            }
+        }
+    }
+
+    private void readIssuer() {
+        if (!reader.readBytes(issuer).isValidUtf8()) {
+            throw new MalformedMessageException("the issuer is not valid UTF-8");
+        }
+    }
+
+    private void readCommand(int fieldNumber) {
+        if (commandNumber != 0) {
+            throw new MalformedMessageException("a request has two commands");
+        }
+        commandNumber = fieldNumber;
+        int outerLimit = reader.enterMessage();
+        int offset = reader.getPosition();
+        if (hasScan()) {
+            scan.mergeFields(reader);
+        }
+        while (reader.hasRemaining()) {
+            int tag = reader.readTag();
+            if (tag == OPERATION_TAG && hasTransaction()) {
+                readOperation();
+            } else {
+                reader.skipField(tag);
+            }
+        }
+        reader.exitMessage(outerLimit);
+        encodedCommand.wrap(encoded.getArray(), offset, reader.getPosition() - offset);
+    }
+
+    private void readOperation() {
+        if (operationCount == MAX_DECODED_OPERATIONS) {
+            throw new MalformedMessageException(
+                    "a transaction has more than " + MAX_DECODED_OPERATIONS + " operations");
+        }
+        int index = Math.min(operationCount++, Limits.MAX_OPERATIONS);
+        if (index == operations.length) {
+            operations = Arrays.copyOf(operations, index + 1);
+            operations[index] = new OperationView();
+        }
+        OperationView operation = operations[index];
+        if (index == Limits.MAX_OPERATIONS) {
+            operation.clear();
+        }
+        int outerLimit = reader.enterMessage();
+        operation.mergeFields(reader);
+        reader.exitMessage(outerLimit);
+        isWrite |= operation.isMutation();
+    }
+}

@@ -1,0 +1,116 @@
+package io.domicile.server.net;
+
+import io.domicile.protocol.codec.MalformedMessageException;
+import io.domicile.protocol.codec.ProtoReader;
+import io.domicile.protocol.codec.RequestView;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.RequestFrame;
+import java.util.Arrays;
+
+/** The encoded requests that wait in one session, in one reused array. A request is zeroed when it is removed. */
+final class RequestQueue {
+    private static final int REQUEST_TAG = (RequestFrame.REQUESTS_FIELD_NUMBER << 3) | ProtoReader.LENGTH_DELIMITED;
+    private static final int MAX_REQUESTS_PER_FRAME = 1 << 19;
+    private static final int MAX_RETAINED_BYTES = 64 << 10;
+    private static final byte[] EMPTY_ARRAY = new byte[0];
+
+    private final ProtoReader reader = new ProtoReader();
+    private final Slice slice = new Slice();
+    private byte[] array = EMPTY_ARRAY;
+    private int startOffset;
+    private int submittedOffset;
+    private int decodedOffset;
+    private int endOffset;
+
+    /** Copies the requests of a {@link RequestFrame}, or adds none and throws {@link MalformedMessageException}. */
+    void addFrame(Slice frame) {
+        validateFrame(frame);
+        if (frame.getLength() > array.length - endOffset) {
+            resizeArray(getByteCount() + frame.getLength());
+        }
+        frame.copyTo(array, endOffset);
+        endOffset += frame.getLength();
+    }
+
+    boolean isEmpty() {
+        return startOffset == endOffset;
+    }
+
+    /** Returns the memory that the waiting requests hold. The connection limit bounds an array that is retained. */
+    int getChargedBytes() {
+        return array.length > MAX_RETAINED_BYTES ? array.length : getByteCount();
+    }
+
+    boolean hasUndecodedRequests() {
+        return decodedOffset < endOffset;
+    }
+
+    /** Points {@code target} at the next request until {@link #finishBatch}, or throws {@link MalformedMessageException}. */
+    void decodeNextRequest(RequestView target) {
+        reader.wrap(slice.wrap(array, decodedOffset, endOffset - decodedOffset)).readTag();
+        target.wrap(reader.readBytes(slice));
+        decodedOffset = reader.getPosition();
+    }
+
+    /** Marks a decoded request, and all earlier ones, for removal. */
+    void markSubmitted(RequestView request) {
+        submittedOffset = request.getEncoded().getEndOffset();
+    }
+
+    /** Removes the submitted requests. The other decoded ones are decoded again in a later batch. */
+    void finishBatch() {
+        Arrays.fill(array, startOffset, submittedOffset, (byte) 0);
+        if (submittedOffset < endOffset) {
+            setRange(submittedOffset, endOffset);
+        } else if (array.length <= MAX_RETAINED_BYTES) {
+            setRange(0, 0);
+        } else {
+            clear();
+        }
+    }
+
+    /** Drops all requests and the array. */
+    void clear() {
+        array = EMPTY_ARRAY;
+        reader.clear();
+        slice.clear();
+        setRange(0, 0);
+    }
+
+    private int getByteCount() {
+        return endOffset - startOffset;
+    }
+
+    private void validateFrame(Slice frame) {
+        reader.wrap(frame);
+        try {
+            for (int count = 0; reader.hasRemaining(); count++) {
+                if (reader.readTag() != REQUEST_TAG) {
+                    throw new MalformedMessageException("message " + count + " has an unexpected tag");
+                }
+                if (count == MAX_REQUESTS_PER_FRAME) {
+                    throw new MalformedMessageException("the frame has more than " + count + " messages");
+                }
+                reader.skipField(REQUEST_TAG);
+            }
+        } finally {
+            reader.clear();
+        }
+    }
+
+    private void resizeArray(int requiredBytes) {
+        int byteCount = getByteCount();
+        byte[] resized = new byte[requiredBytes + Math.min(byteCount, MAX_RETAINED_BYTES)];
+        System.arraycopy(array, startOffset, resized, 0, byteCount);
+        clear();
+        array = resized;
+        setRange(0, byteCount);
+    }
+
+    private void setRange(int newStartOffset, int newEndOffset) {
+        startOffset = newStartOffset;
+        submittedOffset = newStartOffset;
+        decodedOffset = newStartOffset;
+        endOffset = newEndOffset;
+    }
+}
