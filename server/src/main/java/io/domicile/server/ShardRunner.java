@@ -79,7 +79,7 @@ final class ShardRunner implements ShardInput {
                 memoryBytes,
                 setup.deviceSchedule,
                 this::postEvent,
-                new CommitPacer(() -> postEvent(() -> {}), _ -> {}));
+                new CommitPacer(() -> postEvent(() -> {}), nanos -> metrics.recordCommit(shardIndex, nanos)));
         try {
             shard = new Shard(
                     new ShardIdentity(
