@@ -1,8 +1,12 @@
 package io.domicile.bench.check;
 
+import io.domicile.storage.disk.DiskFile;
+import io.domicile.storage.disk.FileDisk;
 import io.domicile.storage.wal.SectorHeaders;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -11,7 +15,9 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -21,12 +27,14 @@ import java.util.function.ObjIntConsumer;
  * cuts, and its checksum could complete the first part to another customer's marker.
  */
 public final class MarkerReader {
-    static final int BUFFER_BYTES = 1 << 20;
+    /** Also the size of a device request, behind which the nodes' commits wait. */
+    static final int BUFFER_BYTES = 256 << 10;
 
     private final ContentGenerator contents;
     private final ObjIntConsumer<Path> onMarker;
     private final byte[] buffer = new byte[ContentGenerator.MARKER_BYTES + BUFFER_BYTES];
     private long byteCount;
+    private boolean foundMissingFile;
 
     /** The bytes at the start of {@link #buffer} that precede the next read. */
     private int carriedCount;
@@ -40,7 +48,20 @@ public final class MarkerReader {
         this.onMarker = onMarker;
     }
 
+    /** Lists the directory again if a file has vanished, because a log renames segments that still hold contents. */
     public void readDirectory(Path directory) throws IOException {
+        Set<Path> searchedFiles = new HashSet<>();
+        do {
+            foundMissingFile = false;
+            for (Path file : listFiles(directory)) {
+                if (searchedFiles.add(file)) {
+                    searchFileIfPresent(file);
+                }
+            }
+        } while (foundMissingFile);
+    }
+
+    private List<Path> listFiles(Path directory) throws IOException {
         List<Path> files = new ArrayList<>();
         Files.walkFileTree(directory.toRealPath(), new SimpleFileVisitor<>() {
             @Override
@@ -55,18 +76,22 @@ public final class MarkerReader {
             public FileVisitResult visitFileFailed(Path file, IOException exception) throws IOException {
                 // The node deletes files while the search runs.
                 if (exception instanceof NoSuchFileException) {
+                    foundMissingFile = true;
                     return FileVisitResult.CONTINUE;
                 }
                 throw exception;
             }
         });
         Collections.sort(files);
-        for (Path file : files) {
-            try {
-                searchFile(file);
-            } catch (NoSuchFileException _) {
-                carriedCount = 0;
-            }
+        return files;
+    }
+
+    private void searchFileIfPresent(Path file) throws IOException {
+        try {
+            searchFile(file);
+        } catch (NoSuchFileException _) {
+            carriedCount = 0;
+            foundMissingFile = true;
         }
     }
 
@@ -81,20 +106,42 @@ public final class MarkerReader {
             carriedCount = 0;
         }
         nextLogOffset = logOffset;
+        if (isLogSegment) {
+            searchLogSegment(file);
+            return;
+        }
         try (InputStream input = Files.newInputStream(file)) {
             int readCount;
             while ((readCount = input.readNBytes(buffer, carriedCount, BUFFER_BYTES)) > 0) {
                 byteCount += readCount;
-                int length = carriedCount + readCount;
-                if (isLogSegment) {
-                    length = SectorHeaders.removeHeaders(buffer, carriedCount, length, nextLogOffset);
-                    nextLogOffset += readCount;
-                }
-                searchBuffer(file, length);
-                carriedCount = Math.min(length, ContentGenerator.MARKER_BYTES - 1);
-                System.arraycopy(buffer, length - carriedCount, buffer, 0, carriedCount);
+                searchAndCarryOver(file, carriedCount + readCount);
             }
         }
+    }
+
+    /** A log is not in the page cache, whose read-ahead would fill the device's queue with requests of several MiB. */
+    private void searchLogSegment(Path file) throws IOException {
+        try (DiskFile segment =
+                FileDisk.openReadOnly(file.resolveSibling(".")).openFile(String.valueOf(file.getFileName()))) {
+            long sizeBytes = segment.getSizeBytes();
+            for (long offset = 0; offset < sizeBytes; offset += BUFFER_BYTES) {
+                int readCount = (int) Math.min(BUFFER_BYTES, sizeBytes - offset);
+                segment.read(offset, ByteBuffer.wrap(buffer, carriedCount, readCount));
+                byteCount += readCount;
+                searchAndCarryOver(
+                        file,
+                        SectorHeaders.removeHeaders(buffer, carriedCount, carriedCount + readCount, nextLogOffset));
+                nextLogOffset += readCount;
+            }
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+    }
+
+    private void searchAndCarryOver(Path file, int length) {
+        searchBuffer(file, length);
+        carriedCount = Math.min(length, ContentGenerator.MARKER_BYTES - 1);
+        System.arraycopy(buffer, length - carriedCount, buffer, 0, carriedCount);
     }
 
     private void searchBuffer(Path file, int length) {
