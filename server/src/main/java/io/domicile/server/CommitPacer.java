@@ -1,6 +1,7 @@
 package io.domicile.server;
 
 import io.domicile.storage.wal.CommitCycle;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
@@ -13,6 +14,9 @@ import java.util.function.LongSupplier;
 final class CommitPacer implements CommitCycle {
     static final long INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1_000);
     static final int MIN_RECORD_COUNT = 3;
+
+    /** A commit wakes its thread three times, and each time it needs a core at once, for less than this long. */
+    private static final Duration TIME_SLICE = Duration.ofNanos(100_000);
 
     private final Runnable wakeLoop;
     private final LongConsumer commitNanosRecorder;
@@ -35,6 +39,11 @@ final class CommitPacer implements CommitCycle {
         this.commitNanosRecorder = commitNanosRecorder;
         this.nanoClock = nanoClock;
         this.sleeper = sleeper;
+    }
+
+    @Override
+    public void prepareThread() {
+        TimeSlices.requestTimeSlice(TIME_SLICE);
     }
 
     @Override

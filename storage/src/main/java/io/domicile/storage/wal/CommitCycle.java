@@ -5,6 +5,9 @@ public interface CommitCycle {
     /** Makes each commit a task of its own, whose completion leads to the next flush. */
     CommitCycle SINGLE_COMMITS = (_, _) -> false;
 
+    /** Is called once, before the first commit. */
+    default void prepareThread() {}
+
     default void beginCommit() {}
 
     /**

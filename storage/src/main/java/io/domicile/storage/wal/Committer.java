@@ -33,6 +33,7 @@ final class Committer {
     private long batchOffset;
     private long bufferOffset;
     private long blockedLimitOffset;
+    private boolean threadPrepared;
 
     Committer(
             LogSettings settings,
@@ -73,6 +74,10 @@ final class Committer {
      * @return the limit that the record exceeded, or {@link #NOT_BLOCKED}
      */
     long runCommits(CommitCycle cycle) {
+        if (!threadPrepared) {
+            threadPrepared = true;
+            cycle.prepareThread();
+        }
         blockedLimitOffset = NOT_BLOCKED;
         while (blockedLimitOffset == NOT_BLOCKED && queue.pollElements()) {
             cycle.beginCommit();
