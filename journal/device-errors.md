@@ -29,6 +29,26 @@ failures aimed at the sync that leaves a whole file zero, 4 of 600 seeds catch i
 - Most of a log is preallocated space. An unreadable sector behind a zero sector cannot have held a durable frame, so it is
   repaired without reporting damage.
 
+## Transient read errors
+
+Every failed read counted as a lost block, and the repair of a lost block overwrites data. So two failed `pread` calls at
+a start zeroed a whole log or store, and one in a log segment zeroed the records after it.
+
+| Option | Result |
+|---|---|
+| Retry, and count only EIO, ENODATA, EBADMSG, EILSEQ and EUCLEAN as damage | Not sufficient by itself: an outage of the device can outlast any retry, and can report EIO. |
+| Stop at every read error, as `e201a4f` did | Rejected by reasoning: one bad sector would cost a whole disk again. |
+| Also require that the device delivers another block of the file before each failed attempt | Chosen. No run of consecutive failures, of any length, counts as damage. |
+
+A file of one block has no other block to read. Only manifests are that small, and an open now stops unless it has read
+one valid copy, or has read that there is none. Errors that alternate with successes four times in a row still count as
+damage, and the replica then recovers from its peers.
+
+The search for the same mistake elsewhere found `Files.exists`, which returns false after any error. One failed `access`
+call made an existing log segment count as new, and filled it with zeros. `SystemCallFailureTest` injects these errors
+into a real process with `strace`; 10 of its 12 cases failed before the fix. With transient errors in the simulator, 5 of
+the first 30 seeds failed.
+
 ## Two full disks
 
 | Cause | Fix |
