@@ -6,7 +6,6 @@ import static io.domicile.protocol.codec.ProtoReader.VARINT;
 
 import io.domicile.core.partition.PartitionEntry;
 import io.domicile.core.peer.PeerMessageView;
-import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.MalformedMessageException;
 import io.domicile.protocol.codec.ProtoReader;
 import io.domicile.protocol.codec.Slice;
@@ -15,10 +14,10 @@ import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.PeerFrame;
 import io.domicile.protocol.wire.PeerFrameOrBuilder;
 import io.domicile.protocol.wire.PeerMessage;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.List;
 
 /**
  * Reads one peer frame at a time, in two passes. The first checks the whole frame, before any of it takes effect. The
@@ -35,7 +34,7 @@ final class PeerFrameReader {
     private final PartitionEntry entry = new PartitionEntry();
     private final Iterator<PartitionEntry> entries = new EntryIterator();
     private final ArrayDeque<PeerMessage> parsedMessages = new ArrayDeque<>();
-    private final List<Digest> changedCustomers = new ArrayList<>();
+    private final LongList changedCustomers = new LongArrayList();
     private PeerMessage parsedMessage = PeerMessage.getDefaultInstance();
 
     PeerFrameReader(FrameValidator validator) {
@@ -73,8 +72,8 @@ final class PeerFrameReader {
         return envelope;
     }
 
-    /** Returns the customer of each change in the frame's appends. */
-    List<Digest> getChangedCustomers() {
+    /** Returns the low half of the digest of each change in the frame's appends. */
+    LongList getChangedCustomers() {
         return changedCustomers;
     }
 
@@ -137,7 +136,7 @@ final class PeerFrameReader {
         while (entries.hasNext()) {
             if (entries.next().hasChange()) {
                 entry.getChange().validateMutations();
-                changedCustomers.add(entry.getChange().getDigest());
+                changedCustomers.add(entry.getChange().getDigestLow());
             }
         }
     }

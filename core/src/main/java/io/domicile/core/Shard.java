@@ -288,9 +288,7 @@ public final class Shard {
      * requests have all arrived, so their cache misses overlap and they share one check of each lease.
      */
     public void receiveBatch(List<RequestView> batch, Runnable submitter) {
-        store.prefetchCustomers(batch.stream()
-                .map(request -> new Digest(request.getDigestHigh(), request.getDigestLow()))
-                .toList());
+        store.prefetchRequests(batch);
         router.runBatch(submitter);
     }
 
@@ -429,7 +427,7 @@ public final class Shard {
             heartbeats.receiveReply(from, envelope);
         } else if (from.acceptFrame(envelope) && session.isSettled()) {
             // Each change is compared with its customer's tombstone now, and applied a round trip later.
-            store.prefetchChanges(peerFrame.getChangedCustomers());
+            store.prefetchHeaders(peerFrame.getChangedCustomers());
             while (peerFrame.tryReadMessage()) {
                 dispatchMessage(from, peerFrame.getMessage(), peerFrame.getParsedMessage());
             }

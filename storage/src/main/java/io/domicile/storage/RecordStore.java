@@ -6,11 +6,13 @@ import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoReader;
 import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.ScanView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -71,13 +73,7 @@ public interface RecordStore extends AutoCloseable {
     boolean isCold();
 
     /** Copies the header to {@code target}, or returns false if the customer has none. */
-    default boolean readHeader(long digestHigh, long digestLow, HeaderView target) {
-        CustomerHeader header = getHeader(new Digest(digestHigh, digestLow));
-        if (header != null) {
-            target.copyFrom(header);
-        }
-        return header != null;
-    }
+    boolean readHeader(long digestHigh, long digestLow, HeaderView target);
 
     /** Points {@code target} at a record until the next call of the store, or returns false if there is none. */
     default boolean readRecord(long digestHigh, long digestLow, Slice key, RecordView target) {
@@ -113,14 +109,16 @@ public interface RecordStore extends AutoCloseable {
         }
     }
 
-    /** Hints that these customers are about to be read or changed. It has no visible effect, and does no I/O. */
-    default void prefetchCustomers(List<Digest> digests) {}
+    /** Hints that these requests, which may be invalid, are about to run. It has no visible effect, and does no I/O. */
+    default void prefetchRequests(List<RequestView> requests) {}
 
-    /** Like {@link #prefetchCustomers}, for customers whose records will be changed but not read. */
-    default void prefetchChanges(List<Digest> digests) {}
+    /** Like {@link #prefetchRequests}, for the headers of the customers whose digests have these low halves. */
+    default void prefetchHeaders(LongList digestLows) {}
 
-    @Nullable
-    CustomerHeader getHeader(Digest digest);
+    default @Nullable CustomerHeader getHeader(Digest digest) {
+        HeaderView header = new HeaderView();
+        return readHeader(digest.high(), digest.low(), header) ? header.toMessage() : null;
+    }
 
     @Nullable
     StoredRecord getRecord(Digest digest, ByteString key);

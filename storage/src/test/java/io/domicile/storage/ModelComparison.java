@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -224,7 +225,7 @@ final class ModelComparison {
     }
 
     private void compareReads(Digest digest) {
-        store.prefetchCustomers(DIGESTS);
+        store.prefetchHeaders(LongList.of(digest.low()));
         assertThat(readState(store, digest)).as("state at step %d", step).isEqualTo(readState(model, digest));
         int generation = getGeneration(digest);
         ByteString key = createKey(digest, generation);

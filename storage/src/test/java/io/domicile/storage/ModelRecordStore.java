@@ -3,6 +3,7 @@ package io.domicile.storage;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
+import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import java.util.ArrayList;
@@ -46,6 +47,15 @@ public final class ModelRecordStore implements RecordStore {
                 .flatMap(state -> state.values().stream())
                 .flatMap(customer -> customer.records.values().stream())
                 .anyMatch(record -> ByteSearch.containsBytes(record.toByteArray(), pattern));
+    }
+
+    @Override
+    public boolean readHeader(long digestHigh, long digestLow, HeaderView target) {
+        CustomerHeader header = getHeader(new Digest(digestHigh, digestLow));
+        if (header != null) {
+            target.copyFrom(header);
+        }
+        return header != null;
     }
 
     @Override

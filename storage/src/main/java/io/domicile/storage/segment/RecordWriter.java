@@ -48,7 +48,7 @@ final class RecordWriter {
 
     void apply(ChangeView change) {
         EncodedRecord.checkSizes(change);
-        Customer customer = index.findOrAdd(change.getDigest());
+        Customer customer = index.findOrAdd(change.getDigestHigh(), change.getDigestLow());
         if (change.isClear()) {
             replacePending(buffer.createChanges(customer, change.getHeader().getGeneration(), true));
         }
@@ -108,7 +108,7 @@ final class RecordWriter {
             buffer.queueErasure(customer);
         }
 
-        headerCache.putHeader(customer, header.toMessage());
+        headerCache.putHeader(customer, header);
 
         if (header.hasUnfinishedMoves()) {
             unfinishedMoves.add(customer.getDigest());

@@ -3,7 +3,8 @@ package io.domicile.storage.segment;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
-import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.Disk;
@@ -29,6 +30,7 @@ import io.domicile.storage.segment.job.Spiller;
 import io.domicile.storage.segment.job.Storage;
 import io.domicile.storage.segment.read.Loader;
 import io.domicile.storage.segment.read.RecordReader;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -119,8 +121,8 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
-    public void prefetchCustomers(List<Digest> digests) {
-        reader.prefetchCustomers(digests);
+    public void prefetchRequests(List<RequestView> requests) {
+        reader.prefetchRequests(requests);
     }
 
     @Override
@@ -134,13 +136,13 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
-    public void prefetchChanges(List<Digest> digests) {
-        reader.prefetchChanges(digests);
+    public void prefetchHeaders(LongList digestLows) {
+        reader.prefetchHeaders(digestLows);
     }
 
     @Override
-    public @Nullable CustomerHeader getHeader(Digest digest) {
-        return reader.getHeader(digest);
+    public boolean readHeader(long digestHigh, long digestLow, HeaderView target) {
+        return reader.readHeader(digestHigh, digestLow, target);
     }
 
     @Override

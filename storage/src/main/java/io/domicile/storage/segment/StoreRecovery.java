@@ -1,6 +1,7 @@
 package io.domicile.storage.segment;
 
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
@@ -212,7 +213,7 @@ final class StoreRecovery {
             buffer.queueErasure(customer);
             damage.setDamaged(customer, true);
         }
-        headerCache.putHeader(customer, header);
+        headerCache.putHeader(customer, new HeaderView().copyFrom(header));
         if (header.getHasUnfinishedMoves()) {
             unfinishedMoves.add(descriptor.digest());
         }

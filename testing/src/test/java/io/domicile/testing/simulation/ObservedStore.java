@@ -3,6 +3,8 @@ package io.domicile.testing.simulation;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
@@ -64,8 +66,13 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
-    public CustomerHeader getHeader(Digest digest) {
-        return delegate.getHeader(digest);
+    public boolean readHeader(long digestHigh, long digestLow, HeaderView target) {
+        return delegate.readHeader(digestHigh, digestLow, target);
+    }
+
+    @Override
+    public void prefetchRequests(List<RequestView> requests) {
+        delegate.prefetchRequests(requests);
     }
 
     @Override

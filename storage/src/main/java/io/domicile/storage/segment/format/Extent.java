@@ -73,11 +73,6 @@ public final class Extent {
                 : new Block(bytes, startOffset + getBlockStart(blockIndex), startOffset + endOffset);
     }
 
-    /** Returns a loaded byte at or before {@code offset}, which brings it into the CPU cache. */
-    public byte peekByte(int offset) {
-        return bytes[startOffset + Math.min(offset, loadedBytes - 1)];
-    }
-
     public Digest getDigest() {
         return new Digest(
                 Bytes.getLong(bytes, startOffset + DIGEST_OFFSET),

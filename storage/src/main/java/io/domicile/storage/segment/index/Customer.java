@@ -1,7 +1,7 @@
 package io.domicile.storage.segment.index;
 
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Placement;
 import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.Runs;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #flushing} and {@link #extents}. The {@link ChangeBuffer} completes the first two before a read.
  */
 public final class Customer {
-    final long digestHigh;
+    public final long digestHigh;
     public final long digestLow;
 
     /** False if the customer has no header: the entry then only tracks extents. */
@@ -28,10 +28,12 @@ public final class Customer {
     public long watermarkMillis;
     long latestRequestMillis;
     long clockReading;
+    boolean hasUnfinishedMoves;
+    boolean hasPlacement;
 
-    /** The other fields of the newest header while the {@link HeaderCache} keeps them. Stale unless {@link #present}. */
+    /** That of the newest header while the {@link HeaderCache} keeps it. Stale unless {@link #present}. */
     @Nullable
-    CustomerHeader headerTemplate;
+    Placement placement;
 
     /** The customer's newest node in the {@link ChangeRing}. Its list continues with nodes that were written already. */
     long lastChangePosition = ChangeRing.NO_POSITION;
@@ -74,6 +76,11 @@ public final class Customer {
 
     public Digest getDigest() {
         return new Digest(digestHigh, digestLow);
+    }
+
+    /** Loads a field from each cache line of the object. The JVM orders fields by size, and references last. */
+    long prefetchFields() {
+        return generation + clockReading + descriptor + (present ? 1 : 0) + (flushing == null ? 0 : 1);
     }
 
     boolean hasPendingChanges() {

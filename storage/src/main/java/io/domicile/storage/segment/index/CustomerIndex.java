@@ -7,16 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The customers in digest order, as a B+ tree of two levels. Unlike a hash table it supports range listing and never
- * pauses to rehash, and it costs about 17 bytes per customer. A direct-mapped cache spares most lookups the search.
+ * pauses to rehash, and it costs about 17 bytes per customer. A {@link LookupCache} spares most lookups the search.
  */
 public final class CustomerIndex {
     private static final int LEAF_CAPACITY = 256;
     private static final int INITIAL_CAPACITY = 8;
     private static final int CACHE_SLOTS_PER_LEAF = 4 * LEAF_CAPACITY;
     private static final int MAX_CACHE_SLOTS = 1 << 20;
-
-    /** Storing a reference into an old array costs the garbage collector more than a search, so few misses replace. */
-    private static final int CONFLICTS_PER_REPLACEMENT = 16;
 
     /** Sorted customers, with a copy of each digest's high half so that a search touches one array. */
     private static final class Node {
@@ -64,35 +61,54 @@ public final class CustomerIndex {
 
     private Node[] leaves = {new Node()};
 
-    private int conflictCount;
+    /** Entries never leave the index, so neither of these two needs invalidation. */
+    private LookupCache cache = new LookupCache(LookupCache.WAY_COUNT);
 
-    /** A customer that was found, for each value of the digest's lowest bits. Entries never leave the index. */
-    private @Nullable Customer[] cache = new Customer[INITIAL_CAPACITY];
+    /** The calls of one request look up the same customer. */
+    private @Nullable Customer lastCustomer;
 
     public @Nullable Customer find(Digest digest) {
-        Customer cached = guessCustomer(digest);
-        if (cached != null && cached.digestLow == digest.low() && cached.digestHigh == digest.high()) {
-            return cached;
-        }
-        Node leaf = leaves[separators.countAtMost(digest.high(), digest.low())];
-        int index = leaf.countAtMost(digest.high(), digest.low()) - 1;
-        if (!leaf.matchesAt(index, digest.high(), digest.low())) {
-            return null;
-        }
-        if (cached == null || ++conflictCount % CONFLICTS_PER_REPLACEMENT == 0) {
-            cache[getSlot(digest)] = leaf.customers[index];
-        }
-        return leaf.customers[index];
+        return find(digest.high(), digest.low());
     }
 
-    /** Returns the cached entry that probably belongs to {@code digest}, without reading it. */
-    public @Nullable Customer guessCustomer(Digest digest) {
-        return cache[getSlot(digest)];
+    public @Nullable Customer find(long digestHigh, long digestLow) {
+        Customer customer = lastCustomer;
+        if (customer == null || customer.digestLow != digestLow || customer.digestHigh != digestHigh) {
+            customer = cache.findCustomer(digestHigh, digestLow);
+            customer = customer != null ? customer : searchTree(digestHigh, digestLow);
+            lastCustomer = customer;
+        }
+        return customer;
     }
 
     public Customer findOrAdd(Digest digest) {
-        Customer customer = find(digest);
-        return customer != null ? customer : addCustomer(digest);
+        return findOrAdd(digest.high(), digest.low());
+    }
+
+    public Customer findOrAdd(long digestHigh, long digestLow) {
+        Customer customer = find(digestHigh, digestLow);
+        return customer != null ? customer : addCustomer(new Digest(digestHigh, digestLow));
+    }
+
+    /** Takes the first step of a lookup, and returns a value that depends on its loads. */
+    public long prefetchSet(long digestLow) {
+        return cache.prefetchSet(digestLow);
+    }
+
+    /** Takes the step after {@link #prefetchSet}. */
+    public long prefetchEntry(long digestLow) {
+        Customer customer = cache.guessCustomer(digestLow);
+        return customer == null ? 0 : customer.prefetchFields();
+    }
+
+    private @Nullable Customer searchTree(long digestHigh, long digestLow) {
+        Node leaf = leaves[separators.countAtMost(digestHigh, digestLow)];
+        int index = leaf.countAtMost(digestHigh, digestLow) - 1;
+        if (!leaf.matchesAt(index, digestHigh, digestLow)) {
+            return null;
+        }
+        cache.offerCustomer(leaf.customers[index]);
+        return leaf.customers[index];
     }
 
     private Customer addCustomer(Digest digest) {
@@ -124,10 +140,6 @@ public final class CustomerIndex {
         }
     }
 
-    private int getSlot(Digest digest) {
-        return (int) digest.low() & (cache.length - 1);
-    }
-
     private void splitLeaf(int leafIndex) {
         Node left = leaves[leafIndex];
         Node right = new Node();
@@ -138,7 +150,9 @@ public final class CustomerIndex {
         int leafCount = separators.size + 1;
         if (leafCount == leaves.length) {
             leaves = Arrays.copyOf(leaves, 2 * leafCount);
-            cache = new Customer[Math.min(MAX_CACHE_SLOTS, CACHE_SLOTS_PER_LEAF * leafCount)];
+            if (cache.getCapacity() < MAX_CACHE_SLOTS) {
+                cache = new LookupCache(CACHE_SLOTS_PER_LEAF * leafCount);
+            }
         }
         System.arraycopy(leaves, leafIndex + 1, leaves, leafIndex + 2, leafCount - leafIndex - 1);
         leaves[leafIndex + 1] = right;

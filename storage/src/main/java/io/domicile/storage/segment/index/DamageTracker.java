@@ -1,7 +1,7 @@
 package io.domicile.storage.segment.index;
 
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.codec.HeaderView;
 import io.domicile.storage.segment.file.SalvageReader;
 import io.domicile.storage.segment.format.Segment;
 import java.util.LinkedHashSet;
@@ -68,7 +68,7 @@ public final class DamageTracker {
 
     /** Makes the customer's next flush write a descriptor from memory. */
     public void queueDescriptor(Customer customer) {
-        CustomerHeader header = customer.present ? headerCache.loadHeader(customer, salvageReader) : null;
+        HeaderView header = customer.present ? headerCache.readHeader(customer, salvageReader, new HeaderView()) : null;
         buffer.markPending(customer);
         if (header != null) {
             headerCache.putHeader(customer, header);

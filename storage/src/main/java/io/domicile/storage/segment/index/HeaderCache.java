@@ -1,7 +1,9 @@
 package io.domicile.storage.segment.index;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Placement;
 import io.domicile.storage.segment.file.SalvageReader;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import java.util.ArrayDeque;
@@ -12,54 +14,46 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps headers in their index entries, as counters and a template with all other fields. A write changes only the
- * counters, so it creates no long-lived object. Customers without moves share a few templates, which always stay in
- * memory. The other templates are evicted in FIFO order.
+ * Keeps headers as fields of their index entries, so neither a read nor a write of one allocates. Customers without moves
+ * share a few placements, which always stay in memory. The other placements are evicted in FIFO order.
  */
 public final class HeaderCache {
-    /** Each template is allowed this many bytes of {@link SegmentStoreSettings#cacheBytes}, in addition to extents. */
-    private static final int CACHE_BYTES_PER_TEMPLATE = 512;
+    /** Each placement is allowed this many bytes of {@link SegmentStoreSettings#cacheBytes}, in addition to extents. */
+    private static final int CACHE_BYTES_PER_PLACEMENT = 512;
 
-    private static final int MAX_SHARED_TEMPLATES = 4096;
+    private static final int MAX_SHARED_PLACEMENTS = 4096;
 
-    private final Map<CustomerHeader, CustomerHeader> sharedTemplates = new HashMap<>();
+    private final Map<Placement, Placement> sharedPlacements = new HashMap<>();
 
-    /** One element for each time that a customer got a template of its own. */
+    /** One element for each time that a customer got a placement of its own. */
     private final Queue<Customer> evictionQueue = new ArrayDeque<>();
 
     private final long capacity;
 
     public HeaderCache(SegmentStoreSettings settings) {
-        capacity = settings.cacheBytes() / CACHE_BYTES_PER_TEMPLATE;
+        capacity = settings.cacheBytes() / CACHE_BYTES_PER_PLACEMENT;
     }
 
     /** Returns the header of a customer that is present, or null if only its descriptor has it. */
     public static @Nullable CustomerHeader findHeader(Customer customer) {
-        CustomerHeader template = customer.headerTemplate;
-        return template == null
+        return customer.placement == null
                 ? null
-                : template.toBuilder()
-                        .setSequence(customer.sequence)
-                        .setVersion(customer.version)
-                        .setWatermarkMillis(customer.watermarkMillis)
-                        .setLatestRequestMillis(customer.latestRequestMillis)
-                        .setClockReading(customer.clockReading)
-                        .build();
+                : copyHeader(customer, new HeaderView()).toMessage();
     }
 
-    /** Returns the header of a customer that is present, from its descriptor if the template was evicted. */
-    public CustomerHeader loadHeader(Customer customer, SalvageReader reader) {
-        CustomerHeader header = findHeader(customer);
-        if (header == null) {
-            header = Objects.requireNonNull(
-                    reader.readDescriptor(customer.descriptor).header());
-            putHeader(customer, header);
+    /** Copies the header of a customer that is present, from its descriptor if the placement was evicted. */
+    public HeaderView readHeader(Customer customer, SalvageReader reader, HeaderView target) {
+        if (customer.placement != null) {
+            return copyHeader(customer, target);
         }
-        return header;
+        target.copyFrom(Objects.requireNonNull(
+                reader.readDescriptor(customer.descriptor).header()));
+        putHeader(customer, target);
+        return target;
     }
 
     /** Sets the customer's header. It is not evicted while the customer has unsaved changes. */
-    public void putHeader(Customer customer, CustomerHeader header) {
+    public void putHeader(Customer customer, HeaderView header) {
         customer.present = true;
         customer.generation = header.getGeneration();
         customer.sequence = header.getSequence();
@@ -67,25 +61,34 @@ public final class HeaderCache {
         customer.watermarkMillis = header.getWatermarkMillis();
         customer.latestRequestMillis = header.getLatestRequestMillis();
         customer.clockReading = header.getClockReading();
-        CustomerHeader template = header.toBuilder()
-                .clearSequence()
-                .clearVersion()
-                .clearWatermarkMillis()
-                .clearLatestRequestMillis()
-                .clearClockReading()
-                .build();
-        if (Objects.equals(template, customer.headerTemplate)) {
-            return;
+        customer.hasUnfinishedMoves = header.hasUnfinishedMoves();
+        customer.hasPlacement = header.hasPlacement();
+        if (!Objects.equals(header.getPlacement(), customer.placement)) {
+            putPlacement(customer, header.getPlacement());
         }
-        CustomerHeader sharedTemplate = findSharedTemplate(template);
-        if (sharedTemplate == null
-                && isShareable(template)
-                && sharedTemplates.size() < Math.min(capacity, MAX_SHARED_TEMPLATES)) {
-            sharedTemplates.put(template, template);
-            sharedTemplate = template;
+    }
+
+    private static HeaderView copyHeader(Customer customer, HeaderView target) {
+        return target.setGeneration(customer.generation)
+                .setSequence(customer.sequence)
+                .setVersion(customer.version)
+                .setWatermarkMillis(customer.watermarkMillis)
+                .setLatestRequestMillis(customer.latestRequestMillis)
+                .setClockReading(customer.clockReading)
+                .setHasUnfinishedMoves(customer.hasUnfinishedMoves)
+                .setPlacement(customer.hasPlacement ? customer.placement : null);
+    }
+
+    private void putPlacement(Customer customer, Placement placement) {
+        Placement shared = findSharedPlacement(placement);
+        if (shared == null
+                && isShareable(placement)
+                && sharedPlacements.size() < Math.min(capacity, MAX_SHARED_PLACEMENTS)) {
+            sharedPlacements.put(placement, placement);
+            shared = placement;
         }
-        customer.headerTemplate = sharedTemplate != null ? sharedTemplate : copyTemplate(template);
-        if (sharedTemplate == null) {
+        customer.placement = shared != null ? shared : copyPlacement(placement);
+        if (shared == null) {
             evictionQueue.add(customer);
             // A second attempt makes up for the customers that could not be evicted earlier.
             evictOldest();
@@ -100,26 +103,21 @@ public final class HeaderCache {
         Customer customer = evictionQueue.remove();
         if (customer.hasPendingChanges() || customer.flushing != null) {
             evictionQueue.add(customer);
-        } else if (customer.headerTemplate != null && findSharedTemplate(customer.headerTemplate) == null) {
-            customer.headerTemplate = null;
+        } else if (customer.placement != null && findSharedPlacement(customer.placement) == null) {
+            customer.placement = null;
         }
     }
 
-    private @Nullable CustomerHeader findSharedTemplate(CustomerHeader template) {
-        return isShareable(template) ? sharedTemplates.get(template) : null;
+    private @Nullable Placement findSharedPlacement(Placement placement) {
+        return isShareable(placement) ? sharedPlacements.get(placement) : null;
     }
 
-    /** The byte fields of a move may share the array of the log entry that held them, which has contents too. */
-    private static CustomerHeader copyTemplate(CustomerHeader template) {
-        try {
-            return CustomerHeader.parseFrom(template.toByteArray());
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("An encoded header does not decode", e);
-        }
+    /** The byte fields of a move may share the array of the message that held them, which has contents too. */
+    private static Placement copyPlacement(Placement placement) {
+        return new Slice().wrap(placement.toByteArray()).parseMessage(Placement.parser());
     }
 
-    private static boolean isShareable(CustomerHeader template) {
-        return template.getPlacement().getMovesCount() == 0
-                && template.getPlacement().getStream() == 0;
+    private static boolean isShareable(Placement placement) {
+        return placement.getMovesCount() == 0 && placement.getStream() == 0 && !placement.hasCreation();
     }
 }

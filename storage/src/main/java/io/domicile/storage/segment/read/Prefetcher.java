@@ -1,75 +1,43 @@
 package io.domicile.storage.segment.read;
 
-import io.domicile.protocol.Digest;
-import io.domicile.storage.segment.format.Extent;
-import io.domicile.storage.segment.index.Customer;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.storage.segment.index.CustomerIndex;
-import io.domicile.storage.segment.run.ExtentReader;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Loads the index entries and extent metadata of several customers into the CPU cache.
- *
- * <p>One lookup is a chain of dependent cache misses. Each loop here takes one step of that chain for all customers, so
- * the processor overlaps their misses.
+ * Loads what a batch will read into the CPU cache. One lookup is a chain of dependent cache misses. Each loop here takes
+ * one step of that chain for the whole batch, so the processor overlaps the misses.
  */
 final class Prefetcher {
-    private static final int CACHE_LINE_BYTES = 64;
-
     private final CustomerIndex index;
-
-    private final ExtentReader reader;
 
     /** Keeps the compiler from removing the loads. */
     @SuppressWarnings("UnusedVariable")
     private long sink;
 
-    Prefetcher(CustomerIndex index, ExtentReader reader) {
-
+    Prefetcher(CustomerIndex index) {
         this.index = index;
-        this.reader = reader;
     }
 
-    /** Loads the index entries , and returns them. */
-    List<Customer> prefetchChanges(List<Digest> digests) {
-        List<Customer> customers = new ArrayList<>(digests.size());
-        for (Digest digest : digests) {
-            Customer customer = index.guessCustomer(digest);
-            if (customer != null) {
-                customers.add(customer);
-            }
-        }
-        // Without a branch on the loaded values, whose misprediction would cancel the later loads.
+    void prefetchHeaders(LongList digestLows) {
         long sum = 0;
-        for (Customer customer : customers) {
-            sum += customer.digestLow + customer.extents.length;
+        for (int position = 0; position < digestLows.size(); position++) {
+            sum += index.prefetchSet(digestLows.getLong(position));
         }
-
+        for (int position = 0; position < digestLows.size(); position++) {
+            sum += index.prefetchEntry(digestLows.getLong(position));
+        }
         sink = sum;
-        return customers;
     }
 
-    void prefetchCustomers(List<Digest> digests) {
-        List<Customer> customers = prefetchChanges(digests);
-        // Most customers have one large run, and their recent changes in a small one.
-        @Nullable Extent[] metadata = new Extent[2 * customers.size()];
-        for (int position = 0; position < customers.size(); position++) {
-            long[] extents = customers.get(position).extents;
-            if (extents.length > 0) {
-                metadata[2 * position] = reader.findCachedExtent(extents[0]);
-                metadata[2 * position + 1] =
-                        extents.length == 1 ? null : reader.findCachedExtent(extents[extents.length - 1]);
-            }
-        }
+    void prefetchRequests(List<RequestView> requests) {
         long sum = 0;
-        for (Extent extent : metadata) {
-            if (extent != null) {
-                sum += extent.peekByte(CACHE_LINE_BYTES)
-                        + extent.peekByte(2 * CACHE_LINE_BYTES)
-                        + extent.peekByte(3 * CACHE_LINE_BYTES);
-            }
+        for (int position = 0; position < requests.size(); position++) {
+            sum += index.prefetchSet(requests.get(position).getDigestLow());
+        }
+        for (int position = 0; position < requests.size(); position++) {
+            sum += index.prefetchEntry(requests.get(position).getDigestLow());
         }
         sink = sum;
     }

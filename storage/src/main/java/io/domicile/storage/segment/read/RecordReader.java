@@ -2,8 +2,9 @@ package io.domicile.storage.segment.read;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
-import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
@@ -18,6 +19,7 @@ import io.domicile.storage.segment.index.HeaderCache;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.ExtentSource.MissException;
 import io.domicile.storage.segment.run.MergingCursor;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -48,15 +50,15 @@ public final class RecordReader implements AutoCloseable {
         this.extentReader = extentReader;
         this.salvageReader = salvageReader;
         this.loader = loader;
-        prefetcher = new Prefetcher(index, extentReader);
+        prefetcher = new Prefetcher(index);
     }
 
-    public void prefetchCustomers(List<Digest> digests) {
-        prefetcher.prefetchCustomers(digests);
+    public void prefetchRequests(List<RequestView> requests) {
+        prefetcher.prefetchRequests(requests);
     }
 
-    public void prefetchChanges(List<Digest> digests) {
-        prefetcher.prefetchChanges(digests);
+    public void prefetchHeaders(LongList digestLows) {
+        prefetcher.prefetchHeaders(digestLows);
     }
 
     public boolean isCold() {
@@ -67,9 +69,13 @@ public final class RecordReader implements AutoCloseable {
         return loader.loadRecords(reads, onLoaded);
     }
 
-    public @Nullable CustomerHeader getHeader(Digest digest) {
-        Customer customer = index.find(digest);
-        return customer == null || !customer.present ? null : headerCache.loadHeader(customer, salvageReader);
+    public boolean readHeader(long digestHigh, long digestLow, HeaderView target) {
+        Customer customer = index.find(digestHigh, digestLow);
+        if (customer == null || !customer.present) {
+            return false;
+        }
+        headerCache.readHeader(customer, salvageReader, target);
+        return true;
     }
 
     public @Nullable StoredRecord getRecord(Digest digest, ByteString key) {

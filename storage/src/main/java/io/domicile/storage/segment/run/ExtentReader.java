@@ -80,10 +80,6 @@ public final class ExtentReader {
         return extent;
     }
 
-    public @Nullable Extent findCachedExtent(long address) {
-        return cache.findExtent(address);
-    }
-
     Block readBlock(long address, Extent extent, int blockIndex) {
         Block loadedBlock = extent.findLoadedBlock(blockIndex);
         if (loadedBlock != null) {
