@@ -64,6 +64,8 @@ final class IoWorker implements ClientNetwork {
     private final ClientCore core;
     private final Future<?> ticker;
     private final Queue<Call> inbox;
+    private final int maxOutstandingCount;
+    private final Runnable localFlush = this::flushLocalCalls;
 
     /** While it is set, {@link #flushBatch} will run, so new calls and responses need not wake the loop. */
     private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
@@ -74,12 +76,14 @@ final class IoWorker implements ClientNetwork {
     /** The core has handled an event since the last flush. */
     private boolean hasEvents;
 
+    private boolean isLocalFlushQueued;
     private boolean isClosed;
 
     IoWorker(EventLoop loop, SharedTopology topology, String region, ClientSettings settings, Connector connector) {
         this.loop = loop;
         this.topology = topology;
         this.connector = connector;
+        this.maxOutstandingCount = settings.maxOutstandingRequests();
         this.inbox = new MpscChunkedAtomicArrayQueue<>(
                 MAX_CALLS_PER_TASK,
                 Math.max(2 * MAX_CALLS_PER_TASK, Math.min(MAX_INBOX_SIZE, settings.maxOutstandingRequests())));
@@ -92,8 +96,16 @@ final class IoWorker implements ClientNetwork {
         return loop.inEventLoop();
     }
 
-    /** Starts {@code call}. Any thread may call this. */
+    /** Starts {@code call}. Any thread may call this. The loop's own calls need no wake-up, so they go out in its current cycle. */
     void submitCall(Call call) {
+        if (loop.inEventLoop() && !isClosed && core.getOutstandingCount() < maxOutstandingCount) {
+            core.submit(call);
+            if (!isLocalFlushQueued) {
+                isLocalFlushQueued = true;
+                loop.execute(localFlush);
+            }
+            return;
+        }
         if (!inbox.offer(call)) {
             call.reject(Requests.createFailure(
                     FailureCode.FAILURE_CODE_OVERLOADED,
@@ -160,6 +172,12 @@ final class IoWorker implements ClientNetwork {
 
     private void tick() {
         core.tick();
+        core.flush();
+    }
+
+    private void flushLocalCalls() {
+        isLocalFlushQueued = false;
+        takeCalls(MAX_CALLS_PER_TASK, core::submit);
         core.flush();
     }
 

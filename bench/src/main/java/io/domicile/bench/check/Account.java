@@ -22,6 +22,7 @@ public final class Account {
     private final BitSet rejectedEntries = new BitSet(0);
     private final BitSet observedEntries = new BitSet(0);
     private int nextSequence;
+    private int newestAcknowledged;
 
     /** Bit {@code n} is set if the entry {@code n} below the newest acknowledged entry is acknowledged. */
     private long recentEntryMask;
@@ -45,17 +46,19 @@ public final class Account {
         this.initialEntryCount = initialEntryCount;
         latestVersion = initialVersion;
         nextSequence = initialEntryCount;
+        newestAcknowledged = initialEntryCount - 1;
         acknowledgedEntries.set(0, initialEntryCount);
         recentEntryMask = initialEntryCount >= Long.SIZE ? -1 : (1L << initialEntryCount) - 1;
     }
 
     public Snapshot takeSnapshot() {
         return new Snapshot(
-                latestVersion,
-                acknowledgedCredits,
-                acknowledgedDebits,
-                acknowledgedEntries.length() - 1,
-                recentEntryMask);
+                latestVersion, acknowledgedCredits, acknowledgedDebits, newestAcknowledged, recentEntryMask);
+    }
+
+    /** Loads the account into the CPU cache. The result has no meaning. */
+    long prefetchFields() {
+        return customerIndex + issuedDebits + newestAcknowledged;
     }
 
     /** Returns the amount of a payment. It is never 0, so that a lost or repeated payment changes the balance. */
@@ -79,8 +82,9 @@ public final class Account {
         long debit = Math.max(-getAmount(sequence), 0);
         acknowledgedCredits += credit;
         acknowledgedDebits += debit;
-        int distance = sequence - (acknowledgedEntries.length() - 1);
+        int distance = sequence - newestAcknowledged;
         if (distance > 0) {
+            newestAcknowledged = sequence;
             recentEntryMask = (distance < Long.SIZE ? recentEntryMask << distance : 0) | 1;
         } else if (-distance < Long.SIZE) {
             recentEntryMask |= 1L << -distance;
@@ -176,6 +180,11 @@ public final class Account {
     }
 
     private @Nullable Violation observeEntry(int sequence) {
+        int distance = newestAcknowledged - sequence;
+        if (distance >= 0 && distance < Long.SIZE && (recentEntryMask & 1L << distance) != 0) {
+            // It was acknowledged, so the bit sets need not be loaded.
+            return null;
+        }
         if (sequence >= nextSequence || rejectedEntries.get(sequence)) {
             return new Violation(Kind.UNCOMMITTED_READ, "ledger entry " + sequence + " was rejected or never sent");
         }

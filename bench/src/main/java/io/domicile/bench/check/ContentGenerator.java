@@ -2,8 +2,10 @@ package io.domicile.bench.check;
 
 import io.domicile.bench.workload.Cohort;
 import io.domicile.bench.workload.Distribution;
+import io.domicile.client.Contents;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -28,6 +30,7 @@ public final class ContentGenerator {
 
     private static final String RUN_ID_ALPHABET = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
     private static final int INDEX_RADIX = 32;
+    private static final byte[] INDEX_DIGITS = "0123456789abcdefghijklmnopqrstuv".getBytes(StandardCharsets.US_ASCII);
     private static final long GOLDEN_GAMMA = 0x9E37_79B9_7F4A_7C15L;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -88,30 +91,46 @@ public final class ContentGenerator {
     }
 
     /** Returns the write id for which {@link #createValue} gives exactly {@code value}, or {@link #INVALID}. */
-    public int parseWriteId(int customerIndex, int slot, byte[] value, Distribution sizes) {
-        if (value.length < Cohort.MIN_VALUE_BYTES || parseMarker(value, 0) != customerIndex) {
+    public int parseWriteId(int customerIndex, int slot, Contents value, Distribution sizes) {
+        ByteBuffer bytes = value.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+        int start = bytes.position();
+        int length = bytes.remaining();
+        if (length < Cohort.MIN_VALUE_BYTES || !readMarker(bytes, customerIndex)) {
             return INVALID;
         }
-        int writeId = (int) INTS.get(value, MARKER_BYTES);
+        int writeId = bytes.getInt();
         long bits = deriveBits(customerIndex, slot, writeId);
-        long difference = value.length ^ sizes.sampleValue(bits);
+        long difference = length ^ sizes.sampleValue(bits);
         int offset = Cohort.MIN_VALUE_BYTES;
-        for (; offset + Long.BYTES <= value.length; offset += Long.BYTES) {
-            difference |= (long) LONGS.get(value, offset) ^ getWord(bits, offset);
+        for (; offset <= length - Long.BYTES; offset += Long.BYTES) {
+            difference |= bytes.getLong(start + offset) ^ getWord(bits, offset);
         }
-        for (; offset < value.length; offset++) {
-            difference |= value[offset] ^ (byte) getWord(bits, offset);
+        for (; offset < length; offset++) {
+            difference |= bytes.get(start + offset) ^ (byte) getWord(bits, offset);
         }
         return difference == 0 && writeId >= 0 ? writeId : INVALID;
     }
 
+    /** Reads {@link #MARKER_BYTES} from {@code bytes}, and returns whether they are the customer's marker. */
+    boolean readMarker(ByteBuffer bytes, int customerIndex) {
+        bytes.order(ByteOrder.LITTLE_ENDIAN);
+        return bytes.getInt() == (int) INTS.get(runId, 0) && bytes.getLong() == encodeDigits(customerIndex);
+    }
+
     private void writeMarker(byte[] target, int customerIndex) {
         System.arraycopy(runId, 0, target, 0, RUN_ID_BYTES);
+        LONGS.set(target, RUN_ID_BYTES, encodeDigits(customerIndex));
+    }
+
+    /** Returns the 8 digits of a marker, with the first one in the lowest byte. */
+    private static long encodeDigits(int customerIndex) {
         long remainder = appendCheckDigits(customerIndex);
-        for (int position = MARKER_BYTES - 1; position >= RUN_ID_BYTES; position--) {
-            target[position] = (byte) Character.forDigit((int) (remainder % INDEX_RADIX), INDEX_RADIX);
-            remainder /= INDEX_RADIX;
+        long digits = 0;
+        for (int count = 0; count < Long.BYTES; count++) {
+            digits = (digits << Byte.SIZE) | INDEX_DIGITS[(int) remainder & (INDEX_RADIX - 1)];
+            remainder >>>= Integer.numberOfTrailingZeros(INDEX_RADIX);
         }
+        return digits;
     }
 
     private static long appendCheckDigits(int customerIndex) {

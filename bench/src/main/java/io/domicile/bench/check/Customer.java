@@ -3,7 +3,8 @@ package io.domicile.bench.check;
 import io.domicile.bench.check.Violation.Kind;
 import io.domicile.bench.workload.Cohort;
 import io.domicile.bench.workload.Distribution;
-import java.nio.charset.StandardCharsets;
+import io.domicile.client.Contents;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
@@ -23,7 +24,6 @@ public final class Customer {
     private final int index;
     private final Cohort cohort;
     private final int issuer;
-    private final String marker;
     private final String id;
     private final Residence residence;
 
@@ -39,8 +39,7 @@ public final class Customer {
         this.cohort = cohort;
         this.residence = residence;
         issuer = residence.getJurisdiction();
-        marker = contents.createMarker(index);
-        id = issuerName + ":" + marker;
+        id = issuerName + ":" + contents.createMarker(index);
         firstSlots = new int[cohort.records().size() + 1];
         for (int kind = 0; kind < cohort.records().size(); kind++) {
             long bits = contents.deriveBits(index, SHAPE_SLOT, kind + 1);
@@ -97,6 +96,20 @@ public final class Customer {
         return histories.length;
     }
 
+    /** Loads the objects that every request needs into the CPU cache. The result has no meaning. */
+    public long prefetchFields() {
+        return (long) id.length() + residence.getHome() + firstSlots.length + histories.length;
+    }
+
+    /** The same for the models of {@code slots}, or without any, for the account. */
+    public long prefetchRecords(int[] slots) {
+        long sum = slots.length == 0 ? getAccount().prefetchFields() : 0;
+        for (int slot : slots) {
+            sum += slot == GetRequest.BALANCE_SLOT ? getAccount().prefetchFields() : histories[slot].getLatestVersion();
+        }
+        return sum;
+    }
+
     /** Returns the slot of a kind's record that {@code uniform}, in [0, 1), selects. */
     public int selectSlot(int kind, double uniform) {
         return firstSlots[kind] + (int) (uniform * (firstSlots[kind + 1] - firstSlots[kind]));
@@ -108,12 +121,12 @@ public final class Customer {
     }
 
     public String formatLedgerKey(int sequence) {
-        return LEDGER_PREFIX + HexFormat.of().toHexDigits(sequence) + "/" + marker;
+        return LEDGER_PREFIX + HexFormat.of().toHexDigits(sequence) + "/" + contents.createMarker(index);
     }
 
     /** Returns an idempotency key that is unique for each {@code purpose} and {@code number}. */
     public String formatIdempotencyKey(char purpose, int number) {
-        return marker + purpose + number;
+        return contents.createMarker(index) + purpose + number;
     }
 
     public byte[] createRecordValue(int slot, int writeId) {
@@ -125,7 +138,7 @@ public final class Customer {
     }
 
     /** Checks a read of a mutable record. {@code version} is 0 if the record is absent. */
-    public @Nullable Violation checkRecord(RecordHistory.Snapshot snapshot, int slot, long version, byte[] value) {
+    public @Nullable Violation checkRecord(RecordHistory.Snapshot snapshot, int slot, long version, Contents value) {
         if (version == 0) {
             return histories[slot].checkAbsent(snapshot);
         }
@@ -136,15 +149,30 @@ public final class Customer {
     }
 
     /** Returns the sequence number of a ledger entry, or {@link ContentGenerator#INVALID} for a wrong key or value. */
-    public int parseLedgerEntry(String key, byte[] value) {
+    public int parseLedgerEntry(Contents key, Contents value) {
         int sequence = contents.parseWriteId(index, LEDGER_SLOT, value, getLedgerSizes());
-        return key.equals(formatLedgerKey(sequence)) ? sequence : ContentGenerator.INVALID;
+        return isLedgerKey(key.asReadOnlyByteBuffer(), sequence) ? sequence : ContentGenerator.INVALID;
+    }
+
+    /** Returns whether {@code key} has the bytes of {@link #formatLedgerKey}, without creating that string. */
+    private boolean isLedgerKey(ByteBuffer key, int sequence) {
+        if (key.remaining() != LEDGER_PREFIX.length() + 2 * Integer.BYTES + 1 + ContentGenerator.MARKER_BYTES) {
+            return false;
+        }
+        int difference = 0;
+        for (int position = 0; position < LEDGER_PREFIX.length(); position++) {
+            difference |= key.get() ^ LEDGER_PREFIX.charAt(position);
+        }
+        for (int shift = Integer.SIZE - 4; shift >= 0; shift -= 4) {
+            difference |= key.get() ^ HexFormat.of().toLowHexDigit(sequence >>> shift);
+        }
+        return difference == 0 && key.get() == '/' && contents.readMarker(key, index);
     }
 
     /** Returns the balance in {@code value}, or -1 if it is not a non-negative decimal integer. */
-    public static long parseBalance(byte[] value) {
+    public static long parseBalance(Contents value) {
         try {
-            return Math.max(-1, Long.parseLong(new String(value, StandardCharsets.US_ASCII)));
+            return Math.max(-1, value.parseLong());
         } catch (NumberFormatException exception) {
             return -1;
         }

@@ -2,6 +2,7 @@ package io.domicile.bench.check;
 
 import io.domicile.bench.check.Violation.Kind;
 import io.domicile.bench.workload.Cohort;
+import io.domicile.client.Contents;
 import io.domicile.client.ScanPage;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -25,10 +26,7 @@ public final class FinalStateCheck {
     }
 
     public void checkEntry(ScanPage.Entry entry) {
-        violations.addResult(
-                customer.getIndex(),
-                checkRecord(
-                        entry.key().decodeUtf8(), entry.version(), entry.value().toByteArray()));
+        violations.addResult(customer.getIndex(), checkRecord(entry.key(), entry.version(), entry.value()));
     }
 
     /** Checks the records that the scan lacked, and the balance against the ledger. */
@@ -42,7 +40,8 @@ public final class FinalStateCheck {
         }
     }
 
-    private @Nullable Violation checkRecord(String key, long version, byte[] value) {
+    private @Nullable Violation checkRecord(Contents encodedKey, long version, Contents value) {
+        String key = encodedKey.decodeUtf8();
         Integer slot = unseenSlots.remove(key);
         if (slot != null) {
             return customer.checkRecord(customer.getHistory(slot).takeSnapshot(), slot, version, value);
@@ -51,7 +50,7 @@ public final class FinalStateCheck {
             balance = Customer.parseBalance(value);
             return customer.getAccount().checkBalance(customer.getAccount().takeSnapshot(), version, balance);
         }
-        int sequence = customer.hasLedger() ? customer.parseLedgerEntry(key, value) : ContentGenerator.INVALID;
+        int sequence = customer.hasLedger() ? customer.parseLedgerEntry(encodedKey, value) : ContentGenerator.INVALID;
         if (sequence == ContentGenerator.INVALID || ledgerEntries.get(sequence)) {
             return new Violation(Kind.CORRUPT_VALUE, "the record of version " + version + " is unknown or repeated");
         }

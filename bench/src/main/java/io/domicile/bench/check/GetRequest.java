@@ -1,6 +1,7 @@
 package io.domicile.bench.check;
 
 import io.domicile.bench.workload.Cohort;
+import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.Operation;
 import io.domicile.client.OperationResult;
@@ -60,7 +61,7 @@ public final class GetRequest implements CheckedTransaction {
         Violation violation = null;
         for (int index = 0; index < slots.length && violation == null; index++) {
             OperationResult record = result.results().get(index);
-            byte[] value = record.value().toByteArray();
+            Contents value = record.value();
             violation = slots[index] == BALANCE_SLOT && accountSnapshot != null
                     ? customer.getAccount()
                             .checkBalance(accountSnapshot, record.version(), Customer.parseBalance(value))

@@ -51,8 +51,7 @@ public final class LedgerScanRequest implements CheckedRequest<ScanPage> {
         for (int index = 0; index < sequences.length; index++) {
             ScanPage.Entry entry = page.records().get(index);
             byteCount += entry.key().size() + entry.value().size();
-            sequences[index] = customer.parseLedgerEntry(
-                    entry.key().decodeUtf8(), entry.value().toByteArray());
+            sequences[index] = customer.parseLedgerEntry(entry.key(), entry.value());
             if (sequences[index] == ContentGenerator.INVALID) {
                 return new Violation(Kind.CORRUPT_VALUE, "a scan returned a ledger entry that was never written");
             }

@@ -46,7 +46,7 @@ public final class PaymentRequest implements CheckedTransaction {
     public @Nullable Violation checkResult(TransactionResult result) {
         long balance = result.results().isEmpty()
                 ? -1
-                : Customer.parseBalance(result.results().getFirst().value().toByteArray());
+                : Customer.parseBalance(result.results().getFirst().value());
         return account.acknowledgePayment(snapshot, sequence, result.version(), balance);
     }
 

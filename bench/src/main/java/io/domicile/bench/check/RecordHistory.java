@@ -19,13 +19,17 @@ public final class RecordHistory {
 
     private Write oldestPending;
     private Write newestIssued;
-    private Write latestApplied;
+
+    // The write with the highest known version. Its fields are copied, so that a read loads no Write.
+    private long latestVersion;
+    private int latestWriteId = INITIAL_WRITE_ID;
+    private boolean isAbsent;
 
     /** Writes with an unknown outcome, which may take effect at any later time. */
     private List<Write> unknownWrites = List.of();
 
     /** The state of the history before a request is sent. */
-    public record Snapshot(Write oldestPending, Write latestApplied) {}
+    public record Snapshot(Write oldestPending, long version, int writeId, boolean isAbsent) {}
 
     /** One put or delete. */
     public static final class Write {
@@ -82,11 +86,15 @@ public final class RecordHistory {
         initial.version = initialVersion;
         oldestPending = initial;
         newestIssued = initial;
-        latestApplied = initial;
+        latestVersion = initialVersion;
+    }
+
+    long getLatestVersion() {
+        return latestVersion;
     }
 
     public Snapshot takeSnapshot() {
-        return new Snapshot(oldestPending, latestApplied);
+        return new Snapshot(oldestPending, latestVersion, latestWriteId, isAbsent);
     }
 
     /**
@@ -94,12 +102,11 @@ public final class RecordHistory {
      * becomes a put, so that the number of records stays steady.
      */
     public Write beginWrite(boolean isDelete, boolean isConditional) {
-        boolean isAbsent = latestApplied.isDelete;
         Write write = new Write(
                 newestIssued.id + 1,
                 isDelete && !isAbsent,
                 isConditional && isAbsent,
-                isConditional && !isAbsent ? latestApplied.version : 0);
+                isConditional && !isAbsent ? latestVersion : 0);
         newestIssued.next = write;
         newestIssued = write;
         return write;
@@ -107,7 +114,7 @@ public final class RecordHistory {
 
     /** Checks a write that succeeded with {@code version}. */
     public @Nullable Violation acknowledgeWrite(Snapshot snapshot, Write write, long version) {
-        long floor = snapshot.latestApplied.version;
+        long floor = snapshot.version;
         Violation violation = version <= floor
                 ? new Violation(Kind.VERSION_REGRESSION, "a write got version " + version + " after version " + floor)
                 : assignVersion(write, version);
@@ -117,7 +124,7 @@ public final class RecordHistory {
 
     /** Checks a {@code condition_failed}, which is right only if another write can have changed the record. */
     public @Nullable Violation checkFailedCondition(Snapshot snapshot, Write write) {
-        long floor = snapshot.latestApplied.version;
+        long floor = snapshot.version;
         boolean isConditional = write.ifAbsent || write.ifVersion != 0;
         return isConditional && findWrite(snapshot, other -> other != write && other.canFollow(floor)) != null
                 ? null
@@ -145,23 +152,24 @@ public final class RecordHistory {
 
     /** Checks a read that found no record. */
     public @Nullable Violation checkAbsent(Snapshot snapshot) {
-        long floor = snapshot.latestApplied.version;
-        return snapshot.latestApplied.isDelete
-                        || findWrite(snapshot, write -> write.isDelete && write.canFollow(floor)) != null
+        long floor = snapshot.version;
+        return snapshot.isAbsent || findWrite(snapshot, write -> write.isDelete && write.canFollow(floor)) != null
                 ? null
                 : new Violation(Kind.LOST_WRITE, "a record is absent although no delete follows version " + floor);
     }
 
     /** Checks a read that found the value of write {@code writeId} at {@code version}. */
     public @Nullable Violation checkPresent(Snapshot snapshot, int writeId, long version) {
-        Write latest = snapshot.latestApplied;
-        if (version < latest.version || (version == latest.version) != (writeId == latest.id)) {
+        if (version < snapshot.version || (version == snapshot.version) != (writeId == snapshot.writeId)) {
             return new Violation(
-                    version > latest.version ? Kind.REPEATED_WRITE : Kind.STALE_READ,
-                    "a read returned write " + writeId + " at version " + version + " after write " + latest.id
-                            + " had version " + latest.version);
+                    version > snapshot.version ? Kind.REPEATED_WRITE : Kind.STALE_READ,
+                    "a read returned write " + writeId + " at version " + version + " after write " + snapshot.writeId
+                            + " had version " + snapshot.version);
         }
-        Write write = writeId == latest.id ? latest : findWrite(snapshot, other -> other.id == writeId);
+        if (writeId == snapshot.writeId && !snapshot.isAbsent) {
+            return null;
+        }
+        Write write = findWrite(snapshot, other -> other.id == writeId);
         if (write == null || write.isRejected || write.isDelete) {
             return new Violation(
                     Kind.UNCOMMITTED_READ,
@@ -176,15 +184,17 @@ public final class RecordHistory {
             return new Violation(Kind.REPEATED_WRITE, "one write has versions " + write.version + " and " + version);
         }
         write.version = version;
-        if (version > latestApplied.version) {
-            latestApplied = write;
+        if (version > latestVersion) {
+            latestVersion = version;
+            latestWriteId = write.id;
+            isAbsent = write.isDelete;
         }
         return null;
     }
 
     /** Of two concurrent writes, the one that is acknowledged second finds a conflict between them. */
     private @Nullable Violation checkConflicts(Snapshot snapshot, Write write) {
-        long floor = snapshot.latestApplied.version;
+        long floor = snapshot.version;
         boolean needsAbsence =
                 write.ifAbsent && findWrite(snapshot, other -> other.isDelete && other.canFollow(floor)) == null;
         Write conflict = findWrite(

@@ -43,10 +43,10 @@ final class ArrivalProcess {
     }
 
     /**
-     * Reports due arrivals, and returns whether there was any. They are in order of time across all processes, so a
+     * Reports due arrivals. They are in order of time across all processes, so a
      * worker that is behind its schedule keeps the mix of the streams.
      */
-    static boolean pollArrivals(List<ArrivalProcess> processes, long nowNanos) {
+    static void pollArrivals(List<ArrivalProcess> processes, long nowNanos) {
         for (int count = 0; count < MAX_ARRIVALS_PER_POLL; count++) {
             ArrivalProcess earliest = null;
             for (ArrivalProcess process : processes) {
@@ -55,11 +55,10 @@ final class ArrivalProcess {
                 }
             }
             if (earliest == null || earliest.nextNanos > nowNanos || earliest.isFinished()) {
-                return count > 0;
+                return;
             }
             earliest.reportArrival();
         }
-        return true;
     }
 
     private void reportArrival() {

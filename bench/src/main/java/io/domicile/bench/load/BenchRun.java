@@ -5,6 +5,7 @@ import io.domicile.bench.GeneratorShare;
 import io.domicile.bench.LocalNode;
 import io.domicile.bench.ProgressListener;
 import io.domicile.bench.check.ContentGenerator;
+import io.domicile.bench.check.Customer;
 import io.domicile.bench.check.ViolationLog;
 import io.domicile.bench.report.BenchReport;
 import io.domicile.bench.report.LatencyBaseline;
@@ -12,26 +13,24 @@ import io.domicile.bench.report.RunResult;
 import io.domicile.bench.report.StatisticsCollector;
 import io.domicile.bench.workload.Workload;
 import io.domicile.client.DomicileException;
+import io.domicile.transport.EventLoops;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** One run of a workload, from loading the customers to the report. Closing it closes its clients. */
 public final class BenchRun implements AutoCloseable {
-    /** A worker needs about 12 µs per request, and at times thrice that. It must not fall behind even then. */
-    private static final int RATE_PER_WORKER = 20_000;
+    /** An open loop sends and receives in batches, which are this far apart. Both waits count toward the latency. */
+    private static final Duration OPEN_LOOP_CYCLE = Duration.ofNanos(300_000);
 
-    private static final int WORKERS_PER_IO_THREAD = 12;
-
-    /** With more generators, each serves fewer regions, whose clients then need up to this many times the threads. */
-    private static final int MAX_IO_THREAD_FACTOR = 3;
-
-    /** It spares the workers a wake-up of an I/O thread per request. The wait counts toward the latency. */
-    private static final Duration OPEN_LOOP_POLL_INTERVAL = Duration.ofNanos(300_000);
+    /** The rate for which the heap is sized in a closed loop, per outstanding request. */
+    private static final int CLOSED_LOOP_RATE_PER_REQUEST = 100;
 
     /** A lower bound of the model's size, by which a run that cannot fit is refused before it loads anything. */
     private static final long HEAP_BYTES_PER_CUSTOMER = 512;
@@ -40,12 +39,14 @@ public final class BenchRun implements AutoCloseable {
     private final Workload workload;
     private final GeneratorShare share;
     private final int coreCount;
-    private final int workerCount;
     private final ProgressListener progress;
     private final SplittableRandom random;
     private final ContentGenerator contents;
     private final RegionMap regions;
-    private final ClientPool clients;
+    private final Population population;
+    private final ThreadLayout layout;
+    private final List<EventLoop> loops = new ArrayList<>();
+    private final List<ClientPool> pools = new ArrayList<>();
     private final ViolationLog violations = new ViolationLog();
 
     /**
@@ -77,70 +78,89 @@ public final class BenchRun implements AutoCloseable {
         this.share = share;
         this.coreCount = coreCount;
         this.progress = progress;
-        workerCount = workload.concurrency() > 0
-                ? Math.clamp(
-                        Runtime.getRuntime().availableProcessors() / 4,
-                        1,
-                        Math.max(1, workload.concurrency() / share.count() / 64))
-                : Math.clamp(
-                        (long) Math.ceil(workload.rate() / share.count() / RATE_PER_WORKER),
-                        1,
-                        Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4));
         random = new SplittableRandom(seed);
         contents = new ContentGenerator(seed);
         regions = new RegionMap(cluster.getTopology());
-        clients = new ClientPool(regions);
+        population = new Population(workload, contents, regions, share);
+        layout = ThreadLayout.create(
+                workload,
+                population.getCustomers(),
+                regions.getRegionNames().size(),
+                share.count(),
+                Runtime.getRuntime().availableProcessors());
     }
 
     /** Runs all phases. {@code initialNotes} start the report's notes. */
     public BenchReport execute(List<String> initialNotes, LatencyBaseline baseline)
             throws IOException, InterruptedException {
-        clients.openClients(
-                cluster,
-                workload.clientsPerRegion(),
-                Math.ceilDiv(workerCount * Math.min(share.count(), MAX_IO_THREAD_FACTOR), WORKERS_PER_IO_THREAD),
-                workload.concurrency() > 0 ? Duration.ZERO : OPEN_LOOP_POLL_INTERVAL);
-        GeneratorGroup group = new GeneratorGroup(clients.getAppClient(0), share, progress);
+        openClients();
+        GeneratorGroup group = new GeneratorGroup(pools.getFirst().getAppClient(0), share, progress);
         group.joinRun(workload);
         RunResult result = measureShare(group, initialNotes);
         return RunResult.createReport(exchangeResults(group, result, baseline), workload.limits(), baseline);
     }
 
+    private void openClients() throws IOException {
+        Duration cycle = workload.concurrency() > 0 ? Duration.ZERO : OPEN_LOOP_CYCLE;
+        EventLoops.createPacedGroup("generator", layout.getThreadCount(), cycle, 1)
+                .forEach(loop -> loops.add((EventLoop) loop));
+        while (pools.size() < layout.poolCount()) {
+            int pool = pools.size();
+            pools.add(new ClientPool(regions));
+            pools.getLast()
+                    .openClients(
+                            cluster, workload.clientsPerRegion(), region -> loops.get(layout.getThread(pool, region)));
+        }
+    }
+
+    private ClientPool getClients(Customer customer) {
+        return pools.get(layout.getPool(customer));
+    }
+
     private RunResult measureShare(GeneratorGroup group, List<String> initialNotes)
             throws IOException, InterruptedException {
-        Population population = new Population(workload, contents, regions, share);
         long loadStartNanos = System.nanoTime();
         CustomerSweep.visitCustomers(
                 population.getCustomers(),
                 "loaded",
                 progress,
-                customer -> CustomerLoader.loadCustomer(clients, customer));
+                customer -> CustomerLoader.loadCustomer(getClients(customer), customer));
         double loadSeconds = (System.nanoTime() - loadStartNanos) / 1e9;
 
         // The assignments take long to compute, so the clock starts after them.
-        List<Worker.Assignment> assignments = IntStream.range(0, workerCount)
+        List<Worker.Assignment> assignments = IntStream.range(0, layout.getThreadCount())
                 .parallel()
-                .mapToObj(index -> Worker.Assignment.create(workload, population, index, workerCount, share.count()))
+                .mapToObj(index -> Worker.Assignment.create(
+                        workload, population, customer -> layout.getHomeThread(customer) == index))
                 .toList();
+        GeneratorHeap.prepareHeap(
+                (workload.rate() + (double) workload.concurrency() * CLOSED_LOOP_RATE_PER_REQUEST) / share.count());
         StatisticsCollector collector = new StatisticsCollector(workload, regions.getRegionNames());
         Instant origin = group.agreeOnStart().plusNanos(RunClock.toNanos(workload.warmupSeconds()));
         RunClock clock = new RunClock.SystemClock(
                 System.nanoTime() + Duration.between(Instant.now(), origin).toNanos());
         progress.reportProgress("the measurement starts at " + origin);
-        RunContext context = new RunContext(workload, clock, regions, FaultHistory.createEmpty(), clients, violations);
+        RunContext context =
+                new RunContext(workload, clock, regions, FaultHistory.createEmpty(), pools.getFirst(), violations);
         MoveSampler moveSampler = new MoveSampler(
                 cluster,
                 contents,
                 context,
                 Thread.ofPlatform().name("move-check").daemon()::start);
-        List<Worker> workers = assignments.stream()
-                .map(assignment -> new Worker(context, assignment, collector, moveSampler, random.split()))
+        List<Worker> workers = IntStream.range(0, layout.getThreadCount())
+                .mapToObj(index -> new Worker(
+                        loops.get(index),
+                        context.withClients(pools.get(index / layout.threadsPerPool())),
+                        assignments.get(index),
+                        collector,
+                        moveSampler,
+                        random.split()))
                 .toList();
         Measurement measurement = new Measurement(cluster, context, workers, collector, progress);
         measurement.execute();
         BenchReport.Faults faults = measurement.summarizeFaults();
 
-        FinalVerifier verifier = new FinalVerifier(context, clients, population.getCustomers(), progress);
+        FinalVerifier verifier = new FinalVerifier(context, this::getClients, population.getCustomers(), progress);
         verifier.verifyRecords();
         List<LocalNode> localNodes = cluster.listLocalNodes();
         BenchReport.ByteSearch byteSearch = localNodes.isEmpty() ? null : verifier.searchFiles(contents, localNodes);
@@ -173,7 +193,7 @@ public final class BenchRun implements AutoCloseable {
                         workload.warmupSeconds(),
                         workload.durationSeconds(),
                         coreCount,
-                        workerCount,
+                        layout.getThreadCount(),
                         share.count()),
                 notes,
                 violations.getCounts(),
@@ -205,7 +225,9 @@ public final class BenchRun implements AutoCloseable {
     }
 
     @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The threads are daemons, and have no work left.
     public void close() {
-        clients.close();
+        pools.forEach(ClientPool::close);
+        loops.forEach(loop -> loop.shutdownGracefully(0, 0, TimeUnit.SECONDS));
     }
 }

@@ -8,38 +8,34 @@ import io.domicile.client.Placement;
 import io.domicile.client.ShardReport;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
-import io.domicile.transport.EventLoops;
-import io.netty.channel.EventLoopGroup;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 
-/** The clients of each region. All threads share them, so that requests form large batches. */
+/** The clients of each region. Any thread may use them. */
 final class ClientPool implements ClusterClients, AutoCloseable {
     private final RegionMap regions;
     private final List<List<DomicileClient>> appClients = new ArrayList<>();
     private final List<DomicileClient> adminClients = new ArrayList<>();
-    private final List<EventLoopGroup> loopGroups = new ArrayList<>();
 
     ClientPool(RegionMap regions) {
         this.regions = regions;
     }
 
-    /** Opens the clients, on {@code ioThreadCount} threads per region that poll at most once per interval. */
-    void openClients(BenchCluster cluster, int clientsPerRegion, int ioThreadCount, Duration pollInterval)
+    /** Opens the clients. {@code regionLoops} gives the loop for the index of a region. */
+    void openClients(BenchCluster cluster, int clientsPerRegion, IntFunction<EventLoop> regionLoops)
             throws IOException {
         for (String region : regions.getRegionNames()) {
-            EventLoopGroup loops = EventLoops.createPacedGroup("client", ioThreadCount, pollInterval, 1);
-            loopGroups.add(loops);
+            EventLoop loop = regionLoops.apply(regions.findRegion(region));
             appClients.add(new ArrayList<>());
             for (int index = 0; index < clientsPerRegion; index++) {
-                appClients.getLast().add(cluster.openClient(region, Role.APP, loops));
+                appClients.getLast().add(cluster.openClient(region, Role.APP, loop));
             }
-            adminClients.add(cluster.openClient(region, Role.ADMIN, loops.next()));
+            adminClients.add(cluster.openClient(region, Role.ADMIN, loop));
         }
     }
 
@@ -83,10 +79,8 @@ final class ClientPool implements ClusterClients, AutoCloseable {
     }
 
     @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // The threads are daemons, and have no work left.
     public void close() {
         appClients.forEach(clients -> clients.forEach(DomicileClient::close));
         adminClients.forEach(DomicileClient::close);
-        loopGroups.forEach(loops -> loops.shutdownGracefully(0, 0, TimeUnit.SECONDS));
     }
 }

@@ -61,9 +61,10 @@ final class Measurement {
     void execute() throws IOException, InterruptedException {
         try (ExecutorService executor = Executors.newThreadPerTaskExecutor(
                 Thread.ofPlatform().name("bench-", 0).factory())) {
+            List<CompletableFuture<Void>> completions =
+                    workers.stream().map(Worker::start).toList();
             try {
-                List<Future<?>> futures = new ArrayList<>();
-                workers.forEach(worker -> futures.add(executor.submit(worker)));
+                List<Future<?>> futures = new ArrayList<>(completions);
                 Future<?> timeline = executor.submit(() -> {
                     faults.playTimeline();
                     return null;

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -69,11 +70,10 @@ final class Population {
     }
 
     /** Returns the customers of a cohort that one worker owns, weighted by a Zipf law over the whole cohort. */
-    Slice createSlice(String cohort, double zipf, int workerIndex, int workerCount) {
+    Slice createSlice(String cohort, double zipf, Predicate<Customer> isOwned) {
         CohortShare share = Objects.requireNonNull(cohortShares.get(cohort));
-        List<Customer> owned = IntStream.range(share.firstIndex(), share.firstIndex() + share.ranks().length)
-                .filter(index -> index % workerCount == workerIndex)
-                .mapToObj(customers::get)
+        List<Customer> owned = customers.subList(share.firstIndex(), share.firstIndex() + share.ranks().length).stream()
+                .filter(isOwned)
                 .toList();
         WeightedSampler sampler = WeightedSampler.create(
                 owned, customer -> Math.pow(share.ranks()[customer.getIndex() - share.firstIndex()], -zipf));

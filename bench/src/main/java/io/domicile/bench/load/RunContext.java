@@ -10,4 +10,8 @@ record RunContext(
         RegionMap regions,
         FaultHistory faults,
         ClusterClients clients,
-        ViolationLog violations) {}
+        ViolationLog violations) {
+    RunContext withClients(ClusterClients otherClients) {
+        return new RunContext(workload, clock, regions, faults, otherClients, violations);
+    }
+}

@@ -16,8 +16,12 @@ import io.domicile.protocol.Topology;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
-/** Draws the customer, operation and entry region of one stream's requests, for one worker. */
+/** Draws the customer, operation and entry region of one stream's requests, for one worker. It draws ahead in batches, so
+ * that the cache misses in the models of several customers overlap. */
 final class StreamGenerator {
+    private static final int BATCH_SIZE = 32;
+    private static final int[] NO_SLOTS = {};
+
     private final int streamIndex;
     private final RequestStream stream;
     private final Population.Slice slice;
@@ -29,6 +33,16 @@ final class StreamGenerator {
 
     /** For each operation, the indexes of its record kinds. The balance is negative. */
     private final int[][] recordKinds;
+
+    private final Customer[] drawnCustomers = new Customer[BATCH_SIZE];
+    private final int[] drawnIndexes = new int[BATCH_SIZE];
+    private final int[] drawnOperations = new int[BATCH_SIZE];
+    private final int[][] drawnSlots = new int[BATCH_SIZE][];
+    private int nextDraw = BATCH_SIZE;
+
+    /** Keeps the compiler from removing the loads of {@link #drawBatch}. */
+    @SuppressWarnings("UnusedVariable")
+    private long sink;
 
     StreamGenerator(
             RunContext context, int streamIndex, Population.Slice slice, RequestRunner runner, RandomGenerator random) {
@@ -67,32 +81,67 @@ final class StreamGenerator {
 
     /** Starts a request, or drops it if too many are outstanding or it is already past its timeout. */
     void startRequest(long scheduledNanos, long nowNanos, LongConsumer onFinished) {
-        Customer customer = slice.sampleCustomer(random);
-        int operationIndex = operationSampler.sampleIndex(random.nextDouble());
-        OperationMix operation = stream.operations().get(operationIndex);
+        if (nextDraw == BATCH_SIZE) {
+            drawBatch();
+        }
+        Customer customer = drawnCustomers[nextDraw];
+        OperationMix operation = stream.operations().get(drawnOperations[nextDraw]);
+        int[] slots = drawnSlots[nextDraw++];
         runner.countOffer(customer, streamIndex, scheduledNanos);
         if (!runner.hasCapacity(customer) || nowNanos - scheduledNanos >= RequestRunner.REQUEST_TIMEOUT_NANOS) {
             boolean isRead = operation.type() == OperationType.GET || operation.type() == OperationType.SCAN_LEDGER;
             runner.dropRequest(customer, streamIndex, !isRead, scheduledNanos, nowNanos);
             return;
         }
-        int[] kinds = recordKinds[operationIndex];
         CheckedRequest<?> request = switch (operation.type()) {
-            case GET -> {
-                int[] slots = new int[operation.count()];
-                for (int index = 0; index < slots.length; index++) {
-                    slots[index] = sampleSlot(customer, kinds);
-                }
-                yield new GetRequest(customer, slots);
-            }
+            case GET -> new GetRequest(customer, slots);
             case SCAN_LEDGER -> new LedgerScanRequest(customer, operation.count());
             case PAYMENT -> new PaymentRequest(customer);
-            case PUT -> new RecordWriteRequest(customer, sampleSlot(customer, kinds), false, false);
-            case CONDITIONAL_PUT -> new RecordWriteRequest(customer, sampleSlot(customer, kinds), false, true);
-            case CONDITIONAL_DELETE -> new RecordWriteRequest(customer, sampleSlot(customer, kinds), true, true);
+            case PUT -> new RecordWriteRequest(customer, slots[0], false, false);
+            case CONDITIONAL_PUT -> new RecordWriteRequest(customer, slots[0], false, true);
+            case CONDITIONAL_DELETE -> new RecordWriteRequest(customer, slots[0], true, true);
         };
         runner.startRequest(
                 request, customer, streamIndex, sampleEntryRegion(customer.getResidence()), scheduledNanos, onFinished);
+    }
+
+    /** Each loop follows one more reference for the whole batch. No draw depends on state that a request changes. */
+    private void drawBatch() {
+        long sum = 0;
+        for (int index = 0; index < BATCH_SIZE; index++) {
+            drawnIndexes[index] = slice.sampler().sampleIndex(random.nextDouble());
+        }
+        for (int index = 0; index < BATCH_SIZE; index++) {
+            drawnCustomers[index] = slice.customers().get(drawnIndexes[index]);
+        }
+        for (Customer customer : drawnCustomers) {
+            sum += customer.getIndex();
+        }
+        for (Customer customer : drawnCustomers) {
+            sum += customer.prefetchFields();
+        }
+        for (int index = 0; index < BATCH_SIZE; index++) {
+            drawnOperations[index] = operationSampler.sampleIndex(random.nextDouble());
+            drawnSlots[index] = sampleSlots(drawnCustomers[index], drawnOperations[index]);
+        }
+        for (int index = 0; index < BATCH_SIZE; index++) {
+            sum += drawnCustomers[index].prefetchRecords(drawnSlots[index]);
+        }
+        sink = sum;
+        nextDraw = 0;
+    }
+
+    private int[] sampleSlots(Customer customer, int operationIndex) {
+        OperationMix operation = stream.operations().get(operationIndex);
+        int[] slots = switch (operation.type()) {
+            case GET -> new int[operation.count()];
+            case PUT, CONDITIONAL_PUT, CONDITIONAL_DELETE -> new int[1];
+            case SCAN_LEDGER, PAYMENT -> NO_SLOTS;
+        };
+        for (int index = 0; index < slots.length; index++) {
+            slots[index] = sampleSlot(customer, recordKinds[operationIndex]);
+        }
+        return slots;
     }
 
     private int sampleSlot(Customer customer, int[] kinds) {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ final class TaskQueue {
     private static final int MAX_TASKS_PER_POLL = 1024;
 
     private final RunClock clock;
+    private final Runnable responseListener;
     private final Queue<Runnable> responses = new MpscUnboundedArrayQueue<>(MAX_TASKS_PER_POLL);
     private final Queue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
 
@@ -28,16 +30,48 @@ final class TaskQueue {
 
     private record Timer(long dueNanos, Runnable task) {}
 
-    TaskQueue(RunClock clock) {
+    /** Carries the outcome of a call from the thread that completes it to the worker. */
+    private final class Completion<T> implements BiFunction<T, Throwable, Boolean>, Runnable {
+        private final ResponseHandler<T> handler;
+        private @Nullable T result;
+        private @Nullable Throwable error;
+        private long receivedNanos;
+
+        Completion(ResponseHandler<T> handler) {
+            this.handler = handler;
+        }
+
+        @Override
+        public Boolean apply(@Nullable T result, @Nullable Throwable error) {
+            this.result = result;
+            this.error = error;
+            receivedNanos = clock.getNanos();
+            responses.add(this);
+            responseListener.run();
+            return true;
+        }
+
+        @Override
+        public void run() {
+            if (result != null) {
+                handler.handleResult(result, receivedNanos);
+            } else if (error instanceof DomicileException failure) {
+                handler.handleError(failure, receivedNanos);
+            } else {
+                throw new IllegalStateException("the client failed with an unexpected exception", error);
+            }
+        }
+    }
+
+    /** {@code responseListener} runs after a response is queued, on the thread that received it. */
+    TaskQueue(RunClock clock, Runnable responseListener) {
+        this.responseListener = responseListener;
         this.clock = clock;
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The callback only enqueues, and cannot fail.
     <T> void awaitResponse(CompletableFuture<T> future, ResponseHandler<T> handler) {
-        future.handle((result, error) -> {
-            long receivedNanos = clock.getNanos();
-            return responses.add(() -> dispatchResponse(handler, result, error, receivedNanos));
-        });
+        future.handle(new Completion<>(handler));
     }
 
     /** Runs {@code task} once {@code future} has completed. If that fails, the worker fails. */
@@ -53,24 +87,14 @@ final class TaskQueue {
         timers.add(new Timer(clock.getNanos() + delayNanos, task));
     }
 
-    /** Runs a bounded number of ready tasks, and returns whether there was any. */
-    boolean runReadyTasks(long nowNanos) {
+    /** Runs a bounded number of ready tasks. */
+    void runReadyTasks(long nowNanos) {
         int taskCount = 0;
         for (Runnable response; taskCount < MAX_TASKS_PER_POLL && (response = responses.poll()) != null; taskCount++) {
             response.run();
         }
-        for (Timer timer; (timer = timers.peek()) != null && timer.dueNanos() <= nowNanos; taskCount++) {
+        for (Timer timer; (timer = timers.peek()) != null && timer.dueNanos() <= nowNanos; ) {
             timers.remove().task().run();
-        }
-        return taskCount > 0;
-    }
-
-    private static <T> void dispatchResponse(
-            ResponseHandler<T> handler, T result, @Nullable Throwable error, long receivedNanos) {
-        switch (error) {
-            case null -> handler.handleResult(result, receivedNanos);
-            case DomicileException failure -> handler.handleError(failure, receivedNanos);
-            default -> throw new IllegalStateException("the client failed with an unexpected exception", error);
         }
     }
 }

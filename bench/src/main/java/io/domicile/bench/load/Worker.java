@@ -1,30 +1,37 @@
 package io.domicile.bench.load;
 
+import io.domicile.bench.check.Customer;
 import io.domicile.bench.report.PlacementStatistics;
 import io.domicile.bench.report.StatisticsCollector;
 import io.domicile.bench.report.WindowRecorder;
 import io.domicile.bench.workload.RequestStream;
 import io.domicile.bench.workload.WeightedSampler;
 import io.domicile.bench.workload.Workload;
+import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** One generator thread. It sends all requests of its customers and checks their answers. */
-final class Worker implements Runnable {
-    private static final long IDLE_PARK_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+/** Sends all requests of some customers and checks their answers, once per cycle of an event loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // The scheduled task reports a failure through completion.
+final class Worker {
+    /** A closed loop runs after each batch of responses, and otherwise only for its timers. */
+    private static final long CLOSED_LOOP_TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    /** An open loop sends the requests that are due in batches. The wait counts toward their latency. */
-    private static final long BATCH_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+    /** Requests are dropped once those of this many seconds are outstanding in one jurisdiction. */
+    private static final double MAX_BACKLOG_SECONDS = 2.5;
 
     private static final int MIN_OUTSTANDING_LIMIT = 4096;
     private static final double WARMUP_RAMP_FRACTION = 0.75;
 
+    private final EventLoop loop;
+    private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private final RunClock clock;
     private final RandomGenerator random;
     private final long startNanos;
@@ -38,52 +45,58 @@ final class Worker implements Runnable {
     private final List<ArrivalProcess> arrivals = new ArrayList<>();
     private final boolean isOpenLoop;
     private int idleLoopCount;
+    private boolean isCycleQueued;
     private volatile int unfinishedChangeCount;
     private volatile boolean isStopped;
 
-    /** One worker's customers: a slice per stream, then the slice for placement changes if the workload has any. {@code totalWorkerCount} covers all generators. */
-    record Assignment(List<Population.Slice> slices, int totalWorkerCount) {
-        static Assignment create(
-                Workload workload, Population population, int workerIndex, int workerCount, int generatorCount) {
+    /** One worker's customers: a slice per stream, then the slice for placement changes if the workload has any. */
+    record Assignment(List<Population.Slice> slices) {
+        static Assignment create(Workload workload, Population population, Predicate<Customer> isOwned) {
             List<Population.Slice> slices = new ArrayList<>();
             for (RequestStream stream : workload.streams()) {
-                slices.add(population.createSlice(stream.cohort(), stream.zipf(), workerIndex, workerCount));
+                slices.add(population.createSlice(stream.cohort(), stream.zipf(), isOwned));
             }
             Workload.PlacementRates placement = workload.placement();
             if (placement != null) {
-                slices.add(population.createSlice(placement.cohort(), 0, workerIndex, workerCount));
+                slices.add(population.createSlice(placement.cohort(), 0, isOwned));
             }
-            return new Assignment(slices, workerCount * generatorCount);
+            return new Assignment(slices);
         }
     }
 
     Worker(
+            EventLoop loop,
             RunContext context,
             Assignment assignment,
             StatisticsCollector collector,
             MoveSampler moveSampler,
             RandomGenerator random) {
         Workload workload = context.workload();
+        this.loop = loop;
         this.random = random;
         clock = context.clock();
         startNanos = -RunClock.toNanos(workload.warmupSeconds());
         endNanos = RunClock.toNanos(workload.durationSeconds());
         isOpenLoop = workload.concurrency() == 0;
-        tasks = new TaskQueue(clock);
+        tasks = new TaskQueue(clock, isOpenLoop ? () -> {} : this::queueCycle);
         recorder = collector.createRecorder();
-        // One second of all traffic covers an outage of 2.5 s in a jurisdiction with 40% of the customers.
-        int outstandingLimit = workload.concurrency() > 0
-                ? Integer.MAX_VALUE
-                : Math.max(MIN_OUTSTANDING_LIMIT, (int) (workload.rate() / assignment.totalWorkerCount()));
+        double totalWeight =
+                workload.streams().stream().mapToDouble(RequestStream::weight).sum();
+        double share = IntStream.range(0, workload.streams().size())
+                        .mapToDouble(index -> workload.streams().get(index).weight()
+                                * assignment.slices().get(index).share())
+                        .sum()
+                / totalWeight;
+        int outstandingLimit = isOpenLoop
+                ? Math.max(MIN_OUTSTANDING_LIMIT, (int) (workload.rate() * share * MAX_BACKLOG_SECONDS))
+                : Integer.MAX_VALUE;
         runner = new RequestRunner(context, tasks, recorder, outstandingLimit);
         placements = new PlacementDriver(context, tasks, runner, moveSampler, random);
         IntStream.range(0, workload.streams().size())
                 .forEach(index -> streams.add(
                         new StreamGenerator(context, index, assignment.slices().get(index), runner, random)));
         streamSampler = WeightedSampler.create(streams, StreamGenerator::getWeight);
-        double totalWeight =
-                workload.streams().stream().mapToDouble(RequestStream::weight).sum();
-        idleLoopCount = (int) Math.round(workload.concurrency() * streamSampler.getTotalWeight() / totalWeight);
+        idleLoopCount = (int) Math.round(workload.concurrency() * share);
         for (StreamGenerator generator : streams) {
             RequestStream stream = generator.getStream();
             double peakFactor = stream.getPeakRateFactor();
@@ -100,35 +113,10 @@ final class Worker implements Runnable {
         }
     }
 
-    /** Runs until every request and placement change has finished, or until {@link #stop}. */
-    @Override
-    public void run() {
-        while (!isStopped) {
-            long nowNanos = clock.getNanos();
-            boolean isBusy = tasks.runReadyTasks(nowNanos);
-            isBusy |= ArrivalProcess.pollArrivals(arrivals, nowNanos);
-            boolean hasArrivals = nowNanos < endNanos || !arrivals.stream().allMatch(ArrivalProcess::isFinished);
-            for (; idleLoopCount > 0 && nowNanos < endNanos; idleLoopCount--) {
-                long sendNanos = clock.getNanos();
-                streams.get(streamSampler.sampleIndex(random.nextDouble()))
-                        .startRequest(sendNanos, sendNanos, latencyNanos -> idleLoopCount++);
-            }
-            recorder.publishProgress(nowNanos);
-            if (unfinishedChangeCount != placements.getUnfinishedCount()) {
-                unfinishedChangeCount = placements.getUnfinishedCount();
-            }
-            if (!hasArrivals && runner.getOutstandingCount() == 0 && placements.getUnfinishedCount() == 0) {
-                break;
-            }
-            if (isOpenLoop) {
-                LockSupport.parkNanos(nowNanos + BATCH_INTERVAL_NANOS - clock.getNanos());
-            } else if (!isBusy) {
-                LockSupport.parkNanos(IDLE_PARK_NANOS);
-            }
-        }
-        runner.abandonRequests(clock.getNanos());
-        placements.abandonChanges();
-        recorder.publishWindow();
+    /** Starts the worker. It runs until every request and placement change has finished, or until {@link #stop}. */
+    CompletableFuture<Void> start() {
+        loop.execute(this::runPeriodically);
+        return completion;
     }
 
     /** Any thread may call it. */
@@ -141,9 +129,60 @@ final class Worker implements Runnable {
         return unfinishedChangeCount;
     }
 
-    /** May be called once {@link #run} has returned. */
+    /** May be called once the worker has finished. */
     PlacementStatistics getPlacementStatistics() {
         return placements.getStatistics();
+    }
+
+    private void runPeriodically() {
+        runCycle();
+        if (!completion.isDone()) {
+            // The loop starts a scheduled task only after its next poll of the sockets, whose pace it sets itself.
+            loop.schedule(this::runPeriodically, isOpenLoop ? 0 : CLOSED_LOOP_TIMER_NANOS, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void queueCycle() {
+        if (loop.inEventLoop() && !isCycleQueued) {
+            isCycleQueued = true;
+            loop.execute(() -> {
+                isCycleQueued = false;
+                runCycle();
+            });
+        }
+    }
+
+    private void runCycle() {
+        try {
+            if (!completion.isDone() && (isStopped || !processDueWork())) {
+                runner.abandonRequests(clock.getNanos());
+                placements.abandonChanges();
+                recorder.publishWindow();
+                completion.complete(null);
+            }
+        } catch (RuntimeException | Error e) {
+            completion.completeExceptionally(e);
+        }
+    }
+
+    /** Handles the responses, timers and arrivals that are due, and returns whether any work remains for later. */
+    private boolean processDueWork() {
+        tasks.runReadyTasks(clock.getNanos());
+        long nowNanos = clock.getNanos();
+        ArrivalProcess.pollArrivals(arrivals, nowNanos);
+        for (; idleLoopCount > 0 && nowNanos < endNanos; idleLoopCount--) {
+            long sendNanos = clock.getNanos();
+            streams.get(streamSampler.sampleIndex(random.nextDouble()))
+                    .startRequest(sendNanos, sendNanos, latencyNanos -> idleLoopCount++);
+        }
+        recorder.publishProgress(nowNanos);
+        if (unfinishedChangeCount != placements.getUnfinishedCount()) {
+            unfinishedChangeCount = placements.getUnfinishedCount();
+        }
+        return nowNanos < endNanos
+                || !arrivals.stream().allMatch(ArrivalProcess::isFinished)
+                || runner.getOutstandingCount() > 0
+                || placements.getUnfinishedCount() > 0;
     }
 
     private void addArrivals(double peakRate, DoubleUnaryOperator peakFraction, LongConsumer onArrival) {

@@ -33,7 +33,7 @@ public final class WeightedSampler {
         while (smallCount > 0 && firstLarge < count) {
             int small = worklist[--smallCount];
             int large = worklist[firstLarge];
-            table[2 * small] = (int) (masses[small] * THRESHOLD_SCALE);
+            table[2 * small] = (int) (Math.max(0, masses[small]) * THRESHOLD_SCALE);
             table[2 * small + 1] = large;
             masses[large] -= 1 - masses[small];
             if (masses[large] < 1) {
@@ -55,6 +55,8 @@ public final class WeightedSampler {
     public int sampleIndex(double uniform) {
         double position = uniform * (table.length >> 1);
         int index = (int) position;
-        return (position - index) * THRESHOLD_SCALE < table[2 * index] ? index : table[2 * index + 1];
+        // A mispredicted branch here would keep the cache misses of consecutive samples from overlapping.
+        int keepMask = ((int) ((position - index) * THRESHOLD_SCALE) - table[2 * index]) >> 31;
+        return (index & keepMask) | (table[2 * index + 1] & ~keepMask);
     }
 }

@@ -44,7 +44,8 @@ class LoadModelTest {
         Workload workload = WorkloadReader.readWorkload("bank").applyOverrides(32, 1010, null, null);
         Population population = new Population(workload, new ContentGenerator(1), regions, GeneratorShare.ALL);
         List<Population.Slice> slices = IntStream.range(0, 3)
-                .mapToObj(worker -> population.createSlice("retail", 0.7, worker, 3))
+                .mapToObj(
+                        worker -> population.createSlice("retail", 0.7, customer -> customer.getIndex() % 3 == worker))
                 .toList();
         assertThat(slices.stream().flatMap(slice -> slice.customers().stream()))
                 .hasSize(1000)
@@ -66,8 +67,8 @@ class LoadModelTest {
             assertThat(homes.size()).isCloseTo(9010 / 16, withinPercentage(2));
             assertThat(Set.copyOf(homes)).hasSizeLessThanOrEqualTo(2);
             mergedHomes.addAll(homes);
-            retailShare += population.createSlice("retail", 0.7, 0, 1).share();
-            merchantShare += population.createSlice("merchants", 0, 0, 1).share();
+            retailShare += population.createSlice("retail", 0.7, _ -> true).share();
+            merchantShare += population.createSlice("merchants", 0, _ -> true).share();
         }
         assertThat(retailShare).isCloseTo(1, withinPercentage(0.001));
         assertThat(merchantShare).isCloseTo(1, withinPercentage(0.001));

@@ -55,7 +55,7 @@ final class ScriptedRun {
     private final ContentGenerator contents = new ContentGenerator(1);
     private final Workload bank = WorkloadReader.readWorkload("bank");
     private final List<Workload.Fault> faults = new ArrayList<>();
-    private final TaskQueue tasks = new TaskQueue(clock);
+    private final TaskQueue tasks = new TaskQueue(clock, () -> {});
     private RequestRunner runner;
     private PlacementDriver placements;
     private int customerCount;

@@ -1,0 +1,54 @@
+package io.domicile.bench.load;
+
+import io.domicile.bench.check.Customer;
+import io.domicile.bench.workload.Workload;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The threads of a generator. Each thread is an event loop that runs one worker and the clients of some regions. A
+ * <i>pool</i> has the clients of every region, and a customer always uses the same pool. A customer's worker runs beside
+ * the client of its first home, so most requests stay on one thread from their creation to their check.
+ */
+record ThreadLayout(int poolCount, int threadsPerPool) {
+    /** A third of what a thread can drive, because it also sends for a lost region, and works off an outage's backlog. */
+    private static final int RATE_PER_THREAD = 80_000;
+
+    private static final int MIN_CONCURRENCY_PER_THREAD = 64;
+
+    /** Returns the layout for {@code customers}, which are the share of one of {@code generatorCount} generators. */
+    static ThreadLayout create(
+            Workload workload, List<Customer> customers, int regionCount, int generatorCount, int coreCount) {
+        if (workload.concurrency() > 0) {
+            // Each worker draws from all regions. Otherwise a faster region would get more than its share of the
+            // requests.
+            int maxCount = Math.max(1, workload.concurrency() / generatorCount / MIN_CONCURRENCY_PER_THREAD);
+            return new ThreadLayout(Math.min(Math.ceilDiv(coreCount, 2), maxCount), 1);
+        }
+        int[] customerCounts = new int[regionCount];
+        customers.forEach(customer -> customerCounts[RequestRunner.getHomeRegion(customer)]++);
+        int threadCount = Math.clamp(
+                Arrays.stream(customerCounts).filter(count -> count > 0).count(), 1, coreCount);
+        double largestShare = Arrays.stream(customerCounts).max().orElseThrow() / Math.max(1.0, customers.size());
+        long poolCount = (long) Math.ceil(workload.rate() / generatorCount * largestShare / RATE_PER_THREAD);
+        return new ThreadLayout(Math.clamp(poolCount, 1, coreCount / threadCount), threadCount);
+    }
+
+    int getThreadCount() {
+        return poolCount * threadsPerPool;
+    }
+
+    int getPool(Customer customer) {
+        return customer.getIndex() % poolCount;
+    }
+
+    /** Returns the index of the thread that runs the clients of {@code region} in {@code pool}. */
+    int getThread(int pool, int region) {
+        return pool * threadsPerPool + region % threadsPerPool;
+    }
+
+    /** Returns the index of the thread that runs the client of the customer's current home. */
+    int getHomeThread(Customer customer) {
+        return getThread(getPool(customer), RequestRunner.getHomeRegion(customer));
+    }
+}
