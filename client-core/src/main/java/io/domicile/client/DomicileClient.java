@@ -1,10 +1,12 @@
 package io.domicile.client;
 
+import io.domicile.client.internal.ResponseView;
 import io.domicile.client.internal.ShardAddress;
 import io.domicile.client.internal.SharedTopology;
 import io.domicile.protocol.Digester;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.ForcedRebuild;
@@ -37,12 +39,13 @@ public final class DomicileClient implements AutoCloseable {
     private final Topology.Location location;
     private final CallDispatcher dispatcher;
     private final ResultDecoder decoder;
+    private final RequestEncoder encoder;
     private final RequestSender sender;
 
     // Shared by all calls: a method reference per call would be one more cache miss on the I/O thread.
-    private final BiFunction<Response, RequestTrace, GetResult> getDecoder;
-    private final BiFunction<Response, RequestTrace, WriteResult> writeDecoder;
-    private final BiFunction<Response, RequestTrace, TransactionResult> transactionDecoder;
+    private final BiFunction<ResponseView, RequestTrace, GetResult> getDecoder;
+    private final BiFunction<ResponseView, RequestTrace, WriteResult> writeDecoder;
+    private final BiFunction<ResponseView, RequestTrace, TransactionResult> transactionDecoder;
 
     DomicileClient(
             SharedTopology topology, byte[] clusterSecret, Topology.Location location, CallDispatcher dispatcher) {
@@ -50,7 +53,12 @@ public final class DomicileClient implements AutoCloseable {
         this.location = location;
         this.dispatcher = dispatcher;
         this.decoder = new ResultDecoder(topology, location.jurisdiction().name());
-        this.sender = new RequestSender(topology.getTopology(), clusterSecret, decoder, dispatcher);
+        this.encoder = new RequestEncoder(
+                topology.getTopology().jurisdictions().stream()
+                        .map(Topology.Jurisdiction::name)
+                        .toList(),
+                clusterSecret);
+        this.sender = new RequestSender(topology.getTopology(), decoder, dispatcher);
         getDecoder = decoder::decodeGet;
         writeDecoder = decoder::decodeWrite;
         transactionDecoder = decoder::decodeTransaction;
@@ -102,13 +110,13 @@ public final class DomicileClient implements AutoCloseable {
     public CompletableFuture<Placement> createCustomer(String customerId, String home, RequestOptions options) {
         return sender.sendRequest(
                 () -> {
-                    Request.Builder request =
-                            sender.addKeyDigest(customerId, sender.createRequest(customerId, options));
                     // The core refuses another issuer as wrong_jurisdiction, which says more than an invalid home.
-                    boolean isIssuer = request.getIssuer().equals(getJurisdiction());
-                    return request.setCreateCustomer(CreateCustomer.newBuilder()
+                    boolean isIssuer = customerId.startsWith(getJurisdiction() + ":");
+                    CreateCustomer.Builder creation = CreateCustomer.newBuilder()
                             .setCustomerId(customerId)
-                            .setHome(isIssuer ? getLocalRegionIndex(home) : 0));
+                            .setHome(isIssuer ? getLocalRegionIndex(home) : 0);
+                    return encoder.encodeCommand(
+                            customerId, Request.newBuilder().setCreateCustomer(creation), options);
                 },
                 decoder::decodePlacement);
     }
@@ -120,9 +128,10 @@ public final class DomicileClient implements AutoCloseable {
 
     public CompletableFuture<Placement> locate(String customerId, RequestOptions options) {
         return sender.sendRequest(
-                () -> sender.createRequest(customerId, options)
-                        .clearIdempotencyKey()
-                        .setLocate(Empty.getDefaultInstance()),
+                () -> encoder.encodeCommand(
+                        customerId,
+                        Request.newBuilder().setLocate(Empty.getDefaultInstance()),
+                        new RequestOptions(Contents.EMPTY, options.quorumRead())),
                 decoder::decodePlacement);
     }
 
@@ -173,13 +182,7 @@ public final class DomicileClient implements AutoCloseable {
 
     public CompletableFuture<ScanPage> scan(String customerId, ScanQuery query, RequestOptions options) {
         return sender.sendRequest(
-                () -> sender.createRequest(customerId, options)
-                        .setScan(Scan.newBuilder()
-                                .setPrefix(query.prefix().toByteString())
-                                .setLimit(query.limit())
-                                .setReverse(query.reverse())
-                                .setKeysOnly(query.keysOnly())
-                                .setAfterKey(query.afterKey().toByteString())),
+                () -> encoder.encodeScan(customerId, query, options),
                 (response, trace) -> decoder.decodeScan(query, response, trace));
     }
 
@@ -213,7 +216,10 @@ public final class DomicileClient implements AutoCloseable {
                         rehome.setPinned(pinned);
                     }
                     options.expectedEpoch().ifPresent(rehome::setExpectedEpoch);
-                    return sender.createRequest(customerId, options).setRehome(rehome);
+                    return encoder.encodeCommand(
+                            customerId,
+                            Request.newBuilder().setRehome(rehome),
+                            new RequestOptions(options.idempotencyKey(), false));
                 },
                 decoder::decodePlacement);
     }
@@ -240,7 +246,7 @@ public final class DomicileClient implements AutoCloseable {
             StartMove.Builder move = StartMove.newBuilder()
                     .setDestinationJurisdiction(destination.jurisdiction().name())
                     .setDestinationHome(destination.regionIndex());
-            return sender.createMoveRequest(customerId, move, options);
+            return encoder.encodeMove(customerId, move, options);
         });
     }
 
@@ -250,7 +256,7 @@ public final class DomicileClient implements AutoCloseable {
     }
 
     public CompletableFuture<Move> eraseCustomer(String customerId, PlacementOptions options) {
-        return sendMoveRequest(() -> sender.createMoveRequest(customerId, StartMove.newBuilder(), options));
+        return sendMoveRequest(() -> encoder.encodeMove(customerId, StartMove.newBuilder(), options));
     }
 
     /** Returns the status of a move whose source is this jurisdiction. Needs role admin. */
@@ -261,9 +267,11 @@ public final class DomicileClient implements AutoCloseable {
     public CompletableFuture<Move> getMove(String moveId, RequestOptions options) {
         return sendMoveRequest(() -> {
             MoveId id = parseMoveId(moveId);
-            return sender.createRequest(id.digest())
-                    .setQuorumRead(options.quorumRead())
-                    .setGetMove(MoveReference.newBuilder().setAttempt(id.attempt()));
+            return encodeMoveReference(
+                    id,
+                    Request.newBuilder()
+                            .setQuorumRead(options.quorumRead())
+                            .setGetMove(MoveReference.newBuilder().setAttempt(id.attempt())));
         });
     }
 
@@ -271,8 +279,9 @@ public final class DomicileClient implements AutoCloseable {
     public CompletableFuture<Move> abortMove(String moveId) {
         return sendMoveRequest(() -> {
             MoveId id = parseMoveId(moveId);
-            return sender.createRequest(id.digest())
-                    .setAbortMove(MoveReference.newBuilder().setAttempt(id.attempt()));
+            return encodeMoveReference(
+                    id,
+                    Request.newBuilder().setAbortMove(MoveReference.newBuilder().setAttempt(id.attempt())));
         });
     }
 
@@ -305,13 +314,15 @@ public final class DomicileClient implements AutoCloseable {
     /** Runs a transaction on this jurisdiction's catalog. For Domicile's own nodes and tools; needs role admin. */
     public CompletableFuture<io.domicile.protocol.wire.TransactionResult> transactOnCatalog(Transaction transaction) {
         return sender.sendRequest(
-                () -> createCatalogRequest().setTransaction(transaction),
-                (response, trace) -> response.getTransaction());
+                () -> encodeCatalogRequest(Request.newBuilder().setTransaction(transaction)),
+                (response, trace) -> response.toMessage().getTransaction());
     }
 
     /** Reads one page of this jurisdiction's catalog. For Domicile's own nodes and tools; needs role admin. */
     public CompletableFuture<ScanResult> scanCatalog(Scan scan) {
-        return sender.sendRequest(() -> createCatalogRequest().setScan(scan), (response, trace) -> response.getScan());
+        return sender.sendRequest(
+                () -> encodeCatalogRequest(Request.newBuilder().setScan(scan)),
+                (response, trace) -> response.toMessage().getScan());
     }
 
     /** Closes all connections. Unfinished requests fail with {@code unavailable} or {@code outcome_unknown}. */
@@ -328,24 +339,24 @@ public final class DomicileClient implements AutoCloseable {
             String customerId,
             Supplier<List<Operation>> operations,
             RequestOptions options,
-            BiFunction<Response, RequestTrace, T> resultFactory) {
+            BiFunction<ResponseView, RequestTrace, T> resultFactory) {
         return sender.sendRequest(
-                () -> {
-                    Transaction.Builder transaction = Transaction.newBuilder();
-                    for (Operation operation : operations.get()) {
-                        transaction.addOperations(operation.getMessage());
-                    }
-                    return sender.createRequest(customerId, options).setTransaction(transaction);
-                },
-                resultFactory);
+                () -> encoder.encodeTransaction(customerId, operations.get(), options), resultFactory);
     }
 
-    private Request.Builder createCatalogRequest() {
-        return sender.createRequest(getJurisdiction() + Digester.CATALOG_SUFFIX, RequestOptions.DEFAULT);
+    private Slice encodeCatalogRequest(Request.Builder command) {
+        return encoder.encodeCommand(getJurisdiction() + Digester.CATALOG_SUFFIX, command, RequestOptions.DEFAULT);
     }
 
-    private CompletableFuture<Move> sendMoveRequest(Supplier<Request.Builder> requestFactory) {
-        return sender.sendRequest(requestFactory, (response, trace) -> decoder.decodeMove(response.getMove()));
+    private static Slice encodeMoveReference(MoveId id, Request.Builder command) {
+        command.setDigestHigh(id.digest().high()).setDigestLow(id.digest().low());
+        return new Slice().wrap(command.build().toByteArray());
+    }
+
+    private CompletableFuture<Move> sendMoveRequest(Supplier<Slice> requestEncoder) {
+        return sender.sendRequest(
+                requestEncoder,
+                (response, trace) -> decoder.decodeMove(response.toMessage().getMove()));
     }
 
     private CompletableFuture<List<ShardReport>> sendToAllShards(Request request) {

@@ -1,6 +1,5 @@
 package io.domicile.client;
 
-import com.google.protobuf.ByteString;
 import io.domicile.client.internal.Call;
 import io.domicile.client.internal.ClientCore;
 import io.domicile.client.internal.ClientNetwork;
@@ -8,24 +7,18 @@ import io.domicile.client.internal.ClientSettings;
 import io.domicile.client.internal.ShardAddress;
 import io.domicile.client.internal.SharedTopology;
 import io.domicile.protocol.Clock;
-import io.domicile.protocol.Messages;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.protocol.wire.FailureCode;
-import io.domicile.protocol.wire.Response;
-import io.domicile.transport.Batches;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
 import io.domicile.transport.Connector;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
-import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -162,10 +155,10 @@ final class IoWorker implements ClientNetwork {
     }
 
     @Override
-    public void sendFrame(ShardAddress address, ByteString frame) {
+    public void sendFrame(ShardAddress address, Slice frame) {
         Connection connection = connections.get(address);
         if (connection != null) {
-            connection.send(Slice.copyOf(frame));
+            connection.send(frame);
             connection.flush();
         }
     }
@@ -265,14 +258,9 @@ final class IoWorker implements ClientNetwork {
         }
 
         @Override
-        public void receiveFrame(Slice frame) throws IOException {
+        public void receiveFrame(Slice frame) {
             if (isCurrent()) {
-                List<byte[]> messages = Batches.splitFrame(frame);
-                List<Response> responses = new ArrayList<>(messages.size());
-                for (byte[] message : messages) {
-                    responses.add(Messages.parseShared(Response.parser(), message));
-                }
-                core.receiveFrame(address, responses);
+                core.receiveFrame(address, frame);
             }
         }
 

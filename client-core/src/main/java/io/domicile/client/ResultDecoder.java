@@ -1,15 +1,16 @@
 package io.domicile.client;
 
 import io.domicile.client.internal.Call;
+import io.domicile.client.internal.ResponseView;
 import io.domicile.client.internal.SharedTopology;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.MoveStatus;
 import io.domicile.protocol.wire.PlacementResult;
-import io.domicile.protocol.wire.Response;
-import io.domicile.protocol.wire.StoredRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,7 +34,7 @@ final class ResultDecoder {
                 .indexOf(jurisdiction);
     }
 
-    RequestTrace decodeTrace(Call call, Response response) {
+    RequestTrace decodeTrace(Call call, ResponseView response) {
         List<Integer> redirects = call.getRedirectRegions();
         return new RequestTrace(
                 call.getServedRegion() == Call.NONE ? null : getRegionName(call.getServedRegion()),
@@ -45,42 +46,42 @@ final class ResultDecoder {
                         : redirects.stream().map(this::getRegionName).toList());
     }
 
-    GetResult decodeGet(Response response, RequestTrace trace) {
-        var result = response.getTransaction().getResults(0);
+    GetResult decodeGet(ResponseView response, RequestTrace trace) {
+        RecordView result = response.readNextRecord();
         if (result.getVersion() == 0) {
             throw new DomicileException(RECORD_NOT_FOUND, trace);
         }
-        return new GetResult(Contents.wrap(result.getValue()), result.getVersion(), jurisdiction, trace);
+        return new GetResult(copyContents(result.getValue()), result.getVersion(), jurisdiction, trace);
     }
 
-    WriteResult decodeWrite(Response response, RequestTrace trace) {
-        return new WriteResult(response.getTransaction().getVersion(), trace);
+    WriteResult decodeWrite(ResponseView response, RequestTrace trace) {
+        return new WriteResult(response.getVersion(), trace);
     }
 
-    TransactionResult decodeTransaction(Response response, RequestTrace trace) {
-        var transaction = response.getTransaction();
-        OperationResult[] results = new OperationResult[transaction.getResultsCount()];
+    TransactionResult decodeTransaction(ResponseView response, RequestTrace trace) {
+        OperationResult[] results = new OperationResult[response.getRecordCount()];
         for (int index = 0; index < results.length; index++) {
-            var result = transaction.getResults(index);
-            results[index] = new OperationResult(result.getVersion(), Contents.wrap(result.getValue()));
+            RecordView result = response.readNextRecord();
+            results[index] = new OperationResult(result.getVersion(), copyContents(result.getValue()));
         }
-        return new TransactionResult(transaction.getVersion(), List.of(results), jurisdiction, trace);
+        return new TransactionResult(response.getVersion(), List.of(results), jurisdiction, trace);
     }
 
-    ScanPage decodeScan(ScanQuery query, Response response, RequestTrace trace) {
-        List<ScanPage.Entry> records = new ArrayList<>(response.getScan().getRecordsCount());
-        for (StoredRecord record : response.getScan().getRecordsList()) {
+    ScanPage decodeScan(ScanQuery query, ResponseView response, RequestTrace trace) {
+        List<ScanPage.Entry> records = new ArrayList<>(response.getRecordCount());
+        while (records.size() < response.getRecordCount()) {
+            RecordView record = response.readNextRecord();
             records.add(new ScanPage.Entry(
-                    Contents.wrap(record.getKey()), record.getVersion(), Contents.wrap(record.getValue())));
+                    copyContents(record.getKey()), record.getVersion(), copyContents(record.getValue())));
         }
-        Optional<ScanQuery> nextQuery = response.getScan().getHasMore()
+        Optional<ScanQuery> nextQuery = response.getHasMore()
                 ? Optional.of(query.withAfterKey(records.get(records.size() - 1).key()))
                 : Optional.empty();
         return new ScanPage(records, nextQuery, jurisdiction, trace);
     }
 
-    Placement decodePlacement(Response response, RequestTrace trace) {
-        PlacementResult placement = response.getPlacement();
+    Placement decodePlacement(ResponseView response, RequestTrace trace) {
+        PlacementResult placement = response.toMessage().getPlacement();
         return new Placement(
                 placement.getJurisdiction(),
                 getRegionName(placement.getJurisdiction(), placement.getHome()),
@@ -103,6 +104,10 @@ final class ResultDecoder {
                 status.hasReceipt() ? Optional.of(status.getReceipt()) : Optional.empty(),
                 status.getStartedAtMillis(),
                 status.getFinishedAtMillis());
+    }
+
+    private static Contents copyContents(Slice bytes) {
+        return bytes.isEmpty() ? Contents.EMPTY : Contents.wrap(bytes.toByteString());
     }
 
     private String getRegionName(int regionIndex) {

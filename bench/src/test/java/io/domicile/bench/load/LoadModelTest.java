@@ -1,5 +1,6 @@
 package io.domicile.bench.load;
 
+import io.domicile.bench.check.Customer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -78,6 +79,18 @@ class LoadModelTest {
                 .isEqualTo(allHomes.stream().sorted().toList());
         assertThat(IntStream.range(0, 9).map(region -> Math.round(Collections.frequency(allHomes, region) / 50f) * 50))
                 .containsExactly(1200, 1200, 1200, 1050, 1050, 1050, 750, 750, 750);
+    }
+
+    @Test
+    void givesEachRegionAThreadAndAddsPoolsForTheRate() throws IOException {
+        Workload workload = WorkloadReader.readWorkload("bank").applyOverrides(32, 9010, 1_000_000.0, null);
+        List<Customer> customers = new Population(workload, new ContentGenerator(1), regions, GeneratorShare.ALL).getCustomers();
+
+        assertThat(IntStream.of(2, 11, 64).mapToObj(coreCount -> ThreadLayout.create(workload, customers, 9, 1, coreCount)))
+                .containsExactly(new ThreadLayout(1, 2), new ThreadLayout(1, 9), new ThreadLayout(2, 9))
+                .allSatisfy(layout -> assertThat(customers.stream().map(layout::getHomeThread).distinct().sorted())
+                        .containsExactlyElementsOf(IntStream.range(0, layout.getThreadCount()).boxed().toList()));
+        assertThat(ThreadLayout.create(WorkloadReader.readWorkload("kv"), customers, 9, 1, 11)).isEqualTo(new ThreadLayout(6, 1));
     }
 
     @Test

@@ -1,16 +1,13 @@
 package io.domicile.client.internal;
 
-import com.google.protobuf.CodedOutputStream;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
-import io.domicile.protocol.Requests;
+import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RequestValidator;
 import io.domicile.protocol.codec.RequestView;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.Request;
-import io.domicile.protocol.wire.RequestId;
-import io.domicile.protocol.wire.Response;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -31,18 +28,20 @@ public abstract class Call {
     /** The longest timeout. The result of an older call may have expired before another attempt arrives. */
     private static final long MAX_AGE_MILLIS = Limits.REQUEST_ID_RETENTION_MILLIS / 2;
 
-    private static final byte[] NO_BYTES = {};
+    private static final ThreadLocal<RequestView> REQUEST_VIEW = ThreadLocal.withInitial(RequestView::new);
 
     // The request is validated and encoded on the caller's thread, so the core reads one array, not an object graph.
     final long digestHigh;
     final long digestLow;
-    final String issuer;
     final Request.CommandCase command;
     final boolean isQuorumRead;
     final boolean isWrite;
     final boolean needsResidence;
     final @Nullable Failure validationFailure;
-    private final byte[] encodedRequest;
+    private final Slice encodedRequest;
+    private final int requestBytes;
+    private final int issuerOffset;
+    private final int issuerLength;
 
     /** The fields of a re-home or a move that only an attempt with a placement version carries; otherwise null. */
     private final Request.@Nullable Builder placementFields;
@@ -54,8 +53,7 @@ public abstract class Call {
     long startNanos;
     int partition;
 
-    @Nullable
-    RequestId requestId;
+    RequestIds.@Nullable Id requestId;
 
     // The list of unfinished calls, in order of their deadlines.
     @Nullable
@@ -74,9 +72,6 @@ public abstract class Call {
     int incarnation;
 
     boolean isRelayed;
-
-    /** The encoded {@link #placementFields} of the current attempt. */
-    private byte[] encodedPlacementFields = NO_BYTES;
 
     /** A reading of a shard's clock that was taken while this call was open and young enough, or 0. */
     private long clockReading;
@@ -124,27 +119,43 @@ public abstract class Call {
 
     /** Creates a call for one shard, or for a customer if {@code target} is null. */
     protected Call(Request request, @Nullable ShardAddress target) {
-        digestHigh = request.getDigestHigh();
-        digestLow = request.getDigestLow();
-        issuer = request.getIssuer();
-        command = request.getCommandCase();
-        isQuorumRead = request.getQuorumRead();
-        isWrite = Requests.isWrite(request);
-        validationFailure = RequestValidator.validate(RequestView.copyOf(request));
-        placementFields = request.hasRehome() || request.hasStartMove() ? Request.newBuilder() : null;
-        Request commonFields = request;
-        if (placementFields != null && !request.getIdempotencyKeyDigest().isEmpty()) {
-            // The former jurisdiction of a customer finds the result by the digest, and must not receive the key.
-            placementFields.setIdempotencyKey(request.getIdempotencyKey());
-            commonFields = request.toBuilder().clearIdempotencyKey().build();
-        }
-        needsResidence = Requests.needsResidence(commonFields);
-        encodedRequest = validationFailure == null ? commonFields.toByteArray() : NO_BYTES;
-        this.target = target;
+        this(new Slice().wrap(request.toByteArray()), target);
     }
 
-    /** Called exactly once, with a result or a failure but never a redirect. It may submit calls, but not throw. */
-    protected abstract void complete(Response response);
+    /** The same for an encoded {@link Request}. The call keeps {@code encoded}, whose bytes must not change. */
+    protected Call(Slice encoded, @Nullable ShardAddress target) {
+        RequestView request = REQUEST_VIEW.get().wrap(encoded);
+        digestHigh = request.getDigestHigh();
+        digestLow = request.getDigestLow();
+        command = request.getCommandCase();
+        isQuorumRead = request.getQuorumRead();
+        isWrite = request.isWrite();
+        validationFailure = RequestValidator.validate(request);
+        boolean isPlacementCommand = command == Request.CommandCase.REHOME || command == Request.CommandCase.START_MOVE;
+        placementFields = isPlacementCommand ? Request.newBuilder() : null;
+        if (placementFields != null
+                && !request.toMessage().getIdempotencyKeyDigest().isEmpty()) {
+            // The former jurisdiction of a customer finds the result by the digest, and must not receive the key.
+            placementFields.setIdempotencyKey(request.toMessage().getIdempotencyKey());
+            request.wrap(encoded.wrap(request.toMessage().toBuilder()
+                    .clearIdempotencyKey()
+                    .build()
+                    .toByteArray()));
+        }
+        needsResidence = request.needsResidence();
+        encodedRequest = encoded;
+        requestBytes = encoded.getLength();
+        issuerOffset = request.getIssuer().getOffset();
+        issuerLength = request.getIssuer().getLength();
+        this.target = target;
+        request.clear();
+    }
+
+    /**
+     * Called exactly once, with a result or a failure but never a redirect. {@code response} is valid only during the
+     * call. It may submit calls, but not throw.
+     */
+    protected abstract void complete(ResponseView response);
 
     /** Reads the objects that {@link #complete} needs, so that they are in the CPU cache. The result has no meaning. */
     protected int prefetchReceiver() {
@@ -172,7 +183,7 @@ public abstract class Call {
     /** Completes a call that never reached a core. */
     public final void reject(Failure failure) {
         isDone = true;
-        complete(Response.newBuilder().setFailure(failure).build());
+        complete(ResponseView.of(failure));
     }
 
     /** Returns whether nobody waits for the result any longer. */
@@ -180,12 +191,21 @@ public abstract class Call {
         return isDone;
     }
 
-    final Digest getDigest() {
+    final Slice getIssuer() {
+        return new Slice().wrap(encodedRequest.getArray(), issuerOffset, issuerLength);
+    }
+
+    public final Digest getDigest() {
         return new Digest(digestHigh, digestLow);
     }
 
     final int getRequestBytes() {
-        return encodedRequest.length;
+        return requestBytes;
+    }
+
+    /** Loads what the next step of the call needs into the CPU cache. The result has no meaning. */
+    final long prefetchFields() {
+        return sentNanos + requestBytes + (isInFlight ? prefetchReceiver() : encodedRequest.getArray().length);
     }
 
     final boolean canChangeState() {
@@ -232,7 +252,7 @@ public abstract class Call {
     final boolean renewClockReading(long reading, long nowNanos, long wallMillis) {
         if (requestId == null
                 || getAgeMillis(nowNanos) > MAX_AGE_MILLIS
-                || (hasUnknownOutcome && wallMillis - requestId.getCreatedAtMillis() > MAX_AGE_MILLIS)) {
+                || (hasUnknownOutcome && wallMillis - requestId.createdAtMillis() > MAX_AGE_MILLIS)) {
             return false;
         }
         clockReading = reading;
@@ -254,59 +274,31 @@ public abstract class Call {
         isInFlight = true;
         sentNanos = nowNanos;
         attemptCount++;
-        if (placementFields != null) {
-            // Without a version the attempt is refused, which gets the confirmation that a held key needs.
-            boolean isComplete = placementFields.getExpectedPlacementVersion() != 0
-                    && (placementFields.getIdempotencyKey().isEmpty() || isResidenceConfirmed(nowNanos));
-            encodedPlacementFields = isComplete ? placementFields.build().toByteArray() : NO_BYTES;
-        }
     }
 
-    /** Returns the size of the output of {@link #writeAttempt}. */
-    final int computeAttemptBytes() {
-        int size = encodedRequest.length + CodedOutputStream.computeUInt64Size(Request.CALL_ID_FIELD_NUMBER, callId);
-        size += minSequence == 0
-                ? 0
-                : CodedOutputStream.computeUInt64Size(Request.MIN_SEQUENCE_FIELD_NUMBER, minSequence);
-        size += isRelayed ? CodedOutputStream.computeBoolSize(Request.RELAY_FIELD_NUMBER, true) : 0;
-        size += hasUnknownOutcome
-                ? CodedOutputStream.computeBoolSize(Request.AFTER_UNKNOWN_OUTCOME_FIELD_NUMBER, true)
-                : 0;
-        size += encodedPlacementFields.length;
-        size += clockReading == 0
-                ? 0
-                : CodedOutputStream.computeFixed64Size(Request.CLOCK_READING_FIELD_NUMBER, clockReading);
-        size += requestId == null
-                ? 0
-                : CodedOutputStream.computeMessageSize(Request.REQUEST_ID_FIELD_NUMBER, requestId);
-        size += clientRegion == NONE
-                ? 0
-                : CodedOutputStream.computeUInt32Size(Request.CLIENT_REGION_FIELD_NUMBER, clientRegion);
-        return size;
+    /** Returns the fields of the {@link Request} that all attempts share. */
+    final Slice getEncodedRequest() {
+        return encodedRequest;
     }
 
-    /** Writes the current attempt as a {@link Request}: the caller's fields, then those that the core sets. */
-    final void writeAttempt(CodedOutputStream output) throws IOException {
-        output.writeRawBytes(encodedRequest);
-        output.writeUInt64(Request.CALL_ID_FIELD_NUMBER, callId);
-        if (minSequence != 0) {
-            output.writeUInt64(Request.MIN_SEQUENCE_FIELD_NUMBER, minSequence);
+    /** Writes the other fields of the attempt that has just started. */
+    final void writeAttemptFields(ProtoWriter writer) {
+        writer.writeVarint(Request.CALL_ID_FIELD_NUMBER, callId);
+        writer.writeVarint(Request.MIN_SEQUENCE_FIELD_NUMBER, minSequence);
+        writer.writeBool(Request.RELAY_FIELD_NUMBER, isRelayed);
+        writer.writeBool(Request.AFTER_UNKNOWN_OUTCOME_FIELD_NUMBER, hasUnknownOutcome);
+        // Without a version the attempt is refused, which gets the confirmation that a held key needs.
+        if (placementFields != null
+                && placementFields.getExpectedPlacementVersion() != 0
+                && (placementFields.getIdempotencyKey().isEmpty() || isResidenceConfirmed(sentNanos))) {
+            writer.writeFields(placementFields.build());
         }
-        if (isRelayed) {
-            output.writeBool(Request.RELAY_FIELD_NUMBER, true);
-        }
-        if (hasUnknownOutcome) {
-            output.writeBool(Request.AFTER_UNKNOWN_OUTCOME_FIELD_NUMBER, true);
-        }
-        output.writeRawBytes(encodedPlacementFields);
-        if (clockReading != 0) {
-            output.writeFixed64(Request.CLOCK_READING_FIELD_NUMBER, clockReading);
-        }
+        writer.writeFixed64(Request.CLOCK_READING_FIELD_NUMBER, clockReading);
         if (requestId != null) {
-            output.writeMessage(Request.REQUEST_ID_FIELD_NUMBER, requestId);
+            requestId.writeTo(writer, Request.REQUEST_ID_FIELD_NUMBER);
         }
         if (clientRegion != NONE) {
-            output.writeUInt32(Request.CLIENT_REGION_FIELD_NUMBER, clientRegion);
+            writer.writeOptionalVarint(Request.CLIENT_REGION_FIELD_NUMBER, clientRegion);
         }
     }
 

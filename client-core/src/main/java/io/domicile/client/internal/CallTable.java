@@ -3,7 +3,6 @@ package io.domicile.client.internal;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
-import io.domicile.protocol.wire.Response;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +65,7 @@ final class CallTable {
     }
 
     /** Completes {@code call} with a result, or with a failure that covers all its attempts. */
-    void completeCall(Call call, Response response) {
+    void completeCall(Call call, ResponseView response) {
         call.isDone = true;
         requestIds.releaseSlot(call);
         callCount--;
@@ -100,7 +99,7 @@ final class CallTable {
         } else if (failure.getCode() == FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN) {
             reported.setCode(FailureCode.FAILURE_CODE_UNAVAILABLE);
         }
-        completeCall(call, Response.newBuilder().setFailure(reported).build());
+        completeCall(call, ResponseView.of(reported.build()));
     }
 
     void expireCalls(long nowNanos) {

@@ -3,14 +3,19 @@ package io.domicile.client.internal;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.MalformedMessageException;
+import io.domicile.protocol.codec.ProtoReader;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.ResponseFrame;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +36,8 @@ public final class ClientCore {
     /** The number of calls whose cache misses overlap. */
     private static final int PREFETCH_COUNT = 16;
 
+    private static final int RESPONSE_TAG = (ResponseFrame.RESPONSES_FIELD_NUMBER << 3) | ProtoReader.LENGTH_DELIMITED;
+
     private final SharedTopology sharedTopology;
     private final int regionIndex;
     private final String jurisdiction;
@@ -41,6 +48,10 @@ public final class ClientCore {
     private final LinkTable links;
     private final ArrayDeque<Call> submittedCalls = new ArrayDeque<>();
     private final RequestIds requestIds;
+    private final ProtoReader frameReader = new ProtoReader();
+    private final Slice encodedResponse = new Slice();
+    private final ResponseView[] responses =
+            Stream.generate(ResponseView::new).limit(PREFETCH_COUNT).toArray(ResponseView[]::new);
     private Topology topology;
 
     private long lastTickNanos;
@@ -164,26 +175,20 @@ public final class ClientCore {
     }
 
     /**
-     * Handles the responses of a frame.
+     * Handles an encoded {@link ResponseFrame}, and keeps no reference to it.
      *
-     * @throws IllegalArgumentException if a response is malformed; the host must close the connection
+     * @throws MalformedMessageException if a response is malformed; the host must close the connection
      */
-    public void receiveFrame(ShardAddress address, List<Response> responses) {
+    public void receiveFrame(ShardAddress address, Slice frame) {
         long nowNanos = readClock();
         Link link = links.getConnectedLink(address);
         link.handleFrame(nowNanos);
-        @Nullable Call[] answeredCalls = new Call[responses.size()];
-        for (int index = 0; index < answeredCalls.length; index++) {
-            answeredCalls[index] = link.findAttempt(responses.get(index).getCallId());
+        frameReader.wrap(frame);
+        while (frameReader.hasRemaining()) {
+            receiveBatch(link, nowNanos);
         }
-        cache.prefetchEntries(answeredCalls, answeredCalls.length);
-        for (Response response : responses) {
-            requireWellFormed(response);
-            Call call = link.finishAttempt(response.getCallId(), nowNanos);
-            if (call != null) {
-                router.handleResponse(call, link, filterObsolete(call, response));
-            }
-        }
+        frameReader.clear();
+        encodedResponse.clear();
     }
 
     /** Fails all unfinished and future calls. The host closes the connections. */
@@ -191,6 +196,28 @@ public final class ClientCore {
         isClosed = true;
         calls.failAllCalls(CLOSED);
         flush();
+    }
+
+    /** Handles the next responses of {@link #frameReader}. */
+    private void receiveBatch(Link link, long nowNanos) {
+        @Nullable Call[] answeredCalls = new Call[PREFETCH_COUNT];
+        int count = 0;
+        for (; count < PREFETCH_COUNT && frameReader.hasRemaining(); count++) {
+            if (frameReader.readTag() != RESPONSE_TAG) {
+                throw new MalformedMessageException("a frame has a field that is no response");
+            }
+            requireWellFormed(responses[count].wrap(frameReader.readBytes(encodedResponse)));
+            answeredCalls[count] = link.findAttempt(responses[count].getCallId());
+        }
+        cache.prefetchEntries(answeredCalls, count);
+        for (int index = 0; index < count; index++) {
+            ResponseView response = responses[index];
+            Call call = link.finishAttempt(response.getCallId(), nowNanos);
+            if (call != null) {
+                router.handleResponse(call, link, filterObsolete(call, response));
+            }
+            response.clear();
+        }
     }
 
     @SuppressWarnings("ReferenceEquality") // The instance changes with the maps, and equals would compare every node.
@@ -226,21 +253,21 @@ public final class ClientCore {
     }
 
     private @Nullable Failure validateCall(Call call) {
-        Failure failure = call.validationFailure;
-        if (failure == null
-                && call.command == Request.CommandCase.CREATE_CUSTOMER
-                && !call.issuer.equals(jurisdiction)) {
-            return Failure.newBuilder()
-                    .setCode(FailureCode.FAILURE_CODE_WRONG_JURISDICTION)
-                    .setDetail("only the issuing jurisdiction " + call.issuer + " can create this customer")
-                    .setHintJurisdiction(call.issuer)
-                    .build();
+        if (call.validationFailure != null || call.command != Request.CommandCase.CREATE_CUSTOMER) {
+            return call.validationFailure;
         }
-        return failure;
+        String issuer = call.getIssuer().toByteString().toStringUtf8();
+        return issuer.equals(jurisdiction)
+                ? null
+                : Failure.newBuilder()
+                        .setCode(FailureCode.FAILURE_CODE_WRONG_JURISDICTION)
+                        .setDetail("only the issuing jurisdiction " + issuer + " can create this customer")
+                        .setHintJurisdiction(issuer)
+                        .build();
     }
 
     /** Nodes on disks from before a recovery can form a quorum of their own, until another node reveals them. */
-    private Response filterObsolete(Call call, Response response) {
+    private ResponseView filterObsolete(Call call, ResponseView response) {
         incarnation = Math.max(incarnation, response.getIncarnation());
         if (call.incarnation < incarnation) {
             // A recovery can lower a customer's sequence number.
@@ -250,13 +277,9 @@ public final class ClientCore {
         if (response.getIncarnation() == incarnation || response.hasRedirect() || call.target != null) {
             return response;
         }
-        return Response.newBuilder()
-                .setFailure(Requests.createFailure(
-                        call.canChangeState()
-                                ? FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN
-                                : FailureCode.FAILURE_CODE_UNAVAILABLE,
-                        "the node's disk is from before the last recovery of " + jurisdiction))
-                .build();
+        return ResponseView.of(Requests.createFailure(
+                call.canChangeState() ? FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN : FailureCode.FAILURE_CODE_UNAVAILABLE,
+                "the node's disk is from before the last recovery of " + jurisdiction));
     }
 
     private long readClock() {
@@ -265,18 +288,21 @@ public final class ClientCore {
         return nowNanos;
     }
 
-    private static void requireWellFormed(Response response) {
-        if (response.getResultCase() == Response.ResultCase.RESULT_NOT_SET
-                || response.getFailure().getCode() == FailureCode.UNRECOGNIZED
-                || (response.hasLeaseRenewal()
-                        && !response.getLeaseRenewal().getChangesList().stream()
-                                .allMatch(change -> isRegionIndex(change.getHome())))
-                || !isRegionIndex(response.getHome())
-                || !isRegionIndex(response.getRedirect().getHome())
-                || !isRegionIndex(response.getRedirect().getLeaderRegion())) {
-            throw new IllegalArgumentException(
+    private static void requireWellFormed(ResponseView response) {
+        if (!isRegionIndex(response.getHome()) || !(response.hasRecords() || hasValidResult(response.toMessage()))) {
+            throw new MalformedMessageException(
                     "response " + response.getCallId() + " has no known result or an invalid region index");
         }
+    }
+
+    private static boolean hasValidResult(Response response) {
+        return response.getResultCase() != Response.ResultCase.RESULT_NOT_SET
+                && response.getFailure().getCode() != FailureCode.UNRECOGNIZED
+                && (!response.hasLeaseRenewal()
+                        || response.getLeaseRenewal().getChangesList().stream()
+                                .allMatch(change -> isRegionIndex(change.getHome())))
+                && isRegionIndex(response.getRedirect().getHome())
+                && isRegionIndex(response.getRedirect().getLeaderRegion());
     }
 
     private static boolean isRegionIndex(int index) {

@@ -1,6 +1,6 @@
 package io.domicile.client.internal;
 
-import com.google.protobuf.ByteString;
+import io.domicile.protocol.codec.Slice;
 
 /** The connections of one {@link ClientCore}, at most one per address. No method blocks or calls back into the core. */
 public interface ClientNetwork {
@@ -13,6 +13,6 @@ public interface ClientNetwork {
     /** Returns whether a frame would go to the socket now. When this turns true, call {@link ClientCore#flush}. */
     boolean isWritable(ShardAddress address);
 
-    /** Writes an encoded {@code RequestFrame} to an open connection at once. */
-    void sendFrame(ShardAddress address, ByteString frame);
+    /** Writes an encoded {@code RequestFrame} to an open connection at once. It is valid only during the call. */
+    void sendFrame(ShardAddress address, Slice frame);
 }

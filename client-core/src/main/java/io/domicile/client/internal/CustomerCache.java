@@ -55,11 +55,9 @@ final class CustomerCache {
         for (int index = 0; index < count; index++) {
             Call call = calls[index];
             if (call != null) {
-                sum += call.sentNanos + call.getRequestBytes() + (call.isInFlight ? call.prefetchReceiver() : 0);
+                // A set fills from its start, and most have at most three entries.
                 int first = getSetIndex(call.digestLow);
-                for (int offset = 0; offset < SET_LENGTH; offset += CACHE_LINE_LENGTH) {
-                    sum += entries[first + offset];
-                }
+                sum += call.prefetchFields() + entries[first] + entries[first + CACHE_LINE_LENGTH];
             }
         }
         sink = sum;

@@ -2,15 +2,7 @@ package io.domicile.client.internal;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.UnsafeByteOperations;
-import com.google.protobuf.WireFormat;
-import io.domicile.protocol.wire.RequestFrame;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -63,6 +55,7 @@ final class Link {
     long clockReading;
 
     private final ClientNetwork network;
+    private final AttemptWriter attemptWriter;
     private final RandomGenerator random;
     private final Consumer<Call> rerouter;
     private final ArrayDeque<Call> smallCalls = new ArrayDeque<>();
@@ -98,6 +91,7 @@ final class Link {
             ShardAddress address,
             int region,
             ClientNetwork network,
+            AttemptWriter attemptWriter,
             RandomGenerator random,
             ResidenceLease lease,
             Consumer<Call> rerouter) {
@@ -105,6 +99,7 @@ final class Link {
         this.address = address;
         this.region = region;
         this.network = network;
+        this.attemptWriter = attemptWriter;
         this.random = random;
         this.rerouter = rerouter;
     }
@@ -191,7 +186,6 @@ final class Link {
         boolean sendsLarge =
                 largeCall != null && (smallCalls.isEmpty() || overtakingByteCount >= largeCall.getRequestBytes());
         ArrayDeque<Call> queue = sendsLarge ? largeCalls : smallCalls;
-        List<Call> sentCalls = new ArrayList<>(Math.min(queue.size(), MAX_FRAME_CALLS));
         int byteCount = 0;
         for (int remaining = Math.min(queue.size(), MAX_FRAME_CALLS);
                 remaining > 0 && byteCount < TARGET_FRAME_BYTES;
@@ -202,18 +196,18 @@ final class Link {
             } else {
                 call.offerClockReading(clockReading, nowNanos);
                 call.startAttempt(attempts.addCall(call), nowNanos);
-                sentCalls.add(call);
+                attemptWriter.addAttempt(call);
                 byteCount += call.getRequestBytes();
             }
         }
         overtakingByteCount = sendsLarge || largeCall == null ? 0 : overtakingByteCount + byteCount;
-        if (!sentCalls.isEmpty()) {
+        if (byteCount > 0) {
             long backlogNanos = Math.max(0, uploadEndNanos - nowNanos);
             if (byteCount >= LARGE_REQUEST_BYTES) {
                 uploadEndNanos =
                         nowNanos + Math.min(MAX_UPLOAD_NANOS, backlogNanos + byteCount * UPLOAD_NANOS_PER_BYTE);
             }
-            network.sendFrame(address, encodeFrame(sentCalls));
+            attemptWriter.sendFrame(network, address);
         }
     }
 
@@ -299,27 +293,6 @@ final class Link {
         }
     }
 
-    private static ByteString encodeFrame(List<Call> calls) {
-        int frameBytes = 0;
-        for (Call call : calls) {
-            int size = call.computeAttemptBytes();
-            frameBytes += CodedOutputStream.computeUInt32Size(RequestFrame.REQUESTS_FIELD_NUMBER, size) + size;
-        }
-        byte[] frame = new byte[frameBytes];
-        CodedOutputStream output = CodedOutputStream.newInstance(frame);
-        try {
-            for (Call call : calls) {
-                output.writeTag(RequestFrame.REQUESTS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-                output.writeUInt32NoTag(call.computeAttemptBytes());
-                call.writeAttempt(output);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException("a frame exceeded its computed size of " + frameBytes + " bytes", e);
-        }
-        output.checkNoSpaceLeft();
-        return UnsafeByteOperations.unsafeWrap(frame);
-    }
-
     private void startConnecting(long nowNanos) {
         state = State.CONNECTING;
         quietSinceNanos = nowNanos;
@@ -331,7 +304,7 @@ final class Link {
             if ((!attempts.isEmpty() || hasQueuedCalls()) && nowNanos - quietSinceNanos >= PING_AFTER_NANOS) {
                 isPingPending = true;
                 pingDeadlineNanos = nowNanos + Math.max(0, uploadEndNanos - nowNanos) + PING_TIMEOUT_NANOS;
-                network.sendFrame(address, ByteString.EMPTY);
+                attemptWriter.sendFrame(network, address);
             }
         } else if (nowNanos - pingDeadlineNanos >= DISCONNECT_AFTER_NANOS) {
             network.disconnect(address);

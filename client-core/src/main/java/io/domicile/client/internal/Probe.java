@@ -1,32 +1,38 @@
 package io.domicile.client.internal;
 
-import io.domicile.protocol.wire.Empty;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Request;
-import io.domicile.protocol.wire.Response;
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
 
 /** A contents-free residence check that concurrent calls for one customer share. It lasts while any of them waits. */
 final class Probe extends Call {
-    final ArrayDeque<Call> waiters = new ArrayDeque<>(1);
-    private final BiConsumer<Probe, Response> listener;
+    private static final int REQUEST_CAPACITY_BYTES = 56;
 
-    Probe(Call firstWaiter, long nowNanos, BiConsumer<Probe, Response> listener) {
-        super(Request.newBuilder()
-                .setDigestHigh(firstWaiter.digestHigh)
-                .setDigestLow(firstWaiter.digestLow)
-                .setIssuer(firstWaiter.issuer)
-                .setQuorumRead(firstWaiter.isQuorumRead)
-                .setProbe(Empty.getDefaultInstance())
-                .build());
+    final ArrayDeque<Call> waiters = new ArrayDeque<>(1);
+    private final BiConsumer<Probe, ResponseView> listener;
+
+    Probe(Call firstWaiter, long nowNanos, BiConsumer<Probe, ResponseView> listener) {
+        super(encodeRequest(firstWaiter), null);
         this.listener = listener;
         partition = firstWaiter.partition;
         minSequence = firstWaiter.minSequence;
         startNanos = nowNanos;
     }
 
+    private static Slice encodeRequest(Call waiter) {
+        ProtoWriter writer = new ProtoWriter(REQUEST_CAPACITY_BYTES);
+        writer.writeFixed64(Request.DIGEST_HIGH_FIELD_NUMBER, waiter.digestHigh);
+        writer.writeFixed64(Request.DIGEST_LOW_FIELD_NUMBER, waiter.digestLow);
+        writer.writeBytes(Request.ISSUER_FIELD_NUMBER, waiter.getIssuer());
+        writer.writeBool(Request.QUORUM_READ_FIELD_NUMBER, waiter.isQuorumRead);
+        writer.writeLengthPrefix(Request.PROBE_FIELD_NUMBER, 0);
+        return writer.getSlice();
+    }
+
     @Override
-    protected void complete(Response response) {
+    protected void complete(ResponseView response) {
         listener.accept(this, response);
     }
 

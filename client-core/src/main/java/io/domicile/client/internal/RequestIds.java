@@ -1,5 +1,6 @@
 package io.domicile.client.internal;
 
+import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.wire.RequestId;
 import java.util.random.RandomGenerator;
 
@@ -19,34 +20,39 @@ final class RequestIds {
     private long counter;
     private long lastWallMillis;
 
+    /** The fields of a {@link RequestId}. */
+    record Id(long clientId, long counter, long createdAtMillis, int slot) {
+        void writeTo(ProtoWriter writer, int fieldNumber) {
+            int messageOffset = writer.beginMessage(fieldNumber);
+            writer.writeFixed64(RequestId.CLIENT_ID_FIELD_NUMBER, clientId);
+            writer.writeVarint(RequestId.COUNTER_FIELD_NUMBER, counter);
+            writer.writeVarint(RequestId.CREATED_AT_MILLIS_FIELD_NUMBER, createdAtMillis);
+            writer.writeVarint(RequestId.SLOT_FIELD_NUMBER, slot);
+            writer.endMessage(messageOffset);
+        }
+    }
+
     RequestIds(RandomGenerator random) {
         this.random = random;
         clientId = random.nextLong();
     }
 
     /** Returns the id for {@code call}, which must be passed to {@link #releaseSlot} when it finishes. */
-    RequestId createId(Call call, long wallMillis) {
+    Id createId(Call call, long wallMillis) {
         // Nodes rely on creation times that never decrease within a client id.
         if (wallMillis < lastWallMillis) {
             clientId = random.nextLong();
         }
         lastWallMillis = wallMillis;
-        RequestId.Builder id = RequestId.newBuilder()
-                .setClientId(clientId)
-                .setCounter(++counter)
-                .setCreatedAtMillis(wallMillis);
         int stripe = getStripe(call);
         long freeBit = Long.lowestOneBit(~slotMasks[stripe]);
-        if (freeBit != 0) {
-            slotMasks[stripe] |= freeBit;
-            id.setSlot(Long.numberOfTrailingZeros(freeBit) + 1);
-        }
-        return id.build();
+        slotMasks[stripe] |= freeBit;
+        return new Id(clientId, ++counter, wallMillis, freeBit == 0 ? 0 : Long.numberOfTrailingZeros(freeBit) + 1);
     }
 
     void releaseSlot(Call call) {
-        if (call.requestId != null && call.requestId.getSlot() != 0) {
-            slotMasks[getStripe(call)] &= ~(1L << (call.requestId.getSlot() - 1));
+        if (call.requestId != null && call.requestId.slot() != 0) {
+            slotMasks[getStripe(call)] &= ~(1L << (call.requestId.slot() - 1));
         }
     }
 

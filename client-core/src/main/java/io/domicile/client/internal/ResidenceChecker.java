@@ -3,7 +3,6 @@ package io.domicile.client.internal;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.FailureCode;
-import io.domicile.protocol.wire.Response;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +22,7 @@ final class ResidenceChecker {
     private final LinkTable links;
     private final Consumer<Call> router;
     private final Map<Digest, Probe> probes = new HashMap<>();
-    private final BiConsumer<Probe, Response> probeListener = this::releaseWaiters;
+    private final BiConsumer<Probe, ResponseView> probeListener = this::releaseWaiters;
 
     ResidenceChecker(CustomerCache cache, CallTable calls, LinkTable links, Consumer<Call> router) {
         this.links = links;
@@ -50,7 +49,7 @@ final class ResidenceChecker {
     }
 
     /** Updates the cache from the response to the last attempt of {@code call}. */
-    void recordResponse(Call call, Link link, Response response) {
+    void recordResponse(Call call, Link link, ResponseView response) {
         if (response.getResident()) {
             // Counted from the send time: the node may have confirmed at any moment after it.
             int index =
@@ -94,7 +93,7 @@ final class ResidenceChecker {
         probes.remove(probe.getDigest());
     }
 
-    private void releaseWaiters(Probe probe, Response response) {
+    private void releaseWaiters(Probe probe, ResponseView response) {
         discardProbe(probe);
         for (Call waiter : probe.waiters) {
             if (waiter.isDone) {
@@ -115,7 +114,7 @@ final class ResidenceChecker {
         }
     }
 
-    private static boolean needsNewProbe(Call waiter, Probe probe, Response failedResponse) {
+    private static boolean needsNewProbe(Call waiter, Probe probe, ResponseView failedResponse) {
         if (!isDenial(failedResponse)) {
             return waiter.hasUnknownOutcome
                     && failedResponse.getFailure().getCode() == FailureCode.FAILURE_CODE_UNAVAILABLE;
@@ -124,7 +123,7 @@ final class ResidenceChecker {
         return waiter.probeAttemptsAtJoin == probe.attemptCount || (waiter.isQuorumRead && !probe.isQuorumRead);
     }
 
-    private static boolean isDenial(Response response) {
+    private static boolean isDenial(ResponseView response) {
         FailureCode code = response.getFailure().getCode();
         return code == FailureCode.FAILURE_CODE_WRONG_JURISDICTION
                 || code == FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND;

@@ -109,7 +109,8 @@ final class ResidenceLease {
         }
 
         @Override
-        protected void complete(Response response) {
+        protected void complete(ResponseView view) {
+            Response response = view.toMessage();
             isRenewing = false;
             if (response.hasLeaseRenewal() && response.getIncarnation() == incarnation) {
                 applyRenewal(response.getLeaseRenewal(), sentNanos, link.getLastFrameNanos());

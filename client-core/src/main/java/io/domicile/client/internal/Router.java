@@ -8,7 +8,6 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Redirect;
-import io.domicile.protocol.wire.Response;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,11 +73,12 @@ final class Router {
         this.clock = clock;
         this.random = random;
         this.groups = new Group[(topology.getCatalogPartition() + 1) * Topology.REGION_COUNT];
+        AttemptWriter attemptWriter = new AttemptWriter();
         this.links = new LinkTable(
                 topology,
                 location,
-                (address, region) ->
-                        new Link(address, region, network, random, new ResidenceLease(cache), this::routeCall));
+                (address, region) -> new Link(
+                        address, region, network, attemptWriter, random, new ResidenceLease(cache), this::routeCall));
         this.residence = new ResidenceChecker(cache, calls, links, this::routeCall);
         this.fetcher = new TopologyFetcher(sharedTopology, links, random, nowNanos);
     }
@@ -152,7 +152,7 @@ final class Router {
     }
 
     /** Handles the response to the last attempt of {@code call}. */
-    void handleResponse(Call call, Link link, Response response) {
+    void handleResponse(Call call, Link link, ResponseView response) {
         if (call instanceof LinkCall) {
             call.complete(response);
             return;
@@ -322,13 +322,13 @@ final class Router {
     }
 
     /** Learns from a response that is neither a redirect nor {@code unavailable}. */
-    private void recordLeader(Call call, Link link, Response response) {
+    private void recordLeader(Call call, Link link, ResponseView response) {
         if (call instanceof Probe && !call.isTrial) {
             // Any replica can confirm residence, so this says nothing about the leader.
             return;
         }
         Group group = getGroup(call);
-        boolean isFromLeader = !call.isRelayed && (response.hasTransaction() || response.hasScan());
+        boolean isFromLeader = !call.isRelayed && response.hasRecords();
         if (isFromLeader && response.getResident() && response.getHome() == call.home) {
             group.leader = link;
         }
@@ -435,7 +435,7 @@ final class Router {
         }
     }
 
-    private void finishCall(Call call, Link link, Response response) {
+    private void finishCall(Call call, Link link, ResponseView response) {
         call.servedRegion = link.region;
         if (!(call instanceof Probe)) {
             calls.completeCall(call, response);

@@ -40,7 +40,8 @@ final class TopologyFetcher {
         }
 
         @Override
-        protected void complete(Response response) {
+        protected void complete(ResponseView view) {
+            Response response = view.toMessage();
             isFetching = false;
             if (response.hasTopologyJson()) {
                 candidates.clear();

@@ -3,7 +3,6 @@ package io.domicile.client.internal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.protocol.wire.Request;
-import io.domicile.protocol.wire.Response;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -39,7 +38,7 @@ class AttemptTableTest {
     private static Call createCall() {
         return new Call(Request.getDefaultInstance()) {
             @Override
-            protected void complete(Response response) {}
+            protected void complete(ResponseView response) {}
         };
     }
 }

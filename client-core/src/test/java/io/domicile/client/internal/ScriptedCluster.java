@@ -1,9 +1,9 @@
 package io.domicile.client.internal;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Operation;
@@ -54,11 +54,11 @@ final class ScriptedCluster implements ClientNetwork, Clock {
         }
 
         @Override
-        protected void complete(Response response) {
+        protected void complete(ResponseView response) {
             if (this.response != null) {
                 throw new AssertionError("the call completed twice");
             }
-            this.response = response;
+            this.response = response.toMessage();
         }
 
         boolean hasSucceeded() {
@@ -182,7 +182,8 @@ final class ScriptedCluster implements ClientNetwork, Clock {
     void sendResponse(Attempt attempt, Response.Builder response) {
         core.receiveFrame(
                 new ShardAddress(attempt.nodeId(), 0),
-                List.of(response.setCallId(attempt.request().getCallId()).build()));
+                encodeFrame(ResponseFrame.newBuilder()
+                        .addResponses(response.setCallId(attempt.request().getCallId()))));
         core.flush();
     }
 
@@ -224,13 +225,8 @@ final class ScriptedCluster implements ClientNetwork, Clock {
     }
 
     @Override
-    public void sendFrame(ShardAddress address, ByteString encoded) {
-        RequestFrame frame;
-        try {
-            frame = RequestFrame.parseFrom(encoded);
-        } catch (InvalidProtocolBufferException e) {
-            throw new AssertionError("the client sent a malformed frame", e);
-        }
+    public void sendFrame(ShardAddress address, Slice encoded) {
+        RequestFrame frame = encoded.parseMessage(RequestFrame.parser());
         boolean isUp = nodeStates[address.nodeId()] == NodeState.UP;
         frameSizes.add(frame.getRequestsCount());
         ResponseFrame.Builder responses = ResponseFrame.newBuilder();
@@ -247,7 +243,7 @@ final class ScriptedCluster implements ClientNetwork, Clock {
             }
         }
         if (isUp && (frame.getRequestsCount() == 0 || responses.getResponsesCount() > 0)) {
-            events.add(() -> core.receiveFrame(address, responses.getResponsesList()));
+            events.add(() -> core.receiveFrame(address, encodeFrame(responses)));
         }
     }
 
@@ -260,6 +256,10 @@ final class ScriptedCluster implements ClientNetwork, Clock {
     @Override
     public long getWallMillis() {
         return nowMillis;
+    }
+
+    private static Slice encodeFrame(ResponseFrame.Builder frame) {
+        return new Slice().wrap(frame.build().toByteArray());
     }
 
     private boolean finishConnect() {

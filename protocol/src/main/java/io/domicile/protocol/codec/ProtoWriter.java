@@ -19,8 +19,16 @@ public final class ProtoWriter {
     private static final int MAX_SCALAR_BYTES = 15;
 
     private final Slice slice = new Slice();
-    private byte[] array = new byte[INITIAL_CAPACITY_BYTES];
+    private byte[] array;
     private int length;
+
+    public ProtoWriter() {
+        this(INITIAL_CAPACITY_BYTES);
+    }
+
+    public ProtoWriter(int capacityBytes) {
+        array = new byte[capacityBytes];
+    }
 
     /** Returns the number of bytes that {@link #writeVarint} writes. */
     public static int computeVarintBytes(int fieldNumber, long value) {

@@ -2,21 +2,21 @@ package io.domicile.testing.simulation;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.domicile.client.internal.Call;
 import io.domicile.client.internal.ClientCore;
 import io.domicile.client.internal.ClientNetwork;
 import io.domicile.client.internal.ClientSettings;
+import io.domicile.client.internal.ResponseView;
 import io.domicile.client.internal.ShardAddress;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestFrame;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.ResponseFrame;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -61,7 +61,7 @@ final class SimulatedClient implements ClientNetwork {
             }
             shard.execute(() -> {
                 if (frame.getRequestsCount() == 0) {
-                    notifyClient(() -> core.receiveFrame(address, List.of()));
+                    notifyClient(() -> core.receiveFrame(address, new Slice()));
                 }
                 shard.receiveRequests(frame.getRequestsList(), this::sendResponse);
             });
@@ -69,7 +69,9 @@ final class SimulatedClient implements ClientNetwork {
 
         private void sendResponse(Response response) {
             observeMessage(node.machine, machine, response);
-            notifyClient(() -> core.receiveFrame(address, List.of(response)));
+            byte[] frame =
+                    ResponseFrame.newBuilder().addResponses(response).build().toByteArray();
+            notifyClient(() -> core.receiveFrame(address, new Slice().wrap(frame)));
         }
 
         private void notifyClient(Runnable event) {
@@ -128,7 +130,8 @@ final class SimulatedClient implements ClientNetwork {
     void submit(Request request, ShardAddress target, Consumer<Response> callback) {
         execute(() -> core.submit(new Call(request, target) {
             @Override
-            protected void complete(Response response) {
+            protected void complete(ResponseView view) {
+                Response response = view.toMessage();
                 environment.events.scheduleNanos(1, () -> callback.accept(response));
             }
         }));
@@ -153,13 +156,8 @@ final class SimulatedClient implements ClientNetwork {
     }
 
     @Override
-    public void sendFrame(ShardAddress address, ByteString encoded) {
-        RequestFrame frame;
-        try {
-            frame = RequestFrame.parseFrom(encoded);
-        } catch (InvalidProtocolBufferException e) {
-            throw new AssertionError("the client sent a malformed frame", e);
-        }
+    public void sendFrame(ShardAddress address, Slice encoded) {
+        RequestFrame frame = encoded.parseMessage(RequestFrame.parser());
         Connection connection = connections.get(address);
         frame.getRequestsList().forEach(request -> observeMessage(machine, connection.node.machine, request));
         cluster.network.sendOnConnection(machine, connection.node.machine, () -> connection.receiveFrame(frame));

@@ -1,0 +1,127 @@
+package io.domicile.client;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Digester;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.RequestView;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Scan;
+import io.domicile.protocol.wire.StartMove;
+import io.domicile.protocol.wire.Transaction;
+import java.util.List;
+
+/**
+ * Encodes the fields of a customer's request that all its attempts share, each request into an array of its own. Every
+ * method throws {@link DomicileException} for a malformed customer id. Thread-safe.
+ */
+final class RequestEncoder {
+    /** The digest, the tags and lengths, a scan's scalars, and the free space that the writer needs for a field. */
+    private static final int OVERHEAD_BYTES = 56;
+
+    private final String[] issuers;
+    private final ByteString[] encodedIssuers;
+
+    @SuppressWarnings("ThreadLocalUsage") // Each client has its own secret.
+    private final ThreadLocal<Digester> digester;
+
+    RequestEncoder(List<String> jurisdictions, byte[] clusterSecret) {
+        issuers = jurisdictions.toArray(String[]::new);
+        encodedIssuers = jurisdictions.stream().map(ByteString::copyFromUtf8).toArray(ByteString[]::new);
+        digester = ThreadLocal.withInitial(() -> new Digester(clusterSecret));
+    }
+
+    Slice encodeTransaction(String customerId, List<Operation> operations, RequestOptions options) {
+        long byteCount = 0;
+        for (Operation operation : operations) {
+            int size = operation.getEncodedBytes();
+            byteCount += CodedOutputStream.computeUInt32Size(Transaction.OPERATIONS_FIELD_NUMBER, size) + (long) size;
+        }
+        // The validation of the encoded request names the exact limit for any transaction that is not this large.
+        if (byteCount > Limits.MAX_FRAME_BYTES || operations.size() > RequestView.MAX_DECODED_OPERATIONS) {
+            throw new DomicileException(
+                    ErrorCode.TOO_LARGE,
+                    "the transaction has " + operations.size() + " operations and " + byteCount
+                            + " bytes; the limits are "
+                            + Limits.MAX_OPERATIONS + " operations, " + Limits.MAX_TRANSACTION_BYTES + " bytes, and "
+                            + Limits.MAX_VALUE_BYTES + " bytes per value");
+        }
+        ProtoWriter writer = beginRequest(customerId, options, (int) byteCount);
+        writer.writeLengthPrefix(Request.TRANSACTION_FIELD_NUMBER, (int) byteCount);
+        for (Operation operation : operations) {
+            writer.writeLengthPrefix(Transaction.OPERATIONS_FIELD_NUMBER, operation.getEncodedBytes());
+            operation.writeFields(writer);
+        }
+        return writer.getSlice();
+    }
+
+    Slice encodeScan(String customerId, ScanQuery query, RequestOptions options) {
+        ProtoWriter writer = beginRequest(
+                customerId, options, query.prefix().size() + query.afterKey().size());
+        int scanOffset = writer.beginMessage(Request.SCAN_FIELD_NUMBER);
+        writer.writeBytes(Scan.PREFIX_FIELD_NUMBER, query.prefix().toByteString());
+        writer.writeVarint(Scan.LIMIT_FIELD_NUMBER, Integer.toUnsignedLong(query.limit()));
+        writer.writeBool(Scan.REVERSE_FIELD_NUMBER, query.reverse());
+        writer.writeBool(Scan.KEYS_ONLY_FIELD_NUMBER, query.keysOnly());
+        writer.writeBytes(Scan.AFTER_KEY_FIELD_NUMBER, query.afterKey().toByteString());
+        writer.endMessage(scanOffset);
+        return writer.getSlice();
+    }
+
+    /** Encodes a move, or without a destination an erasure. */
+    Slice encodeMove(String customerId, StartMove.Builder move, PlacementOptions options) {
+        options.expectedEpoch().ifPresent(move::setExpectedEpoch);
+        return encodeCommand(
+                customerId,
+                Request.newBuilder().setStartMove(move),
+                new RequestOptions(options.idempotencyKey(), false));
+    }
+
+    /** Encodes any other request. {@code command} has the fields that neither the customer nor {@code options} give. */
+    Slice encodeCommand(String customerId, Request.Builder command, RequestOptions options) {
+        ByteString key = options.idempotencyKey().toByteString();
+        if (!key.isEmpty() && (command.hasStartMove() || command.hasCreateCustomer())) {
+            // By the digest, a jurisdiction recognizes the key after the customer has left it.
+            command.setIdempotencyKeyDigest(digester.get().computeKeyDigest(customerId, key));
+        }
+        Request fields = command.build();
+        ProtoWriter writer = beginRequest(customerId, options, fields.getSerializedSize());
+        writer.writeFields(fields);
+        return writer.getSlice();
+    }
+
+    private ProtoWriter beginRequest(String customerId, RequestOptions options, int commandBytes) {
+        Contents.requireWellFormed(customerId);
+        Failure failure = Requests.validateCustomerId(customerId);
+        if (failure != null) {
+            throw new DomicileException(failure, RequestTrace.NOT_SENT);
+        }
+        ByteString issuer = getIssuer(customerId);
+        ByteString idempotencyKey = options.idempotencyKey().toByteString();
+        Digest digest = digester.get().computeDigest(customerId);
+        ProtoWriter writer = new ProtoWriter(OVERHEAD_BYTES + issuer.size() + idempotencyKey.size() + commandBytes);
+        writer.writeFixed64(Request.DIGEST_HIGH_FIELD_NUMBER, digest.high());
+        writer.writeFixed64(Request.DIGEST_LOW_FIELD_NUMBER, digest.low());
+        writer.writeBytes(Request.ISSUER_FIELD_NUMBER, issuer);
+        writer.writeBool(Request.QUORUM_READ_FIELD_NUMBER, options.quorumRead());
+        writer.writeBytes(Request.IDEMPOTENCY_KEY_FIELD_NUMBER, idempotencyKey);
+        return writer;
+    }
+
+    private ByteString getIssuer(String customerId) {
+        int length = customerId.indexOf(':');
+        for (int index = 0; index < issuers.length; index++) {
+            if (issuers[index].length() == length && customerId.startsWith(issuers[index])) {
+                return encodedIssuers[index];
+            }
+        }
+        throw new DomicileException(
+                ErrorCode.INVALID_ARGUMENT,
+                "the customer id must start with one of the jurisdictions " + List.of(issuers));
+    }
+}

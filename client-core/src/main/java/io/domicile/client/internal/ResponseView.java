@@ -1,0 +1,235 @@
+package io.domicile.client.internal;
+
+import static io.domicile.protocol.codec.ProtoReader.FIXED64;
+import static io.domicile.protocol.codec.ProtoReader.LENGTH_DELIMITED;
+import static io.domicile.protocol.codec.ProtoReader.VARINT;
+
+import com.google.protobuf.WireFormat;
+import io.domicile.protocol.codec.MalformedMessageException;
+import io.domicile.protocol.codec.ProtoReader;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.OperationResult;
+import io.domicile.protocol.wire.Redirect;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.ScanResult;
+import io.domicile.protocol.wire.TransactionResult;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reusable view of an encoded {@link Response}. The results of transactions and scans are decoded without allocation.
+ * The other results are in {@link #toMessage}.
+ */
+public final class ResponseView {
+    private static final int VERSION_TAG = (TransactionResult.VERSION_FIELD_NUMBER << 3) | VARINT;
+    private static final int OPERATION_RESULT_TAG = (TransactionResult.RESULTS_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
+    private static final int SCAN_RECORD_TAG = (ScanResult.RECORDS_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
+    private static final int HAS_MORE_TAG = (ScanResult.HAS_MORE_FIELD_NUMBER << 3) | VARINT;
+
+    private final ProtoReader reader = new ProtoReader();
+    private final Slice encoded = new Slice();
+    private final Slice encodedResult = new Slice();
+    private final RecordView record = new RecordView();
+
+    private long callId;
+    private boolean resident;
+    private int home;
+    private long clockReading;
+    private int incarnation;
+    private int resultNumber;
+    private long version;
+    private boolean hasMore;
+    private int recordCount;
+    private @Nullable Response message;
+
+    /** Returns a response that the client has decided by itself. */
+    static ResponseView of(Failure failure) {
+        ResponseView view = new ResponseView();
+        view.resultNumber = Response.FAILURE_FIELD_NUMBER;
+        view.message = Response.newBuilder().setFailure(failure).build();
+        return view;
+    }
+
+    /**
+     * Decodes {@code response}, whose bytes must not change until the next {@code wrap} or {@link #clear}. No other
+     * method finds it malformed afterwards.
+     *
+     * @throws MalformedMessageException also for a second result, which protobuf-java would merge with the first
+     */
+    ResponseView wrap(Slice response) {
+        callId = 0;
+        resident = false;
+        home = 0;
+        clockReading = 0;
+        incarnation = 0;
+        resultNumber = 0;
+        version = 0;
+        hasMore = false;
+        recordCount = 0;
+        message = null;
+        reader.wrap(encoded.wrap(response));
+        while (reader.hasRemaining()) {
+            readField(reader.readTag());
+        }
+        if (hasRecords()) {
+            checkRecords();
+        } else {
+            message = encoded.parseMessage(Response.parser());
+        }
+        return this;
+    }
+
+    /** Drops the references to the response's bytes. */
+    void clear() {
+        reader.clear();
+        encoded.clear();
+        encodedResult.clear();
+        record.clear();
+        message = null;
+    }
+
+    /** Returns a copy of the response that shares no bytes with the view. */
+    public Response toMessage() {
+        return message != null ? message : encoded.parseMessage(Response.parser());
+    }
+
+    long getCallId() {
+        return callId;
+    }
+
+    public boolean getResident() {
+        return resident;
+    }
+
+    public int getHome() {
+        return home;
+    }
+
+    long getClockReading() {
+        return clockReading;
+    }
+
+    int getIncarnation() {
+        return incarnation;
+    }
+
+    /** Returns whether the result is that of a transaction or a scan. */
+    public boolean hasRecords() {
+        return resultNumber == Response.TRANSACTION_FIELD_NUMBER || isScan();
+    }
+
+    public boolean hasFailure() {
+        return resultNumber == Response.FAILURE_FIELD_NUMBER;
+    }
+
+    public Failure getFailure() {
+        return message == null ? Failure.getDefaultInstance() : message.getFailure();
+    }
+
+    boolean hasRedirect() {
+        return resultNumber == Response.REDIRECT_FIELD_NUMBER;
+    }
+
+    Redirect getRedirect() {
+        return message == null ? Redirect.getDefaultInstance() : message.getRedirect();
+    }
+
+    /** Returns the customer's version after a transaction. */
+    public long getVersion() {
+        return version;
+    }
+
+    /** Returns whether a scan has another page. */
+    public boolean getHasMore() {
+        return hasMore;
+    }
+
+    /** Returns the number of a scan's records, or of a transaction's results. */
+    public int getRecordCount() {
+        return recordCount;
+    }
+
+    /** Returns the next of the {@link #getRecordCount} records, valid until the next call. Only a scan's have keys. */
+    public RecordView readNextRecord() {
+        for (int tag; (tag = reader.readTag()) != getRecordTag(); ) {
+            reader.skipField(tag);
+        }
+        readRecord();
+        return record;
+    }
+
+    private boolean isScan() {
+        return resultNumber == Response.SCAN_FIELD_NUMBER;
+    }
+
+    private int getRecordTag() {
+        return isScan() ? SCAN_RECORD_TAG : OPERATION_RESULT_TAG;
+    }
+
+    private void readField(int tag) {
+        switch (tag) {
+            case (Response.CALL_ID_FIELD_NUMBER << 3) | VARINT -> callId = reader.readVarint();
+            case (Response.RESIDENT_FIELD_NUMBER << 3) | VARINT -> resident = reader.readBool();
+            case (Response.HOME_FIELD_NUMBER << 3) | VARINT -> home = (int) reader.readVarint();
+            case (Response.CLOCK_READING_FIELD_NUMBER << 3) | FIXED64 -> clockReading = reader.readFixed64();
+            case (Response.INCARNATION_FIELD_NUMBER << 3) | VARINT -> incarnation = (int) reader.readVarint();
+            default -> {
+                int fieldNumber = WireFormat.getTagFieldNumber(tag);
+                if (WireFormat.getTagWireType(tag) != LENGTH_DELIMITED
+                        || Response.ResultCase.forNumber(fieldNumber) == null) {
+                    reader.skipField(tag);
+                } else if (resultNumber != 0) {
+                    throw new MalformedMessageException("a response has two results");
+                } else {
+                    resultNumber = fieldNumber;
+                    reader.readBytes(encodedResult);
+                }
+            }
+        }
+    }
+
+    /** Reads the whole result once, and leaves the reader at its start. */
+    private void checkRecords() {
+        reader.wrap(encodedResult);
+        while (reader.hasRemaining()) {
+            int tag = reader.readTag();
+            if (tag == getRecordTag()) {
+                readRecord();
+                recordCount++;
+            } else if (tag == VERSION_TAG && !isScan()) {
+                version = reader.readVarint();
+            } else if (tag == HAS_MORE_TAG && isScan()) {
+                hasMore = reader.readBool();
+            } else {
+                reader.skipField(tag);
+            }
+        }
+        reader.wrap(encodedResult);
+    }
+
+    private void readRecord() {
+        int outerLimit = reader.enterMessage();
+        if (isScan()) {
+            record.readFields(reader);
+        } else {
+            readOperationResult();
+        }
+        reader.exitMessage(outerLimit);
+    }
+
+    private void readOperationResult() {
+        long recordVersion = 0;
+        record.clear();
+        while (reader.hasRemaining()) {
+            int tag = reader.readTag();
+            switch (tag) {
+                case (OperationResult.VERSION_FIELD_NUMBER << 3) | VARINT -> recordVersion = reader.readVarint();
+                case (OperationResult.VALUE_FIELD_NUMBER << 3) | LENGTH_DELIMITED ->
+                    reader.readBytes(record.getValue());
+                default -> reader.skipField(tag);
+            }
+        }
+        record.setMetadata(recordVersion, false, 0);
+    }
+}
