@@ -59,6 +59,7 @@ paths:
       description: A move without a destination. The id is never reused.
       x-role: admin
       parameters:
+        - $ref: "#/components/parameters/CustomerId" # Repeated, so that generated methods take it first.
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/ExpectedEpoch"
       responses:
@@ -198,6 +199,7 @@ paths:
       operationId: rehome
       summary: Change the home region inside the jurisdiction
       parameters:
+        - $ref: "#/components/parameters/CustomerId" # Repeated, so that generated methods take it first.
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/ExpectedEpoch"
       requestBody:
@@ -228,6 +230,7 @@ paths:
       description: Repeating the request with its idempotency key returns the first result.
       x-role: admin
       parameters:
+        - $ref: "#/components/parameters/CustomerId" # Repeated, so that generated methods take it first.
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/ExpectedEpoch"
       requestBody:
