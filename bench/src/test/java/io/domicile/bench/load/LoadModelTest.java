@@ -1,12 +1,12 @@
 package io.domicile.bench.load;
 
-import io.domicile.bench.check.Customer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.domicile.bench.GeneratorShare;
 import io.domicile.bench.check.ContentGenerator;
+import io.domicile.bench.check.Customer;
 import io.domicile.bench.workload.Workload;
 import io.domicile.bench.workload.WorkloadReader;
 import io.domicile.protocol.Topology;
@@ -84,13 +84,21 @@ class LoadModelTest {
     @Test
     void givesEachRegionAThreadAndAddsPoolsForTheRate() throws IOException {
         Workload workload = WorkloadReader.readWorkload("bank").applyOverrides(32, 9010, 1_000_000.0, null);
-        List<Customer> customers = new Population(workload, new ContentGenerator(1), regions, GeneratorShare.ALL).getCustomers();
+        List<Customer> customers =
+                new Population(workload, new ContentGenerator(1), regions, GeneratorShare.ALL).getCustomers();
 
-        assertThat(IntStream.of(2, 11, 64).mapToObj(coreCount -> ThreadLayout.create(workload, customers, 9, 1, coreCount)))
+        assertThat(IntStream.of(2, 11, 64)
+                        .mapToObj(coreCount -> ThreadLayout.create(workload, customers, 9, 1, coreCount)))
                 .containsExactly(new ThreadLayout(1, 2), new ThreadLayout(1, 9), new ThreadLayout(2, 9))
-                .allSatisfy(layout -> assertThat(customers.stream().map(layout::getHomeThread).distinct().sorted())
-                        .containsExactlyElementsOf(IntStream.range(0, layout.getThreadCount()).boxed().toList()));
-        assertThat(ThreadLayout.create(WorkloadReader.readWorkload("kv"), customers, 9, 1, 11)).isEqualTo(new ThreadLayout(6, 1));
+                .allSatisfy(layout -> assertThat(customers.stream()
+                                .map(layout::getHomeThread)
+                                .distinct()
+                                .sorted())
+                        .containsExactlyElementsOf(IntStream.range(0, layout.getThreadCount())
+                                .boxed()
+                                .toList()));
+        assertThat(ThreadLayout.create(WorkloadReader.readWorkload("kv"), customers, 9, 1, 11))
+                .isEqualTo(new ThreadLayout(6, 1));
     }
 
     @Test

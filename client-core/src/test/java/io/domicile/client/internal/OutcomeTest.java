@@ -20,6 +20,7 @@ import io.domicile.client.internal.ScriptedCluster.NodeState;
 import io.domicile.client.internal.ScriptedCluster.RecordedCall;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.MalformedMessageException;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Response;
 import java.util.ArrayList;
@@ -111,7 +112,7 @@ class OutcomeTest {
         Attempt attempt = cluster.listRequestAttempts().get(0);
 
         assertThatThrownBy(() -> cluster.sendResponse(attempt, serve(attempt, 3)))
-                .isInstanceOf(IllegalArgumentException.class);
+                .isInstanceOf(MalformedMessageException.class);
         cluster.core.close();
 
         assertThat(call.getFailureCode()).isEqualTo(FAILURE_CODE_OUTCOME_UNKNOWN);
