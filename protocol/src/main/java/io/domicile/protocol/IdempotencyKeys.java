@@ -1,6 +1,7 @@
 package io.domicile.protocol;
 
 import com.google.protobuf.ByteString;
+import io.domicile.protocol.codec.Slice;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,53 +16,70 @@ public final class IdempotencyKeys {
 
     /** Returns the other spelling of {@code key}, or null if it has none. The relation is symmetric. */
     public static @Nullable ByteString findOtherSpelling(ByteString key) {
-        ByteString bare = unquoteKey(key);
-        if (bare == null) {
-            return key.isEmpty() ? null : quoteKey(key);
+        byte[] spelling = new byte[computeMaxSpellingBytes(key.size())];
+        int length = writeOtherSpelling(Slice.copyOf(key), spelling, 0);
+        return length < 0 ? null : ByteString.copyFrom(spelling, 0, length);
+    }
+
+    /** Returns the space that {@link #writeOtherSpelling} may overwrite for a key of {@code keyBytes}. */
+    public static int computeMaxSpellingBytes(int keyBytes) {
+        return 2 * keyBytes + 2;
+    }
+
+    /** Writes the result of {@link #findOtherSpelling}, and returns its length or -1. */
+    public static int writeOtherSpelling(Slice key, byte[] target, int targetOffset) {
+        int length = writeUnquoted(key, target, targetOffset);
+        if (length < 0) {
+            return key.isEmpty() ? -1 : writeQuoted(key, target, targetOffset);
         }
         // A key that is itself a structured-field string cannot be written bare.
-        return bare.isEmpty() || unquoteKey(bare) != null ? null : bare;
+        Slice bare = new Slice().wrap(target, targetOffset, length);
+        return length == 0 || writeUnquoted(bare, target, bare.getEndOffset()) >= 0 ? -1 : length;
     }
 
     /** Returns the value of {@code key} as a structured-field string, or null if it is not one. */
     public static @Nullable ByteString unquoteKey(ByteString key) {
-        int lastIndex = key.size() - 1;
-        if (lastIndex < 1 || key.byteAt(0) != QUOTE || key.byteAt(lastIndex) != QUOTE) {
-            return null;
+        byte[] bare = new byte[key.size()];
+        int length = writeUnquoted(Slice.copyOf(key), bare, 0);
+        return length < 0 ? null : ByteString.copyFrom(bare, 0, length);
+    }
+
+    private static int writeUnquoted(Slice key, byte[] target, int targetOffset) {
+        int lastIndex = key.getLength() - 1;
+        if (lastIndex < 1 || key.getByte(0) != QUOTE || key.getByte(lastIndex) != QUOTE) {
+            return -1;
         }
-        byte[] bare = new byte[lastIndex];
-        int length = 0;
+        int offset = targetOffset;
         boolean isEscaped = false;
         for (int index = 1; index < lastIndex; index++) {
-            byte next = key.byteAt(index);
+            byte next = key.getByte(index);
             if (!isEscaped && next == ESCAPE) {
                 isEscaped = true;
             } else if (isPrintable(next) && isEscaped == needsEscape(next)) {
                 isEscaped = false;
-                bare[length++] = next;
+                target[offset++] = next;
             } else {
-                return null;
+                return -1;
             }
         }
-        return isEscaped ? null : ByteString.copyFrom(bare, 0, length);
+        return isEscaped ? -1 : offset - targetOffset;
     }
 
-    private static @Nullable ByteString quoteKey(ByteString key) {
-        byte[] quoted = new byte[2 * key.size() + 2];
-        int length = 0;
-        quoted[length++] = QUOTE;
-        for (int index = 0; index < key.size(); index++) {
-            byte next = key.byteAt(index);
+    private static int writeQuoted(Slice key, byte[] target, int targetOffset) {
+        int offset = targetOffset;
+        target[offset++] = QUOTE;
+        for (int index = 0; index < key.getLength(); index++) {
+            byte next = key.getByte(index);
             if (!isPrintable(next)) {
-                return null;
+                return -1;
             }
             if (needsEscape(next)) {
-                quoted[length++] = ESCAPE;
+                target[offset++] = ESCAPE;
             }
-            quoted[length++] = next;
+            target[offset++] = next;
         }
-        quoted[length++] = QUOTE;
-        return ByteString.copyFrom(quoted, 0, length);
+        target[offset++] = QUOTE;
+        return offset - targetOffset;
     }
 
     private static boolean isPrintable(byte character) {

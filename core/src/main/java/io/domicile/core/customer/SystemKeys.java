@@ -2,7 +2,6 @@ package io.domicile.core.customer;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.domicile.protocol.wire.RequestId;
 import java.nio.ByteBuffer;
 
 /**
@@ -10,7 +9,7 @@ import java.nio.ByteBuffer;
  * is reserved: stored data may have such a record, which nothing reads.
  */
 public final class SystemKeys {
-    private static final byte PREFIX = (byte) 0xFF;
+    static final byte PREFIX = (byte) 0xFF;
 
     /** The lowest system key. */
     public static final ByteString FIRST = ByteString.copyFrom(new byte[] {PREFIX});
@@ -29,25 +28,5 @@ public final class SystemKeys {
                 .put((byte) 'f')
                 .putInt(index)
                 .array());
-    }
-
-    public static ByteString forRequestId(RequestId id) {
-        if (id.getSlot() != 0) {
-            ByteBuffer key = ByteBuffer.allocate(2 + Long.BYTES + Integer.BYTES)
-                    .put(PREFIX)
-                    .put((byte) 's');
-            return UnsafeByteOperations.unsafeWrap(
-                    key.putLong(id.getClientId()).putInt(id.getSlot()).array());
-        }
-        ByteBuffer key = ByteBuffer.allocate(2 + 3 * Long.BYTES).put(PREFIX).put((byte) 'r');
-        key.putLong(id.getCreatedAtMillis()).putLong(id.getClientId()).putLong(id.getCounter());
-        return UnsafeByteOperations.unsafeWrap(key.array());
-    }
-
-    public static ByteString forIdempotencyKey(ByteString idempotencyKey) {
-        ByteBuffer key =
-                ByteBuffer.allocate(2 + idempotencyKey.size()).put(PREFIX).put((byte) 'i');
-        idempotencyKey.copyTo(key);
-        return UnsafeByteOperations.unsafeWrap(key.array());
     }
 }

@@ -3,6 +3,7 @@ package io.domicile.core.partition;
 import com.google.protobuf.ByteString;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -208,34 +209,39 @@ public final class Customers {
         // The store cannot mark an unknown customer, so only a clearing change may skip its sequence numbers.
         boolean clears = previous.getSequence() == 0 || header.getGeneration() > previous.getGeneration();
         store.markCustomerDamaged(digest);
-        apply(
-                digest,
-                header,
-                Change.newBuilder().setHeader(header).setClear(clears).build());
+        apply(ChangeView.copyOf(Change.newBuilder()
+                .setDigestHigh(digest.high())
+                .setDigestLow(digest.low())
+                .setHeader(header)
+                .setClear(clears)
+                .build()));
         forgetRecords(digest);
         store.markCustomerDamaged(digest);
     }
 
-    void apply(Digest digest, CustomerHeader header, Change change) {
-        if (change.getClear()) {
+    /** Applies {@code change}, whose header has a placement. */
+    void apply(ChangeView change) {
+        Digest digest = change.getDigest();
+        HeaderView header = change.getHeader();
+        if (change.isClear()) {
             forgetRecords(digest);
             OpenImport open = imports.get(digest);
             if (open != null && open.generation() < header.getGeneration()) {
                 discardImport(digest);
             }
         } else {
-            if (!observers.isEmpty()) {
-                listObservers(digest).forEach(observer -> observer.observe(change));
+            if (observers.containsKey(digest)) {
+                notifyObservers(digest, change.toMessage());
             }
             Damage damage = findDamage(digest);
             if (damage != null) {
                 retainedBytes -= damage.getRetainedBytes();
-                damage.retainChange(change, MAX_RETAINED_BYTES - retainedBytes);
+                damage.retainChange(change.toMessage(), MAX_RETAINED_BYTES - retainedBytes);
                 retainedBytes += damage.getRetainedBytes();
             }
         }
         steadyClock.observeReading(header.getClockReading());
-        store.apply(digest, header, change.getClear(), change.getMutationsList());
+        store.apply(change);
     }
 
     void removeRange(Digest first, Digest last) {
@@ -252,6 +258,10 @@ public final class Customers {
     private <T extends ChangeObserver> T addObserver(Digest digest, T observer) {
         observers.computeIfAbsent(digest, _ -> new ArrayList<>()).add(observer);
         return observer;
+    }
+
+    private void notifyObservers(Digest digest, Change change) {
+        listObservers(digest).forEach(observer -> observer.observe(change));
     }
 
     private List<ChangeObserver> listObservers(Digest digest) {

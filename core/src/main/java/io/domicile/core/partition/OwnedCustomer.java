@@ -5,15 +5,14 @@ import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
-import io.domicile.protocol.codec.ProtoReader;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.StoredRecord;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +32,10 @@ public final class OwnedCustomer {
     /** No replica has intact records, so an erasure must be evaluated without the stored results. */
     private boolean recordsLost;
 
-    private Proposals.@Nullable PendingCustomer pending;
+    private Proposals.@Nullable Proposal pending;
 
-    /** The time of this call, or 0 until {@link #getClockReading} takes it. */
-    private long clockReading;
-
-    private long watermarkMillis;
+    private final HeaderView nextHeader = new HeaderView();
+    private boolean hasNextHeader;
 
     @SuppressWarnings("NullAway.Init") // The router calls readState and tryAcquire before it passes the object on.
     OwnedCustomer() {}
@@ -53,15 +50,15 @@ public final class OwnedCustomer {
         group = partition.getGroups().get(header.getPlacement().getHome());
         appliedHeader = null;
         recordsLost = false;
-        clockReading = 0;
+        hasNextHeader = false;
     }
 
     /** Returns false while a change of the customer's placement is pending, or any of its changes is held. */
     boolean tryAcquire(Leader confirmedLeader) {
         leader = confirmedLeader;
-        Digest digest = getDigest();
-        pending = partition.getProposals(group).find(digest);
-        return (pending == null || !pending.changesPlacement) && !partition.isHeld(digest);
+        pending = getProposals().findLast(digestHigh, digestLow);
+        return (pending == null || !pending.changesPlacement())
+                && !(partition.hasHeldChanges() && partition.isHeld(getDigest()));
     }
 
     void setRecordsLost(boolean lost) {
@@ -114,34 +111,32 @@ public final class OwnedCustomer {
         return appliedHeader;
     }
 
-    /** Returns the header as of the last proposal. */
-    public CustomerHeader getLatestHeader() {
-        return pending != null ? pending.header : getAppliedHeader();
+    /**
+     * Returns the header of the next change, which the caller must not modify: that of the last proposal, with the next
+     * sequence number, the time of this call and no placement.
+     */
+    public HeaderView getNextHeader() {
+        if (!hasNextHeader) {
+            hasNextHeader = true;
+            nextHeader.copyFrom(pending != null ? getProposals().readHeader(pending) : header);
+            SteadyClock clock = customers.getSteadyClock();
+            long clockReading = clock.getReading();
+            // The watermark runs only where the customer resides, so no time counts in two jurisdictions.
+            long elapsedMillis = Customers.isResident(getPlacement())
+                    ? clock.measureElapsedMillis(nextHeader.getClockReading(), clockReading)
+                    : 0;
+            nextHeader
+                    .setPlacement(null)
+                    .setSequence(nextHeader.getSequence() + 1)
+                    .setWatermarkMillis(nextHeader.getWatermarkMillis() + elapsedMillis)
+                    .setClockReading(clockReading);
+        }
+        return nextHeader;
     }
 
     /** Returns the time of this call on the shard's {@link SteadyClock}. */
     public long getClockReading() {
-        readClock();
-        return clockReading;
-    }
-
-    /** Returns the watermark at the time of this call. */
-    public long getWatermarkMillis() {
-        readClock();
-        return watermarkMillis;
-    }
-
-    /** The watermark runs only where the customer resides, so no time counts in two jurisdictions. */
-    private void readClock() {
-        if (clockReading == 0) {
-            SteadyClock clock = customers.getSteadyClock();
-            CustomerHeader latest = getLatestHeader();
-            clockReading = clock.getReading();
-            watermarkMillis = latest.getWatermarkMillis();
-            if (Customers.isResident(getPlacement())) {
-                watermarkMillis += clock.measureElapsedMillis(latest.getClockReading(), clockReading);
-            }
-        }
+        return getNextHeader().getClockReading();
     }
 
     public @Nullable StoredRecord getAppliedRecord(ByteString key) {
@@ -150,25 +145,21 @@ public final class OwnedCustomer {
 
     /** Returns the record as of the last proposal. */
     public @Nullable StoredRecord getLatestRecord(ByteString key) {
-        StoredRecord record = pending != null ? pending.findRecord(key) : null;
-        if (record == null) {
-            record = getAppliedRecord(key);
-        }
-        return record == null || record.getDeleted() || Customers.isExpired(record, getWatermarkMillis())
-                ? null
-                : record;
+        RecordView record = new RecordView();
+        return readLatestRecord(Slice.copyOf(key), record) ? record.toMessage() : null;
     }
 
     /** Points {@code target} at the record as of the last proposal until the next read, or returns false. */
     public boolean readLatestRecord(Slice key, RecordView target) {
-        StoredRecord mutation = pending != null ? pending.findRecord(key.toByteString()) : null;
+        RecordView mutation = pending != null ? getProposals().findMutation(pending, key) : null;
         if (mutation != null) {
-            target.readFields(new ProtoReader().wrap(new Slice().wrap(mutation.toByteArray())));
+            target.wrap(mutation);
         } else if (recordsLost || !customers.getStore().readRecord(digestHigh, digestLow, key, target)) {
             return false;
         }
         return !target.isDeleted()
-                && (target.getExpiresAtMillis() == 0 || target.getExpiresAtMillis() > getWatermarkMillis());
+                && (target.getExpiresAtMillis() == 0
+                        || target.getExpiresAtMillis() > getNextHeader().getWatermarkMillis());
     }
 
     /** Returns whether this shard and a quorum of the owning group have disk space for a change with contents. */
@@ -183,7 +174,7 @@ public final class OwnedCustomer {
 
     /** Returns the number of proposals that the owning group has in flight. */
     public int countGroupProposals() {
-        return partition.getProposals(group).getSize();
+        return getProposals().getSize();
     }
 
     /** Completes once the state that {@link #getLatestRecord} showed is committed. */
@@ -195,28 +186,30 @@ public final class OwnedCustomer {
         }
     }
 
-    /** Starts the next change: its header is the latest one with the next sequence number, the present time and no placement. */
+    /** Starts the next change, with {@link #getNextHeader}. */
     public Change.Builder createChange() {
-        CustomerHeader latest = getLatestHeader();
         return Change.newBuilder()
                 .setDigestHigh(digestHigh)
                 .setDigestLow(digestLow)
-                .setHeader(latest.toBuilder()
-                        .clearPlacement()
-                        .setSequence(latest.getSequence() + 1)
-                        .setWatermarkMillis(getWatermarkMillis())
-                        .setClockReading(getClockReading()));
+                .setHeader(getNextHeader().toMessage());
     }
 
-    public void propose(Change.Builder builder, Completion completion) {
-        Change change = builder.build();
-        CustomerHeader header = change.getHeader();
-        boolean raisesGeneration = header.getGeneration() != getHeader().getGeneration();
-        if ((raisesGeneration && !change.getClear()) || (change.getClear() && !header.hasPlacement())) {
+    public void propose(Change.Builder change, Completion completion) {
+        propose(new Slice().wrap(change.build().toByteArray()), completion);
+    }
+
+    public void propose(Slice encodedChange, Completion completion) {
+        PartitionEntry entry = partition.getEntryView().wrapChange(leader.getTerm(), encodedChange);
+        ChangeView change = entry.getChange();
+        boolean raisesGeneration = change.getHeader().getGeneration() != header.getGeneration();
+        if (change.isClear() ? !change.getHeader().hasPlacement() : raisesGeneration) {
             throw new IllegalStateException("a new generation needs clear, and clear needs a placement");
         }
-        List<StoredRecord> mutations = change.getMutationsList();
-        long index = leader.propose(PartitionEntry.encodeChange(leader.getTerm(), change));
-        partition.getProposals(group).add(index, getDigest(), header, header.hasPlacement(), mutations, completion);
+        getProposals().add(leader.propose(entry), change, completion);
+        entry.clear();
+    }
+
+    private Proposals getProposals() {
+        return partition.getProposals(group);
     }
 }

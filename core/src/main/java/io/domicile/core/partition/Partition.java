@@ -12,10 +12,10 @@ import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.ChangeView;
+import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
-import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Residence;
 import java.util.ArrayList;
@@ -57,6 +57,10 @@ public final class Partition {
     /** By home: the last leadership that the listener was told of. */
     private final @Nullable Leader[] announcedLeaders = new Leader[Topology.REGION_COUNT];
 
+    private final PartitionEntry entryView = new PartitionEntry();
+    private final Slice entryBytes = new Slice();
+    private final HeaderView storedHeader = new HeaderView();
+
     private long workCount;
 
     public Partition(
@@ -78,8 +82,10 @@ public final class Partition {
         freeSpace = new FreeSpace(health, replicas);
         compactionBytes = groupFactory.getRetainedLogBytes() / COMPACTIONS_PER_RETAINED_LOG;
         for (int home = 0; home < Topology.REGION_COUNT; home++) {
-            groups.add(groupFactory.createGroup(this, home, freeSpace));
-            proposals.add(new Proposals());
+            RaftGroup group = groupFactory.createGroup(this, home, freeSpace);
+            groups.add(group);
+            proposals.add(
+                    new Proposals(entryIndex -> readEntry(group, entryIndex).getChange()));
         }
     }
 
@@ -230,10 +236,8 @@ public final class Partition {
         long appliedBytes = 0;
         while (processedIndexes[home] < group.getCommitIndex()) {
             long entryIndex = ++processedIndexes[home];
-            Slice encoded = group.readEntry(entryIndex, new Slice());
-
-            appliedBytes += encoded.getLength();
-            Entry entry = encoded.parseMessage(Entry.parser());
+            PartitionEntry entry = readEntry(group, entryIndex);
+            appliedBytes += entry.getSizeBytes();
             if (entry.hasChange()) {
                 processChange(group, entryIndex, entry.getChange());
             }
@@ -245,6 +249,7 @@ public final class Partition {
                 appliedBytes = 0;
             }
         }
+        releaseEntry();
     }
 
     /** Returns the index up to which every entry of {@code group} has taken effect. */
@@ -258,7 +263,7 @@ public final class Partition {
         ChangeView change = entry.getChange();
         if (!entry.hasContents()
                 || change.getHeader().getGeneration()
-                        >= customers.getHeader(change.getDigest()).getGeneration()) {
+                        >= readStoredHeader(change).getGeneration()) {
             return null;
         }
         counters.count(Counter.ENTRIES_SCRUBBED);
@@ -307,6 +312,7 @@ public final class Partition {
 
     void notifyStepDown(RaftGroup group) {
         getProposals(group).abandonAll();
+        releaseEntry();
         waitList.wake(group);
     }
 
@@ -318,6 +324,11 @@ public final class Partition {
         return proposals.get(group.getHome());
     }
 
+    /** Returns a view for a proposal, which is valid until the partition reads or applies an entry. */
+    PartitionEntry getEntryView() {
+        return entryView;
+    }
+
     boolean isLeadingAnyGroup() {
         return groups.stream().anyMatch(group -> group.getLeader() != null);
     }
@@ -326,16 +337,31 @@ public final class Partition {
         return Math.max(processedIndexes[group.getHome()], group.getBaseIndex());
     }
 
-    private void processChange(RaftGroup group, long entryIndex, Change change) {
-        Digest digest = new Digest(change.getDigestHigh(), change.getDigestLow());
-        if (tryApply(digest, change)) {
+    private PartitionEntry readEntry(RaftGroup group, long entryIndex) {
+        return entryView.wrap(group.readEntry(entryIndex, entryBytes));
+    }
+
+    private void releaseEntry() {
+        entryView.clear();
+        entryBytes.clear();
+    }
+
+    private HeaderView readStoredHeader(ChangeView change) {
+        customers.readHeader(change.getDigestHigh(), change.getDigestLow(), storedHeader);
+        return storedHeader;
+    }
+
+    private void processChange(RaftGroup group, long entryIndex, ChangeView change) {
+        Digest digest = change.getDigest();
+        boolean changesPlacement = change.getHeader().hasPlacement();
+        if (tryApply(change)) {
             applyHeld(digest);
         } else {
             counters.count(Counter.ENTRIES_HELD);
-            heldChanges.add(digest, change, group.getHome(), entryIndex, clock.getNowMillis());
+            heldChanges.add(digest, change.toMessage(), group.getHome(), entryIndex, clock.getNowMillis());
         }
         Leader leader = group.getLeader();
-        if (leader != null && change.getHeader().hasPlacement()) {
+        if (leader != null && changesPlacement) {
             // The next owner, and every holder that must erase, waits for this commit.
             leader.announceCommit();
         }
@@ -343,39 +369,34 @@ public final class Partition {
 
     private void applyHeld(Digest digest) {
         if (heldChanges.contains(digest)) {
-            heldChanges.drain(digest, change -> tryApply(digest, change));
+            heldChanges.drain(digest, change -> tryApply(ChangeView.copyOf(change)));
         }
         waitList.wake(digest);
     }
 
-    private static boolean followsGap(Change change, CustomerHeader previous) {
+    private static boolean followsGap(ChangeView change, HeaderView previous) {
         return change.getHeader().getSequence() != previous.getSequence() + change.getLostChangeCount() + 1;
     }
 
     /** Returns false if {@code change} must be held. */
-    private boolean tryApply(Digest digest, Change change) {
-        CustomerHeader previous = customers.getHeader(digest);
-        CustomerHeader header = change.getHeader();
+    private boolean tryApply(ChangeView change) {
+        HeaderView previous = readStoredHeader(change);
+        HeaderView header = change.getHeader();
         if (header.getSequence() <= previous.getSequence()) {
             counters.count(Counter.ENTRIES_SKIPPED);
             return true;
         }
-        if (change.getScrubbed() || (followsGap(change, previous) && !change.getClear())) {
+        if (change.isScrubbed() || (followsGap(change, previous) && !change.isClear())) {
             return false;
         }
         counters.count(Counter.ENTRIES_APPLIED);
         countWork();
         if (header.hasPlacement()) {
-            customers.apply(digest, header, change);
-            handlePlacementChange(digest, previous, header);
+            customers.apply(change);
+            handlePlacementChange(change.getDigest(), previous.toMessage(), header.toMessage());
         } else {
-            customers.apply(
-                    digest,
-                    header.toBuilder()
-                            .setPlacement(previous.getPlacement())
-                            .setHasUnfinishedMoves(previous.getHasUnfinishedMoves())
-                            .build(),
-                    change);
+            header.setPlacement(previous.getPlacement()).setHasUnfinishedMoves(previous.hasUnfinishedMoves());
+            customers.apply(change);
         }
         return true;
     }

@@ -1,79 +1,48 @@
 package io.domicile.core.partition;
 
-import com.google.protobuf.ByteString;
-import io.domicile.protocol.Digest;
-import io.domicile.protocol.wire.CustomerHeader;
-import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.protocol.codec.ChangeView;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.Slice;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** A leader's changes that are not applied yet, and the state of their customers as if they were. */
+/**
+ * A leader's changes that are not applied yet, and the state of their customers as if they were. The changes themselves
+ * are only in the group's log.
+ */
 final class Proposals {
-    /** The state of one customer after its last proposal. */
-    static final class PendingCustomer {
-
-        CustomerHeader header = CustomerHeader.getDefaultInstance();
-
-        /** The last proposal changes the placement, so nothing is evaluated until it is applied. */
-        boolean changesPlacement;
-
-        private @Nullable Proposal lastProposal;
-
-        /** The newest pending mutation of each key. Null until the customer has two proposals at a time, as few do. */
-        private @Nullable Map<ByteString, StoredRecord> records;
-
-        @Nullable
-        StoredRecord findRecord(ByteString key) {
-            return getRecords().get(key);
-        }
-
-        private Map<ByteString, StoredRecord> getRecords() {
-            if (records == null) {
-                records = new HashMap<>();
-                if (lastProposal != null) {
-                    addRecords(lastProposal);
-                }
-            }
-            return records;
-        }
-
-        private void addRecords(Proposal proposal) {
-            for (StoredRecord mutation : proposal.mutations) {
-                getRecords().put(mutation.getKey(), mutation);
-            }
-        }
-
-        /** Also completes {@code completion} with the last proposal. */
-        void addCompletion(Completion completion) {
-            if (lastProposal != null) {
-                lastProposal.addCompletion(completion);
-            }
-        }
-    }
-
-    private static final class Proposal {
-        final long index;
-        final Digest digest;
-        final PendingCustomer customer;
-        final List<StoredRecord> mutations;
+    /** One change that awaits its commit. */
+    static final class Proposal {
+        private final long index;
+        private final long digestHigh;
+        private final long digestLow;
+        private final boolean changesPlacement;
         private final Completion completion;
         private @Nullable List<Completion> laterCompletions;
 
-        Proposal(
-                long index,
-                Digest digest,
-                PendingCustomer customer,
-                List<StoredRecord> mutations,
-                Completion completion) {
+        /** The preceding proposal with the same {@link #digestLow}. It may be complete. */
+        private @Nullable Proposal previous;
+
+        private boolean hasIndexedKeys;
+
+        Proposal(long index, ChangeView change, Completion completion) {
             this.index = index;
-            this.digest = digest;
-            this.customer = customer;
-            this.mutations = mutations;
             this.completion = completion;
+            digestHigh = change.getDigestHigh();
+            digestLow = change.getDigestLow();
+            changesPlacement = change.getHeader().hasPlacement();
+        }
+
+        /** Nothing is evaluated until such a proposal is applied. */
+        boolean changesPlacement() {
+            return changesPlacement;
         }
 
         void addCompletion(Completion later) {
@@ -83,7 +52,8 @@ final class Proposals {
             laterCompletions.add(later);
         }
 
-        void complete(boolean committed) {
+        private void complete(boolean committed) {
+            previous = null;
             completion.complete(committed);
             if (laterCompletions != null) {
                 laterCompletions.forEach(later -> later.complete(committed));
@@ -91,33 +61,55 @@ final class Proposals {
         }
     }
 
+    private final LongFunction<ChangeView> changeReader;
     private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
-    private final Map<Digest, PendingCustomer> customers = new HashMap<>();
+    private final Long2ObjectOpenHashMap<Proposal> lastByDigestLow = new Long2ObjectOpenHashMap<>();
+
+    /** The highest pending index for each result of {@link #hashKey}. A proposal enters it when a lookup needs it. */
+    private final Long2LongOpenHashMap indexesByKeyHash = new Long2LongOpenHashMap();
+
+    private long completedIndex;
+
+    /** Creates an empty list. {@code changeReader} views the change at a log index, until its next call. */
+    Proposals(LongFunction<ChangeView> changeReader) {
+        this.changeReader = changeReader;
+    }
 
     int getSize() {
         return queue.size();
     }
 
     @Nullable
-    PendingCustomer find(Digest digest) {
-        return customers.get(digest);
+    Proposal findLast(long digestHigh, long digestLow) {
+        return skipOtherCustomers(lastByDigestLow.get(digestLow), digestHigh);
     }
 
-    void add(
-            long index,
-            Digest digest,
-            CustomerHeader header,
-            boolean changesPlacement,
-            List<StoredRecord> mutations,
-            Completion completion) {
-        PendingCustomer customer = customers.computeIfAbsent(digest, _ -> new PendingCustomer());
-        Proposal proposal = new Proposal(index, digest, customer, changesPlacement ? List.of() : mutations, completion);
-        if (customer.lastProposal != null) {
-            customer.addRecords(proposal);
+    /** Returns the header in the change of {@code proposal}. It is valid until the next call. */
+    HeaderView readHeader(Proposal proposal) {
+        return changeReader.apply(proposal.index).getHeader();
+    }
+
+    /** Returns the newest pending mutation of {@code key}, given the customer's last proposal. It is valid until the next call. */
+    @Nullable
+    RecordView findMutation(Proposal last, Slice key) {
+        for (Proposal each = last; each != null && !each.hasIndexedKeys; each = findPrevious(each)) {
+            addKeys(each);
         }
-        customer.header = header;
-        customer.changesPlacement = changesPlacement;
-        customer.lastProposal = proposal;
+        long index = indexesByKeyHash.get(hashKey(last, key));
+        if (index <= completedIndex) {
+            return null;
+        }
+        RecordView mutation = searchChange(index, last, key);
+        // Another key has the same hash.
+        for (Proposal each = last; mutation == null && each != null; each = findPrevious(each)) {
+            mutation = searchChange(each.index, last, key);
+        }
+        return mutation;
+    }
+
+    void add(long index, ChangeView change, Completion completion) {
+        Proposal proposal = new Proposal(index, change, completion);
+        proposal.previous = lastByDigestLow.put(proposal.digestLow, proposal);
         queue.add(proposal);
     }
 
@@ -127,20 +119,62 @@ final class Proposals {
             return;
         }
         Proposal proposal = queue.remove();
-        if (proposal.equals(proposal.customer.lastProposal)) {
-            customers.remove(proposal.digest);
-        } else {
-            for (StoredRecord mutation : proposal.mutations) {
-                proposal.customer.getRecords().remove(mutation.getKey(), mutation);
+        completedIndex = index;
+        lastByDigestLow.remove(proposal.digestLow, proposal);
+        if (proposal.hasIndexedKeys) {
+            ChangeView change = changeReader.apply(index);
+            for (RecordView each = change.readFirstMutation(); each != null; each = change.readNextMutation()) {
+                indexesByKeyHash.remove(hashKey(proposal, each.getKey()), index);
             }
         }
         proposal.complete(true);
     }
 
     void abandonAll() {
-        customers.clear();
+        lastByDigestLow.clear();
+        indexesByKeyHash.clear();
         while (!queue.isEmpty()) {
             queue.remove().complete(false);
         }
+    }
+
+    private static long hashKey(Proposal customer, Slice key) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(key.getArray(), key.getOffset(), key.getLength());
+        return customer.digestLow ^ checksum.getValue();
+    }
+
+    private @Nullable Proposal findPrevious(Proposal proposal) {
+        return skipOtherCustomers(proposal.previous, proposal.digestHigh);
+    }
+
+    private @Nullable Proposal skipOtherCustomers(@Nullable Proposal first, long digestHigh) {
+        for (Proposal each = first; each != null && each.index > completedIndex; each = each.previous) {
+            if (each.digestHigh == digestHigh) {
+                return each;
+            }
+        }
+        return null;
+    }
+
+    private void addKeys(Proposal proposal) {
+        proposal.hasIndexedKeys = true;
+        ChangeView change = changeReader.apply(proposal.index);
+        for (RecordView each = change.readFirstMutation(); each != null; each = change.readNextMutation()) {
+            long hash = hashKey(proposal, each.getKey());
+            indexesByKeyHash.put(hash, Math.max(proposal.index, indexesByKeyHash.get(hash)));
+        }
+    }
+
+    private @Nullable RecordView searchChange(long index, Proposal customer, Slice key) {
+        ChangeView change = changeReader.apply(index);
+        if (change.getDigestHigh() == customer.digestHigh && change.getDigestLow() == customer.digestLow) {
+            for (RecordView each = change.readFirstMutation(); each != null; each = change.readNextMutation()) {
+                if (each.getKey().hasSameBytes(key)) {
+                    return each;
+                }
+            }
+        }
+        return null;
     }
 }

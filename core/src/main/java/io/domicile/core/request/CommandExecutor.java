@@ -76,6 +76,9 @@ public final class CommandExecutor {
             reads.tryScan(request);
         }
         TrialReads.readRecords(store, request);
+        if (request.isWrite()) {
+            deduplicator.tryReads(store, request);
+        }
     }
 
     /** Answers {@code request}, now or later, or returns false if it must wait for the customer's next change. */
@@ -83,11 +86,11 @@ public final class CommandExecutor {
         Residence residence = customer.getPlacement().getResidence();
         boolean resident = Customers.isResident(customer.getPlacement());
         if (request.refersToMove()) {
-            executeMoveCommand(customer, request.toMessage(), responses.bindCall(responder, request.getCallId()));
+            executeMoveCommand(customer, request.toMessage(), responder);
         } else if (residence == Residence.RESIDENCE_PREPARED) {
             return false;
         } else if (!resident && !acceptsWhileAbsent(request.toMessage(), customer.getAppliedHeader())) {
-            answerAbsent(customer, request.toMessage(), responses.bindCall(responder, request.getCallId()));
+            answerAbsent(customer, request, responses.bindCall(responder, request.getCallId()));
         } else if (resident && followTraffic(customer, request)) {
             return false;
         } else if (!request.isWrite()) {
@@ -103,7 +106,8 @@ public final class CommandExecutor {
         return true;
     }
 
-    private void executeMoveCommand(OwnedCustomer customer, Request request, Consumer<Response.Builder> responder) {
+    private void executeMoveCommand(OwnedCustomer customer, Request request, Responder caller) {
+        Consumer<Response.Builder> responder = responses.bindCall(caller, request.getCallId());
         if (request.hasGetMove()) {
             responder.accept(placements.getMove(customer, request.getGetMove().getAttempt()));
             return;
@@ -112,7 +116,7 @@ public final class CommandExecutor {
         Response.Builder response =
                 placements.abortMove(customer, request.getAbortMove().getAttempt(), change);
         if (change.getHeader().hasPlacement()) {
-            WriteExecutor.propose(customer, change, response, responder);
+            writes.proposeChange(customer, change, response.build(), caller, request.getCallId());
         } else {
             responder.accept(response);
         }
@@ -124,7 +128,8 @@ public final class CommandExecutor {
                 : Requests.isErase(request) && header.getPlacement().getLost();
     }
 
-    private void answerAbsent(OwnedCustomer customer, Request request, Consumer<Response.Builder> responder) {
+    private void answerAbsent(OwnedCustomer customer, RequestView view, Consumer<Response.Builder> responder) {
+        Request request = view.toMessage();
         Response.Builder response = null;
         if (request.hasCreateCustomer()) {
             response = CreationResults.findAnswer(customer.getPlacement(), request);
@@ -132,7 +137,7 @@ public final class CommandExecutor {
                 response = placements.create(customer, request.getCreateCustomer(), customer.createChange());
             }
         } else if (request.hasStartMove()) {
-            response = deduplicator.findMoveAnswer(customer, request);
+            response = deduplicator.findMoveAnswer(customer, view);
             response = response != null ? response : placements.findDeparture(customer, request);
         }
         if (response == null) {

@@ -2,28 +2,32 @@ package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.MessageLite;
-import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.request.TransactionEvaluator.RecordReader;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.time.LocalClock;
-import io.domicile.protocol.IdempotencyKeys;
 import io.domicile.protocol.Limits;
-import io.domicile.protocol.wire.Change;
-import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.ProtoReader;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.RequestIdView;
+import io.domicile.protocol.codec.RequestView;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Move;
-import io.domicile.protocol.wire.Request;
-import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
-import io.domicile.protocol.wire.ResponseOrBuilder;
-import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.StoredResult;
+import io.domicile.storage.RecordStore;
+import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +40,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class Deduplicator {
     private static final int FINGERPRINT_BYTES = 16;
+    private static final int SHA256_BYTES = 32;
+    private static final int COUNTER_TAG = (StoredResult.COUNTER_FIELD_NUMBER << 3) | ProtoReader.VARINT;
 
     private final ShardSettings settings;
     private final LocalClock clock;
     private final Counters counters;
     private final SteadyClock steadyClock;
     private final MessageDigest sha256;
+    private final byte[] commandHash = new byte[SHA256_BYTES];
+    private final Slice fingerprint = new Slice().wrap(commandHash, 0, FINGERPRINT_BYTES);
+    private final ResultKeys keys = new ResultKeys();
+    private final RecordView record = new RecordView();
+    private final ProtoWriter resultWriter = new ProtoWriter();
 
     Deduplicator(ShardSettings settings, LocalClock clock, Counters counters, SteadyClock steadyClock) {
         this.settings = settings;
@@ -56,32 +67,50 @@ final class Deduplicator {
     }
 
     /** Returns the answer that an earlier request has determined, or null if {@code request} is new. */
-    Response.@Nullable Builder findAnswer(OwnedCustomer customer, Request request) {
-        CustomerHeader header = customer.getLatestHeader();
-        long createdAtMillis = request.getRequestId().getCreatedAtMillis();
-        RequestId id = request.getRequestId();
-        StoredResult result = createdAtMillis <= header.getLatestRequestMillis()
-                ? findResult(customer, SystemKeys.forRequestId(id))
-                : null;
-        if (result != null && id.getSlot() != 0 && id.getCounter() != result.getCounter()) {
-            if (Long.compareUnsigned(id.getCounter(), result.getCounter()) < 0) {
+    Response.@Nullable Builder findAnswer(OwnedCustomer customer, RequestView request) {
+        HeaderView header = customer.getNextHeader();
+        RequestIdView id = request.getRequestId();
+        long createdAtMillis = id.getCreatedAtMillis();
+        if (createdAtMillis <= header.getLatestRequestMillis()
+                && customer.readLatestRecord(keys.encodeRequestId(id), record)) {
+            int order = id.getSlot() == 0 ? 0 : Long.compareUnsigned(id.getCounter(), readCounter(record.getValue()));
+            if (order == 0) {
+                return replayResult(record.getValue(), request);
+            } else if (order < 0) {
                 counters.count(Counter.REQUEST_IDS_SUPERSEDED);
                 return Failures.createInvalid("a later request has used the slot of this request id");
             }
-            result = null;
         }
-        if (result == null && !request.getIdempotencyKey().isEmpty()) {
-            result = findKeyedResult(customer, request.getIdempotencyKey());
+        Slice idempotencyKey = request.getIdempotencyKey();
+        return !idempotencyKey.isEmpty() && readKeyedResult(customer::readLatestRecord, idempotencyKey)
+                ? replayResult(record.getValue(), request)
+                : null;
+    }
+
+    /** Makes the reads of {@link #findAnswer} as a trial. */
+    void tryReads(RecordStore store, RequestView request) {
+        RecordReader reader =
+                (key, target) -> store.readRecord(request.getDigestHigh(), request.getDigestLow(), key, target);
+        HeaderView header = new HeaderView();
+        try {
+            if (store.readHeader(request.getDigestHigh(), request.getDigestLow(), header)
+                    && request.getRequestId().getCreatedAtMillis() <= header.getLatestRequestMillis()) {
+                reader.readRecord(keys.encodeRequestId(request.getRequestId()), record);
+            }
+            if (!request.getIdempotencyKey().isEmpty()) {
+                readKeyedResult(reader, request.getIdempotencyKey());
+            }
+        } finally {
+            clear();
         }
-        return result == null ? null : replay(result, request);
     }
 
     /** Returns the answer that the header keeps for the key of a move or an erasure, or null. It needs no records. */
-    Response.@Nullable Builder findMoveAnswer(OwnedCustomer customer, Request request) {
-        ByteString keyDigest = request.getIdempotencyKeyDigest();
+    Response.@Nullable Builder findMoveAnswer(OwnedCustomer customer, RequestView request) {
+        ByteString keyDigest = request.toMessage().getIdempotencyKeyDigest();
         for (Move move : customer.getPlacement().getMovesList().reversed()) {
             if (!keyDigest.isEmpty() && keyDigest.equals(move.getIdempotencyKeyDigest())) {
-                return replay(decodeResult(move.getStoredResult()), request);
+                return replayResult(Slice.copyOf(move.getStoredResult()), request);
             }
         }
         return null;
@@ -92,10 +121,10 @@ final class Deduplicator {
      * that is newer than every id ever stored was never applied. Any other id, and one that the wall clock contradicts,
      * needs a recent reading of this shard's clock, which a client adds only while the call is open.
      */
-    Response.@Nullable Builder checkDelay(OwnedCustomer customer, Request request, long clockReading) {
+    Response.@Nullable Builder checkDelay(OwnedCustomer customer, RequestView request) {
         long createdAtMillis = request.getRequestId().getCreatedAtMillis();
-        if (steadyClock.isRecent(request.getClockReading(), clockReading)
-                || (createdAtMillis > customer.getLatestHeader().getLatestRequestMillis()
+        if (steadyClock.isRecent(request.getClockReading(), customer.getClockReading())
+                || (createdAtMillis > customer.getNextHeader().getLatestRequestMillis()
                         && Math.abs(clock.getWallMillis() - createdAtMillis) <= SteadyClock.MAX_ATTEMPT_DELAY_MILLIS)) {
             return null;
         }
@@ -106,68 +135,74 @@ final class Deduplicator {
         return refusal;
     }
 
-    /** Returns whether {@code response} uses up the idempotency key. Any other failure leaves the key free. */
-    static boolean isStoredUnderKey(Request request, ResponseOrBuilder response) {
+    /** Returns whether a response uses up the idempotency key. Any other failure leaves the key free. */
+    static boolean isStoredUnderKey(RequestView request, @Nullable Failure failure) {
         return !request.getIdempotencyKey().isEmpty()
-                && (!response.hasFailure()
-                        || response.getFailure().getCode() == FailureCode.FAILURE_CODE_CONDITION_FAILED);
+                && (failure == null || failure.getCode() == FailureCode.FAILURE_CODE_CONDITION_FAILED);
     }
 
-    /** Adds what answers every later attempt of {@code request} with {@code response}. */
-    void recordAnswer(Change.Builder change, Request request, Response response) {
-        CustomerHeader.Builder header = change.getHeaderBuilder();
-        StoredResult.Builder result = StoredResult.newBuilder().setResponse(response.toByteString());
-        StoredRecord.Builder record = StoredRecord.newBuilder();
+    /**
+     * Returns the record that answers every later attempt of {@code request}, which is valid until {@link #clear}.
+     *
+     * @param failure that in {@code encodedResponse}, if any
+     * @param header of the record's change, which this method updates
+     */
+    RecordView encodeResult(RequestView request, Slice encodedResponse, @Nullable Failure failure, HeaderView header) {
         long retentionMillis = Limits.REQUEST_ID_RETENTION_MILLIS;
-        if (isStoredUnderKey(request, response)) {
+        long counter = 0;
+        if (isStoredUnderKey(request, failure)) {
             retentionMillis = Math.max(retentionMillis, settings.idempotencyRetentionMillis());
             // The watermark follows a monotonic clock, which may be up to 10% fast.
             retentionMillis += retentionMillis / 10;
-            result.setFingerprint(computeFingerprint(request));
-            record.setKey(SystemKeys.forIdempotencyKey(request.getIdempotencyKey()));
-            if (request.hasStartMove() && header.hasPlacement()) {
-                header.getPlacementBuilder()
-                        .getMovesBuilderList()
-                        .getLast()
-                        .setIdempotencyKeyDigest(request.getIdempotencyKeyDigest())
-                        .setStoredResult(result.build().toByteString());
-            }
+            resultWriter.writeBytes(StoredResult.FINGERPRINT_FIELD_NUMBER, computeFingerprint(request));
+            record.getKey().wrap(keys.encodeIdempotencyKey(request.getIdempotencyKey()));
         } else {
-            RequestId id = request.getRequestId();
+            RequestIdView id = request.getRequestId();
             header.setLatestRequestMillis(Math.max(header.getLatestRequestMillis(), id.getCreatedAtMillis()));
-            if (id.getSlot() != 0) {
-                result.setCounter(id.getCounter());
+            counter = id.getSlot() != 0 ? id.getCounter() : 0;
+            record.getKey().wrap(keys.encodeRequestId(id));
+        }
+        resultWriter.writeBytes(StoredResult.RESPONSE_FIELD_NUMBER, encodedResponse);
+        resultWriter.writeVarint(StoredResult.COUNTER_FIELD_NUMBER, counter);
+        record.getValue().wrap(resultWriter.getSlice());
+        record.setMetadata(0, false, header.getWatermarkMillis() + retentionMillis);
+        return record;
+    }
+
+    /** Zeroes or drops the contents of the last request. */
+    void clear() {
+        keys.clear();
+        record.clear();
+        resultWriter.clear();
+        Arrays.fill(commandHash, (byte) 0);
+    }
+
+    private boolean readKeyedResult(RecordReader reader, Slice idempotencyKey) {
+        if (reader.readRecord(keys.encodeIdempotencyKey(idempotencyKey), record)) {
+            return true;
+        }
+        Slice otherKey = keys.encodeOtherSpelling(idempotencyKey);
+        return otherKey != null && reader.readRecord(otherKey, record);
+    }
+
+    private static long readCounter(Slice encodedResult) {
+        ProtoReader reader = new ProtoReader().wrap(encodedResult);
+        while (reader.hasRemaining()) {
+            int tag = reader.readTag();
+            if (tag == COUNTER_TAG) {
+                return reader.readVarint();
             }
-            record.setKey(SystemKeys.forRequestId(id));
+            reader.skipField(tag);
         }
-        if (!change.getClear()) {
-            change.addMutations(record.setValue(result.build().toByteString())
-                    .setExpiresAtMillis(header.getWatermarkMillis() + retentionMillis));
-        }
+        return 0;
     }
 
-    private static @Nullable StoredResult findKeyedResult(OwnedCustomer customer, ByteString idempotencyKey) {
-        StoredResult result = findResult(customer, SystemKeys.forIdempotencyKey(idempotencyKey));
-        ByteString otherSpelling = result == null ? IdempotencyKeys.findOtherSpelling(idempotencyKey) : null;
-        return otherSpelling == null ? result : findResult(customer, SystemKeys.forIdempotencyKey(otherSpelling));
-    }
-
-    private static @Nullable StoredResult findResult(OwnedCustomer customer, ByteString key) {
-        StoredRecord record = customer.getLatestRecord(key);
-        return record == null ? null : decodeResult(record.getValue());
-    }
-
-    private static StoredResult decodeResult(ByteString encodedResult) {
+    private Response.Builder replayResult(Slice encodedResult, RequestView request) {
         try {
-            return StoredResult.parseFrom(encodedResult);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("a stored result does not decode", e);
-        }
-    }
-
-    private Response.Builder replay(StoredResult result, Request request) {
-        try {
-            if (!result.getFingerprint().isEmpty() && !result.getFingerprint().equals(computeFingerprint(request))) {
+            StoredResult result = StoredResult.parseFrom(encodedResult.toByteArray());
+            if (!result.getFingerprint().isEmpty()
+                    && !result.getFingerprint()
+                            .equals(computeFingerprint(request).toByteString())) {
                 return Failures.createMismatch();
             }
             counters.count(Counter.RESULTS_REPLAYED);
@@ -177,17 +212,18 @@ final class Deduplicator {
         }
     }
 
-    private ByteString computeFingerprint(Request request) {
-        MessageLite command = switch (request.getCommandCase()) {
-            case CREATE_CUSTOMER -> request.getCreateCustomer();
-            case REHOME -> request.getRehome();
-            case START_MOVE -> request.getStartMove();
-            default -> request.getTransaction();
-        };
+    /** Hashes the command as it arrived. A client writes fields in the order of their numbers, and omits defaults. */
+    private Slice computeFingerprint(RequestView request) {
+        Slice command = request.getEncodedCommand();
         sha256.update((byte) request.getCommandCase().getNumber());
-        byte[] hash = sha256.digest(command.toByteArray());
+        sha256.update(command.getArray(), command.getOffset(), command.getLength());
+        try {
+            sha256.digest(commandHash, 0, SHA256_BYTES);
+        } catch (DigestException e) {
+            throw new IllegalStateException("a SHA-256 hash does not fit into " + SHA256_BYTES + " bytes", e);
+        }
         // Until it is reset, the JDK's implementation keeps the last block of its input, which an erasure would miss.
         sha256.reset();
-        return ByteString.copyFrom(hash, 0, FINGERPRINT_BYTES);
+        return fingerprint;
     }
 }

@@ -1,9 +1,11 @@
 package io.domicile.core.request;
 
 import io.domicile.core.host.Responder;
+import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Response;
 import java.util.function.Consumer;
@@ -42,6 +44,20 @@ public final class ResponseWriter {
     void sendResponse(Responder responder, long callId, Response.Builder response) {
         beginResponse().writeFields(response.build());
         sendResponse(responder, callId);
+    }
+
+    /** Removes the open response. The result sends it after a commit, and otherwise sends {@code failure}. */
+    Completion deferResponse(Responder responder, long callId, Response failure) {
+        byte[] encoded = fields.getSlice().toByteArray();
+        fields.clear();
+        return committed -> {
+            if (committed) {
+                beginResponse().writeRawBytes(new Slice().wrap(encoded));
+            } else {
+                beginResponse().writeFields(failure);
+            }
+            sendResponse(responder, callId);
+        };
     }
 
     void discardResponse() {

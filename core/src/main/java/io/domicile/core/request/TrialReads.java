@@ -1,14 +1,10 @@
 package io.domicile.core.request;
 
-import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
-import io.domicile.protocol.Digest;
-import io.domicile.protocol.IdempotencyKeys;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.codec.OperationView;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.RequestView;
-import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Request;
 import io.domicile.storage.RecordStore;
 
@@ -24,24 +20,8 @@ final class TrialReads {
                 store.readRecord(view.getDigestHigh(), view.getDigestLow(), operation.getKey(), record);
             }
         }
-        if (!view.isWrite()) {
-            return;
-        }
-        Request request = view.toMessage();
-        Digest digest = Requests.getDigest(request);
-        CustomerHeader header = store.getHeader(digest);
-        if (header != null && request.getRequestId().getCreatedAtMillis() <= header.getLatestRequestMillis()) {
-            store.getRecord(digest, SystemKeys.forRequestId(request.getRequestId()));
-        }
-        if (request.hasStartMove()) {
-            store.getRecord(digest, SystemKeys.CREATION);
-        }
-        if (!request.getIdempotencyKey().isEmpty()) {
-            store.getRecord(digest, SystemKeys.forIdempotencyKey(request.getIdempotencyKey()));
-            ByteString otherSpelling = IdempotencyKeys.findOtherSpelling(request.getIdempotencyKey());
-            if (otherSpelling != null) {
-                store.getRecord(digest, SystemKeys.forIdempotencyKey(otherSpelling));
-            }
+        if (view.getCommandCase() == Request.CommandCase.START_MOVE) {
+            store.getRecord(Requests.getDigest(view.toMessage()), SystemKeys.CREATION);
         }
     }
 }

@@ -2,22 +2,24 @@ package io.domicile.core.request;
 
 import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardSettings;
-import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.protocol.Requests;
+import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
-import java.util.function.Consumer;
+import io.domicile.protocol.wire.StoredRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteExecutor {
     private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
+    private static final Response LOST_PROPOSAL = Failures.create(
+                    FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN, "the leader changed before the write was committed")
+            .build();
+    private static final Response LOST_STATE =
+            Failures.createUnavailable("the leader changed during the request").build();
 
     private final LocalShard localShard;
     private final ShardSettings settings;
@@ -35,6 +42,8 @@ final class WriteExecutor {
     private final PlacementCommands placements;
     private final ResponseWriter responses;
     private final TransactionEvaluator evaluator = new TransactionEvaluator();
+    private final HeaderView header = new HeaderView();
+    private final ProtoWriter changeWriter = new ProtoWriter();
 
     WriteExecutor(
             LocalShard localShard,
@@ -53,87 +62,183 @@ final class WriteExecutor {
         this.responses = responses;
     }
 
-    void executeWrite(OwnedCustomer customer, RequestView view, Responder caller) {
-        Request request = view.toMessage();
-        Consumer<Response.Builder> responder = responses.bindCall(caller, view.getCallId());
+    void executeWrite(OwnedCustomer customer, RequestView request, Responder responder) {
+        ProtoWriter response = responses.beginResponse();
+        try {
+            if (!tryAnswerWithoutEvaluation(customer, request, response, responder)) {
+                header.copyFrom(customer.getNextHeader());
+                if (request.hasTransaction()) {
+                    executeTransaction(customer, request, response, responder);
+                } else {
+                    executePlacementCommand(customer, request, response, responder);
+                }
+            }
+        } finally {
+            responses.discardResponse();
+            changeWriter.clear();
+            evaluator.clear();
+            deduplicator.clear();
+        }
+    }
+
+    /** Proposes a change of the placement that stores no result, and answers when it is committed. */
+    void proposeChange(
+            OwnedCustomer customer, Change.Builder change, Response response, Responder responder, long callId) {
+        responses.beginResponse().writeFields(response);
+        responses.markResidence(change.getHeader().getPlacement());
+        customer.propose(change, responses.deferResponse(responder, callId, LOST_PROPOSAL));
+    }
+
+    /** Refuses or replays {@code request}, or returns false if it is admitted and new. */
+    private boolean tryAnswerWithoutEvaluation(
+            OwnedCustomer customer, RequestView request, ProtoWriter response, Responder responder) {
         Response.Builder refusal = checkAdmission(customer, request);
         if (refusal != null) {
             counters.count(Counter.REQUESTS_SHED);
-            responder.accept(refusal);
+        } else {
+            refusal = request.hasTransaction() ? null : placements.checkAdmission(customer, request.toMessage());
+            Response.Builder answer = refusal == null ? deduplicator.findAnswer(customer, request) : null;
+            if (answer != null) {
+                repeatAnswer(customer, request, answer.build(), response, responder);
+                return true;
+            }
+            refusal = refusal != null ? refusal : deduplicator.checkDelay(customer, request);
+            if (refusal == null) {
+                return false;
+            }
+            addLeaderState(customer, customer.getPlacement(), response);
+        }
+        response.writeFields(refusal.build());
+        responses.sendResponse(responder, request.getCallId());
+        return true;
+    }
+
+    private void repeatAnswer(
+            OwnedCustomer customer, RequestView request, Response answer, ProtoWriter response, Responder responder) {
+        if (answer.getFailure().getCode() == FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH) {
+            reportFailure(customer, request, answer.getFailure(), response, responder);
+        } else {
+            response.writeFields(answer);
+            answerAfterPending(customer, request, response, responder);
+        }
+    }
+
+    private void executeTransaction(
+            OwnedCustomer customer, RequestView request, ProtoWriter response, Responder responder) {
+        header.setVersion(header.getVersion() + 1);
+        Failure failure = evaluator.evaluate(request, customer::readLatestRecord, header.getVersion(), response);
+        if (failure != null) {
+            reportFailure(customer, request, failure, response, responder);
             return;
         }
-        long clockReading = customer.getClockReading();
-        Response.Builder response = null;
-        refusal = placements.checkAdmission(customer, request);
-        if (refusal == null) {
-            response = deduplicator.findAnswer(customer, request);
-            refusal = response == null ? deduplicator.checkDelay(customer, request, clockReading) : null;
+        encodeHeaderAndResult(customer, request, null, response);
+        for (int index = 0; index < evaluator.getMutationCount(); index++) {
+            evaluator.getMutation(index).writeTo(changeWriter, Change.MUTATIONS_FIELD_NUMBER);
         }
-        if (refusal != null) {
-            responder.accept(markResidence(refusal, customer.getAppliedHeader()).setClockReading(clockReading));
-            return;
-        }
+        proposeEncodedChange(customer, request, customer.getPlacement(), response, responder);
+    }
+
+    private void executePlacementCommand(
+            OwnedCustomer customer, RequestView request, ProtoWriter response, Responder responder) {
+        Request command = request.toMessage();
         Change.Builder change = customer.createChange();
-        boolean evaluated = response == null;
-        if (response == null) {
-            response = evaluate(customer, view, change);
+        Response.Builder answer = switch (command.getCommandCase()) {
+            case CREATE_CUSTOMER -> placements.create(customer, command.getCreateCustomer(), change);
+            case REHOME -> placements.rehome(customer, command, change);
+            default -> placements.startMove(customer, command, change);
+        };
+        if (answer.hasFailure()) {
+            reportFailure(customer, request, answer.getFailure(), response, responder);
+            return;
         }
-        boolean mismatch = response.getFailure().getCode() == FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH;
-        if (response.hasFailure() && evaluated && Deduplicator.isStoredUnderKey(request, response)) {
+
+        response.writeFields(answer.build());
+        StoredRecord result = deduplicator
+                .encodeResult(request, response.getSlice(), null, header)
+                .toMessage();
+        CustomerHeader.Builder newHeader =
+                change.getHeaderBuilder().setLatestRequestMillis(header.getLatestRequestMillis());
+        if (command.hasStartMove() && newHeader.hasPlacement() && Deduplicator.isStoredUnderKey(request, null)) {
+            newHeader
+                    .getPlacementBuilder()
+                    .getMovesBuilderList()
+                    .getLast()
+                    .setIdempotencyKeyDigest(command.getIdempotencyKeyDigest())
+                    .setStoredResult(result.getValue());
+        }
+        if (!change.getClear()) {
+            change.addMutations(result);
+        }
+        CreationResults.recordSummary(
+                customer, command, localShard.getJurisdiction().name(), change);
+
+        changeWriter.writeFields(change.build());
+        Placement placement = newHeader.hasPlacement() ? newHeader.getPlacement() : customer.getPlacement();
+        proposeEncodedChange(customer, request, placement, response, responder);
+    }
+
+    private void reportFailure(
+            OwnedCustomer customer, RequestView request, Failure failure, ProtoWriter response, Responder responder) {
+        if (Deduplicator.isStoredUnderKey(request, failure)) {
             counters.count(Counter.FAILED_CONDITIONS_STORED);
-            response.getFailureBuilder().setFenced(true);
-        } else if (response.hasFailure() && request.getAfterUnknownOutcome() && (evaluated || mismatch)) {
+        } else if (request.getAfterUnknownOutcome()) {
             // An earlier attempt may still arrive. Recording the failure makes it definite.
             counters.count(Counter.FAILURES_FENCED);
-            response.getFailureBuilder().setFenced(true);
-        } else if (response.hasFailure() || !evaluated) {
-            Response.Builder answer =
-                    markResidence(response, customer.getAppliedHeader()).setClockReading(clockReading);
-            customer.awaitPending(committed -> responder.accept(
-                    committed ? answer : Failures.createUnavailable("the leader changed during the request")));
+        } else {
+            response.writeMessage(Response.FAILURE_FIELD_NUMBER, failure);
+            answerAfterPending(customer, request, response, responder);
             return;
         }
-        deduplicator.recordAnswer(change, request, response.build());
-        CreationResults.recordSummary(
-                customer, request, localShard.getJurisdiction().name(), change);
-        propose(customer, change, response.setClockReading(clockReading), responder);
+        response.writeMessage(
+                Response.FAILURE_FIELD_NUMBER,
+                failure.toBuilder().setFenced(true).build());
+        header.copyFrom(customer.getNextHeader());
+        encodeHeaderAndResult(customer, request, failure, response);
+        proposeEncodedChange(customer, request, customer.getPlacement(), response, responder);
     }
 
-    private Response.Builder evaluate(OwnedCustomer customer, RequestView view, Change.Builder change) {
-        Request request = view.toMessage();
-        return switch (request.getCommandCase()) {
-            case CREATE_CUSTOMER -> placements.create(customer, request.getCreateCustomer(), change);
-            case REHOME -> placements.rehome(customer, request, change);
-            case START_MOVE -> placements.startMove(customer, request, change);
-            default -> evaluateTransaction(customer, view, change);
-        };
+    /** Starts the encoding of a change. Further mutations may follow. */
+    private void encodeHeaderAndResult(
+            OwnedCustomer customer, RequestView request, @Nullable Failure failure, ProtoWriter response) {
+        RecordView result = deduplicator.encodeResult(request, response.getSlice(), failure, header);
+        changeWriter.writeFixed64(Change.DIGEST_HIGH_FIELD_NUMBER, customer.getDigestHigh());
+        changeWriter.writeFixed64(Change.DIGEST_LOW_FIELD_NUMBER, customer.getDigestLow());
+        header.writeTo(changeWriter, Change.HEADER_FIELD_NUMBER);
+        result.writeTo(changeWriter, Change.MUTATIONS_FIELD_NUMBER);
     }
 
-    private Response.Builder evaluateTransaction(OwnedCustomer customer, RequestView request, Change.Builder change) {
-        long version = customer.getLatestHeader().getVersion() + 1;
-        ProtoWriter result = responses.beginResponse();
-        try {
-            Failure failure = evaluator.evaluate(request, customer::readLatestRecord, version, result);
-            if (failure != null) {
-                return Response.newBuilder().setFailure(failure);
-            }
-            for (int index = 0; index < evaluator.getMutationCount(); index++) {
-                change.addMutations(evaluator.getMutation(index).toMessage());
-            }
-            change.getHeaderBuilder().setVersion(version);
-            return result.getSlice().parseMessage(Response.parser()).toBuilder();
-        } finally {
-            evaluator.clear();
-            responses.discardResponse();
-        }
+    private void proposeEncodedChange(
+            OwnedCustomer customer,
+            RequestView request,
+            Placement newPlacement,
+            ProtoWriter response,
+            Responder responder) {
+        addLeaderState(customer, newPlacement, response);
+        customer.propose(
+                changeWriter.getSlice(), responses.deferResponse(responder, request.getCallId(), LOST_PROPOSAL));
+    }
+
+    private void answerAfterPending(
+            OwnedCustomer customer, RequestView request, ProtoWriter response, Responder responder) {
+        addLeaderState(customer, customer.getPlacement(), response);
+        customer.awaitPending(responses.deferResponse(responder, request.getCallId(), LOST_STATE));
+    }
+
+    /** Adds the fields of a response that a stored result does not have. */
+    private void addLeaderState(OwnedCustomer customer, Placement placement, ProtoWriter response) {
+        responses.markResidence(placement);
+        response.writeFixed64(Response.CLOCK_READING_FIELD_NUMBER, customer.getClockReading());
     }
 
     /** Returns why the write cannot be accepted now, or null. An erase is accepted on a full disk, since it frees space. */
-    private Response.@Nullable Builder checkAdmission(OwnedCustomer customer, Request request) {
-        if (!Requests.isErase(request) && !customer.admitsContents() && !isReplay(customer, request)) {
+    private Response.@Nullable Builder checkAdmission(OwnedCustomer customer, RequestView request) {
+        if (!customer.admitsContents()
+                && (request.hasTransaction() || !Requests.isErase(request.toMessage()))
+                && !isReplay(customer, request)) {
             Response.Builder refusal = Failures.createUnavailable("too few replicas have free disk space");
             refusal.getFailureBuilder().setOutOfSpace(customer.isSpaceExhausted());
-            return markResidence(refusal, customer.getAppliedHeader());
+            responses.markResidence(customer.getPlacement());
+            return refusal;
         }
         if (customer.countGroupProposals() >= settings.maxPendingRequests()
                 || customer.getLeader().getUncommittedBytes() >= MAX_UNCOMMITTED_BYTES
@@ -144,30 +249,8 @@ final class WriteExecutor {
     }
 
     /** A replay writes nothing, and it is how a caller learns the outcome of a write from before the disks filled. */
-    private boolean isReplay(OwnedCustomer customer, Request request) {
+    private boolean isReplay(OwnedCustomer customer, RequestView request) {
         Response.Builder answer = deduplicator.findAnswer(customer, request);
         return answer != null && answer.getFailure().getCode() != FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH;
-    }
-
-    static void propose(
-            OwnedCustomer customer,
-            Change.Builder change,
-            Response.Builder response,
-            Consumer<Response.Builder> responder) {
-        markResidence(
-                response, change.getHeaderBuilder().hasPlacement() ? change.getHeader() : customer.getAppliedHeader());
-        customer.propose(
-                change,
-                committed -> responder.accept(
-                        committed
-                                ? response
-                                : Failures.create(
-                                        FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN,
-                                        "the leader changed before the write was committed")));
-    }
-
-    private static Response.Builder markResidence(Response.Builder response, CustomerHeader header) {
-        return response.setResident(Customers.isResident(header))
-                .setHome(header.getPlacement().getHome());
     }
 }

@@ -43,6 +43,13 @@ public final class RecordView {
         this.expiresAtMillis = expiresAtMillis;
     }
 
+    /** Makes this a view of the same record as {@code other}. */
+    public void wrap(RecordView other) {
+        key.wrap(other.key);
+        value.wrap(other.value);
+        setMetadata(other.version, other.deleted, other.expiresAtMillis);
+    }
+
     /** Resets every field, and drops the references to the viewed arrays. */
     public void clear() {
         key.clear();
@@ -72,13 +79,18 @@ public final class RecordView {
 
     /** Writes this record as field {@code fieldNumber} of an enclosing message. */
     public void writeTo(ProtoWriter writer, int fieldNumber) {
-        int messageOffset = writer.beginMessage(fieldNumber);
+        writer.writeLengthPrefix(
+                fieldNumber,
+                ProtoWriter.computeFieldBytes(StoredRecord.KEY_FIELD_NUMBER, key)
+                        + ProtoWriter.computeFieldBytes(StoredRecord.VALUE_FIELD_NUMBER, value)
+                        + ProtoWriter.computeVarintBytes(StoredRecord.VERSION_FIELD_NUMBER, version)
+                        + ProtoWriter.computeVarintBytes(StoredRecord.DELETED_FIELD_NUMBER, deleted ? 1 : 0)
+                        + ProtoWriter.computeVarintBytes(StoredRecord.EXPIRES_AT_MILLIS_FIELD_NUMBER, expiresAtMillis));
         writer.writeBytes(StoredRecord.KEY_FIELD_NUMBER, key);
         writer.writeBytes(StoredRecord.VALUE_FIELD_NUMBER, value);
         writer.writeVarint(StoredRecord.VERSION_FIELD_NUMBER, version);
         writer.writeBool(StoredRecord.DELETED_FIELD_NUMBER, deleted);
         writer.writeVarint(StoredRecord.EXPIRES_AT_MILLIS_FIELD_NUMBER, expiresAtMillis);
-        writer.endMessage(messageOffset);
     }
 
     public StoredRecord toMessage() {

@@ -48,7 +48,7 @@ enum PlantedBug {
             Invariant.HISTORY),
     SKIPPED_SEQUENCE_GAP(
             "core.partition.Partition",
-            "(followsGap(change, previous) && !change.getClear())",
+            "(followsGap(change, previous) && !change.isClear())",
             "false",
             Invariant.ONE_HOME,
             Invariant.HISTORY,

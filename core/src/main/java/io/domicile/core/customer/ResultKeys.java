@@ -1,0 +1,56 @@
+package io.domicile.core.customer;
+
+import io.domicile.protocol.IdempotencyKeys;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.codec.RequestIdView;
+import io.domicile.protocol.codec.Slice;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the {@link SystemKeys} of stored results in a reusable buffer. A key is valid until the next call. */
+public final class ResultKeys {
+    private static final int PREFIX_BYTES = 2;
+
+    private final byte[] bytes =
+            new byte[PREFIX_BYTES + IdempotencyKeys.computeMaxSpellingBytes(Limits.MAX_IDEMPOTENCY_KEY_BYTES)];
+    private final ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    private final Slice key = new Slice();
+    private int usedBytes;
+
+    public Slice encodeRequestId(RequestIdView id) {
+        buffer.position(PREFIX_BYTES);
+        if (id.getSlot() != 0) {
+            buffer.putLong(id.getClientId()).putInt(id.getSlot());
+        } else {
+            buffer.putLong(id.getCreatedAtMillis()).putLong(id.getClientId()).putLong(id.getCounter());
+        }
+        return finishKey(id.getSlot() != 0 ? 's' : 'r', buffer.position());
+    }
+
+    public Slice encodeIdempotencyKey(Slice idempotencyKey) {
+        idempotencyKey.copyTo(bytes, PREFIX_BYTES);
+        return finishKey('i', PREFIX_BYTES + idempotencyKey.getLength());
+    }
+
+    /** Returns null if {@code idempotencyKey} has only one spelling. */
+    public @Nullable Slice encodeOtherSpelling(Slice idempotencyKey) {
+        usedBytes =
+                Math.max(usedBytes, PREFIX_BYTES + IdempotencyKeys.computeMaxSpellingBytes(idempotencyKey.getLength()));
+        int spellingBytes = IdempotencyKeys.writeOtherSpelling(idempotencyKey, bytes, PREFIX_BYTES);
+        return spellingBytes < 0 ? null : finishKey('i', PREFIX_BYTES + spellingBytes);
+    }
+
+    /** Zeroes the buffer. */
+    public void clear() {
+        Arrays.fill(bytes, 0, usedBytes, (byte) 0);
+        usedBytes = 0;
+    }
+
+    private Slice finishKey(char kind, int keyBytes) {
+        bytes[0] = SystemKeys.PREFIX;
+        bytes[1] = (byte) kind;
+        usedBytes = Math.max(usedBytes, keyBytes);
+        return key.wrap(bytes, 0, keyBytes);
+    }
+}
