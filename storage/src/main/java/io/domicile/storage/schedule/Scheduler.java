@@ -62,6 +62,11 @@ public final class Scheduler {
         }
     }
 
+    /** Returns whether a pause would follow a step of {@code work} now. */
+    public boolean isPaced(BackgroundWork work) {
+        return isPaced(getAccount(work), device.getNowNanos());
+    }
+
     public boolean mayStartStep(BackgroundWork work) {
         return isDue(getAccount(work), device.getNowNanos());
     }
@@ -95,11 +100,13 @@ public final class Scheduler {
         }
     }
 
+    private boolean isPaced(Account account, long nowNanos) {
+        return nowNanos - idleFromNanos < 0 && Double.isFinite(account.bytesPerSecond);
+    }
+
     private boolean isDue(Account account, long nowNanos) {
         long pausedNanos = nowNanos - account.stepEndNanos;
-        if (nowNanos - idleFromNanos >= 0
-                || Double.isInfinite(account.bytesPerSecond)
-                || pausedNanos >= MAX_PAUSE_NANOS) {
+        if (!isPaced(account, nowNanos) || pausedNanos >= MAX_PAUSE_NANOS) {
             return true;
         }
         return pausedNanos * account.bytesPerSecond >= account.stepBytes * 1e9 && !device.isBusy(nowNanos);

@@ -123,12 +123,13 @@ public final class SegmentScanner {
             offset = Manifest.computeSizeBytes(manifest.segments().size());
         }
         while (offset < bytes.length) {
-            FooterEntry entry = FooterEntry.parseAt(bytes, offset, segmentId);
+            FooterEntry ownEntry = FooterEntry.parseAt(bytes, offset, segmentId);
+            FooterEntry entry = ownEntry != null ? ownEntry : FooterEntry.parseStaleAt(bytes, offset, segmentId);
             if (entry != null) {
                 if (entry.getKind() != FooterEntry.KIND_PARITY) {
                     addFinding(new Finding(entry.getDigest(), entry.getGeneration(), false));
                 }
-                if (committed && entry.getKind() == FooterEntry.KIND_DESCRIPTOR) {
+                if (committed && ownEntry != null && entry.getKind() == FooterEntry.KIND_DESCRIPTOR) {
                     addHeader(Descriptor.decode(entry));
                 }
                 offset += entry.getLengthBytes();

@@ -107,6 +107,11 @@ enum PlantedBug {
             } catch (UnreadableRangeException e) {}
             writeZeros(slot, fromOffset, toOffset - fromOffset);""",
             Invariant.ERASURE),
+    STALE_EXTENTS_NOT_PURGED(
+            "storage.segment.job.ExtentEraser",
+            "storage.files().collectStaleExtents(digestLows, extents);",
+            "",
+            Invariant.ERASURE),
     LOG_NOT_PURGED("core.partition.Checkpointer", "raisedGenerations.put(digest, generation);", "", Invariant.ERASURE),
     REUSED_LOG_SPACE_NOT_PURGED(
             "storage.wal.ContentsEraser",

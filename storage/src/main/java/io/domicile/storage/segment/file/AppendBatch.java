@@ -64,6 +64,7 @@ final class AppendBatch {
                     segment.slot, dataOffset, ByteBuffer.wrap(data.getSlice().getArray(), 0, data.getLength()));
         }
         files.writeBytes(segment.slot, footerStart, ByteBuffer.wrap(footer, footerIndex, footerBytes));
+        files.trimStaleRange(segment.slot, dataOffset + data.getLength(), footerStart);
         data.clear();
         Arrays.fill(footer, footerIndex, footer.length, (byte) 0);
     }

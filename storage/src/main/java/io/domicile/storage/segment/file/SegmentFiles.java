@@ -6,10 +6,13 @@ import io.domicile.storage.disk.UnreadableRangeException;
 import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.Bytes;
 import io.domicile.storage.segment.format.Segment;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -17,8 +20,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The segment files by slot: reading, allocation, overwriting and reuse. A file is deleted or reused only after it is
- * durably zero. Any thread may read; only steps call the other methods.
+ * The segment files by slot: reading, allocation, overwriting and reuse. A file is deleted only after it is
+ * durably zero, and reused either then or with a {@link StaleRange}. Any thread may read; only steps call the other methods.
  */
 public final class SegmentFiles implements AutoCloseable {
     private static final String PREFIX = "segment-";
@@ -37,8 +40,14 @@ public final class SegmentFiles implements AutoCloseable {
     private final ReadWriteLock releaseLock = new ReentrantReadWriteLock();
     /** Slots that have a segment or a spare file. */
     private final BitSet occupiedSlots = new BitSet();
-    /** Slots whose file is all zeros. */
+    /** Slots whose file is all zeros, and closed. */
     private final BitSet spareSlots = new BitSet();
+
+    /** Slots whose file is a spare that is entirely stale, and open. */
+    private final BitSet staleSpareSlots = new BitSet();
+
+    /** By slot. */
+    private final Map<Integer, StaleRange> staleRanges = new TreeMap<>();
 
     private long writtenBytes;
 
@@ -94,20 +103,28 @@ public final class SegmentFiles implements AutoCloseable {
     }
 
     /** Reserves a slot, preferably one with a spare file. It needs no free space. */
-    int reserveSlot() {
+    int reserveSlot(int sizeBytes) {
+        int staleSlot = staleSpareSlots.nextSetBit(0);
+        if (staleSlot >= 0 && getHandle(staleSlot).sizeBytes == sizeBytes) {
+            staleSpareSlots.clear(staleSlot);
+            return staleSlot;
+        }
         int slot = spareSlots.isEmpty() ? findFreeSlot() : spareSlots.nextSetBit(0);
         spareSlots.clear(slot);
         occupiedSlots.set(slot);
         return slot;
     }
 
-    /** Opens the zero-filled file of a new segment unless it is open. Returns false if the disk is full. */
+    /** Opens the file of a new segment unless it is open. Returns false if the disk is full. */
     public boolean allocateFile(Segment segment) {
-        if (!handles.containsKey(segment.slot)) {
+        Handle handle = handles.get(segment.slot);
+        if (handle == null) {
             if (!allocateDurably(segment.slot, segment.sizeBytes)) {
                 return false;
             }
             openFile(segment.slot, segment);
+        } else if (!segment.equals(handle.segment)) {
+            handles.put(segment.slot, new Handle(handle.file, segment, handle.sizeBytes));
         }
         return true;
     }
@@ -121,13 +138,60 @@ public final class SegmentFiles implements AutoCloseable {
         }
     }
 
-    /** Returns the number of segment files, without spares. Any thread may call it. */
+    /** Returns the number of segment files, without zeroed spares. Any thread may call it. */
     public int getOpenCount() {
         return handles.size();
     }
 
     public int getSpareCount() {
-        return spareSlots.cardinality();
+        return spareSlots.cardinality() + staleSpareSlots.cardinality();
+    }
+
+    /** Returns whether {@link #recycleFile} has a use for another file. */
+    public boolean needsStaleSpare() {
+        return staleSpareSlots.cardinality() < MAX_SPARE_COUNT;
+    }
+
+    /** Keeps a file that the manifest no longer lists as a spare, without zeroing it. */
+    public void recycleFile(int slot, StaleRange range) {
+        staleSpareSlots.set(slot);
+        staleRanges.put(slot, range);
+        if (getSpareCount() > MAX_SPARE_COUNT) {
+            deleteFile(spareSlots.nextSetBit(0));
+        }
+    }
+
+    /** Adds the stale extents of the customers in {@code digestLows} to {@code target}. */
+    public void collectStaleExtents(LongSet digestLows, LongList target) {
+        staleRanges.values().forEach(range -> range.collectExtents(digestLows, target));
+    }
+
+    /** Returns whether an extent of the file's previous segment may have started at {@code offset}. */
+    boolean isStaleBoundary(int slot, int offset) {
+        StaleRange range = staleRanges.get(slot);
+        return range != null && range.isBoundary(offset);
+    }
+
+    /** Zeroes the rest of each stale extent or entry that writes up to {@code dataEnd} and from {@code footerStart} have cut. */
+    void trimStaleRange(int slot, int dataEnd, int footerStart) {
+        StaleRange range = staleRanges.get(slot);
+        if (range != null) {
+            int fromOffset = Math.max(dataEnd, range.getStartOffset());
+            int toOffset = Math.min(footerStart, range.getEndOffset());
+            range.shrinkRange(dataEnd, footerStart);
+            writeZeros(slot, fromOffset, Math.min(toOffset, range.getStartOffset()) - fromOffset);
+            int tailOffset = Math.max(fromOffset, range.getEndOffset());
+            writeZeros(slot, tailOffset, toOffset - tailOffset);
+        }
+    }
+
+    /** Zeroes the stale range of a segment that gets no more appends, and returns whether it had one. */
+    boolean clearStaleRange(int slot) {
+        StaleRange range = staleRanges.remove(slot);
+        if (range != null) {
+            writeZeros(slot, range.getStartOffset(), range.getEndOffset() - range.getStartOffset());
+        }
+        return range != null;
     }
 
     void writeBytes(int slot, long offset, ByteBuffer source) {
@@ -172,15 +236,21 @@ public final class SegmentFiles implements AutoCloseable {
             getFile(slot).close();
             handles.remove(slot);
             dirtySlots.clear(slot);
+            staleRanges.remove(slot);
         } finally {
             releaseLock.writeLock().unlock();
         }
         if (getSpareCount() < MAX_SPARE_COUNT) {
             spareSlots.set(slot);
         } else {
-            disk.deleteFile(getFileName(slot));
-            occupiedSlots.clear(slot);
+            deleteFile(slot);
         }
+    }
+
+    private void deleteFile(int slot) {
+        disk.deleteFile(getFileName(slot));
+        occupiedSlots.clear(slot);
+        spareSlots.clear(slot);
     }
 
     /**

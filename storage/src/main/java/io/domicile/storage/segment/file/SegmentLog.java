@@ -47,6 +47,9 @@ public final class SegmentLog {
     /** Its buffers serve the next batch. */
     private @Nullable AppendBatch writtenBatch;
 
+    /** The segment of the last batch that was written. */
+    private @Nullable Segment writtenSegment;
+
     private @Nullable Segment head;
     private volatile long nextSegmentId;
     private long commitNumber;
@@ -103,7 +106,12 @@ public final class SegmentLog {
     }
 
     public long appendExtent(Digest digest, int generation, int lengthBytes, boolean startsRun, Encoder encoder) {
-        AppendBatch batch = prepareBatch(Address.alignUp(lengthBytes) + FooterEntry.EXTENT_ENTRY_BYTES);
+        AppendBatch batch =
+                prepareBatch(Address.ALIGNMENT_BYTES + Address.alignUp(lengthBytes) + FooterEntry.EXTENT_ENTRY_BYTES);
+        if (files.isStaleBoundary(batch.segment.slot, batch.segment.dataEnd)) {
+            // If the device lost this write, a stale extent at the same address would pass for the new one.
+            batch.addData(Address.ALIGNMENT_BYTES, (_, _) -> {});
+        }
         long address = Address.pack(startsRun, batch.segment.slot, batch.segment.dataEnd, lengthBytes);
         batch.addData(lengthBytes, encoder);
         batch.addEntry(
@@ -146,6 +154,14 @@ public final class SegmentLog {
             if (!manifestFiles.reserveSpace(segments.size()) || !files.allocateFile(batch.segment)) {
                 return false;
             }
+            if (writtenSegment != null
+                    && !writtenSegment.equals(batch.segment)
+                    && containsSegment(writtenSegment)
+                    && files.clearStaleRange(writtenSegment.slot)) {
+                // An open zeroes the unused range of only the newest segment.
+                unsyncedSlots.set(writtenSegment.slot);
+            }
+            writtenSegment = batch.segment;
             if (!unsyncedSlots.get(batch.segment.slot)) {
                 // Syncing each full segment at once keeps the final sync of a checkpoint short.
                 syncSegments();
@@ -184,6 +200,7 @@ public final class SegmentLog {
             files.getFile(segment.slot).write(segment.dataEnd, ByteBuffer.wrap(entry));
             unsyncedSlots.set(segment.slot);
             segment.dataEnd += entry.length;
+            files.trimStaleRange(segment.slot, segment.dataEnd, segment.footerStart);
             segment.committedBounds = new Segment.Bounds(segment.dataEnd, segment.footerStart);
         }
     }
@@ -217,7 +234,7 @@ public final class SegmentLog {
         int usedBytes = Segment.HEADER_BYTES + requiredBytes;
         // The reserved bytes grow only with large segments, whose size they less than double.
         int sizeBytes = Math.max(segmentBytes, usedBytes + FooterParity.getReservedBytes(2 * usedBytes));
-        Segment segment = new Segment(files.reserveSlot(), nextSegmentId, sizeBytes, 0, sizeBytes);
+        Segment segment = new Segment(files.reserveSlot(sizeBytes), nextSegmentId, sizeBytes, 0, sizeBytes);
         nextSegmentId = segment.id + 1;
         segments.put(segment.slot, segment);
         head = segment;

@@ -6,7 +6,7 @@ package io.domicile.storage.segment.format;
  */
 public final class Address {
     public static final long NONE = 0;
-    static final int ALIGNMENT_BYTES = 8;
+    public static final int ALIGNMENT_BYTES = 8;
     public static final int SLOT_COUNT = 1 << 16;
     public static final int MAX_SEGMENT_BYTES = ALIGNMENT_BYTES << 23;
     static final int MAX_LENGTH_BYTES = (1 << 24) - 1;

@@ -63,16 +63,29 @@ public final class FooterEntry {
 
     /** Returns null if no intact entry of this segment starts at {@code offset}. */
     public static @Nullable FooterEntry parseAt(byte[] bytes, int offset, long segmentId) {
-        if (bytes.length - offset < HEADER_BYTES) {
+        FooterEntry entry = wrapPlausibleEntry(bytes, offset);
+        boolean intact = entry != null
+                && Bytes.getInt(bytes, offset) == computeChecksum(bytes, offset, entry.getLengthBytes(), segmentId);
+        return intact ? entry : null;
+    }
+
+    /** Does the same as {@link #parseAt} for an entry of any segment whose id is below {@code segmentId}. */
+    public static @Nullable FooterEntry parseStaleAt(byte[] bytes, int offset, long segmentId) {
+        FooterEntry entry = wrapPlausibleEntry(bytes, offset);
+        if (entry == null) {
             return null;
         }
+        int staleId = Bytes.getInt(bytes, offset) ^ computeChecksum(bytes, offset, entry.getLengthBytes(), 0);
+        return staleId > 0 && staleId < segmentId ? entry : null;
+    }
+
+    private static @Nullable FooterEntry wrapPlausibleEntry(byte[] bytes, int offset) {
         FooterEntry entry = new FooterEntry(bytes, offset);
-        int lengthBytes = entry.getLengthBytes();
-        boolean intact = entry.getKind() >= KIND_EXTENT
+        boolean plausible = bytes.length - offset >= HEADER_BYTES
+                && entry.getKind() >= KIND_EXTENT
                 && entry.getKind() <= KIND_PARITY
-                && entry.hasValidLength()
-                && Bytes.getInt(bytes, offset) == computeChecksum(bytes, offset, lengthBytes, segmentId);
-        return intact ? entry : null;
+                && entry.hasValidLength();
+        return plausible ? entry : null;
     }
 
     /** Returns the offset of the first damaged entry from {@code fromOffset} on, or the length of {@code footer}. */

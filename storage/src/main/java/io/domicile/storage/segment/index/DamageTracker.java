@@ -93,6 +93,10 @@ public final class DamageTracker {
         return findUnpinnedSegment(segmentsWithoutParity);
     }
 
+    public boolean isMarked(Segment segment) {
+        return damagedSegments.contains(segment) || segmentsWithoutParity.contains(segment);
+    }
+
     public void forgetSegment(Segment segment) {
         damagedSegments.remove(segment);
         segmentsWithoutParity.remove(segment);

@@ -73,12 +73,12 @@ public final class CheckpointJob implements Job {
     }
 
     @Override
-    public @Nullable Step planStep() {
+    public @Nullable Step planStep(int stepBytes) {
         Request request = current;
         if (request == null) {
             return null;
         }
-        List<Changes> batch = flusher.freezeChanges(request.customers);
+        List<Changes> batch = flusher.freezeChanges(request.customers, stepBytes);
         if (!batch.isEmpty()) {
             flushedCount += batch.size();
             return () -> flusher.writeChanges(batch);

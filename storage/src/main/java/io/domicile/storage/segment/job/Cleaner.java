@@ -6,6 +6,7 @@ import io.domicile.storage.schedule.BackgroundWork;
 import io.domicile.storage.schedule.Scheduler;
 import io.domicile.storage.segment.file.CorruptDataException;
 import io.domicile.storage.segment.file.SalvageReader;
+import io.domicile.storage.segment.file.StaleRange;
 import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.Descriptor;
 import io.domicile.storage.segment.format.Extent;
@@ -16,6 +17,7 @@ import io.domicile.storage.segment.index.Changes;
 import io.domicile.storage.segment.index.Customer;
 import io.domicile.storage.segment.index.CustomerIndex;
 import io.domicile.storage.segment.index.DamageTracker;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,7 +31,7 @@ import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Reclaims one segment at a time: copies its live data, commits without it, and overwrites it with zeros. */
+/** Reclaims one segment at a time: copies its live data, commits without it, and reuses or zeroes its file. */
 public final class Cleaner implements Job {
 
     /** A segment to reclaim, with the customers that may still refer to it. */
@@ -38,10 +40,14 @@ public final class Cleaner implements Job {
         final Queue<Digest> digests;
         final boolean damaged;
 
-        /** The evacuated customers. They track their dead extents here until those are zero, so no purge waits. */
+        /** The evacuated customers. They track their dead extents here until those are zero or stale, so no purge waits. */
         final List<Customer> evacuatedCustomers = new ArrayList<>();
         /** The customers whose descriptors must be written from memory before the evacuation reads them. */
         Iterator<Customer> customersToFlush = Collections.emptyIterator();
+
+        /** The segment's bytes, if its file may be reused without zeroing them. */
+        @Nullable
+        StaleRange staleRange;
 
         boolean removed;
         long zeroedBytes;
@@ -92,7 +98,7 @@ public final class Cleaner implements Job {
     }
 
     @Override
-    public @Nullable Step planStep() {
+    public @Nullable Step planStep(int stepBytes) {
         Segment damagedSegment = current == null ? damage.findReclaimableSegment() : null;
         if (damagedSegment != null) {
             current = listCustomersFromIndex(damagedSegment);
@@ -104,29 +110,45 @@ public final class Cleaner implements Job {
             Segment segment = sparseSegment != null ? sparseSegment : damage.findSegmentWithoutParity();
             return segment == null ? null : () -> listCustomers(segment);
         }
-        List<Changes> batch = flusher.freezeChanges(victim.customersToFlush);
+        List<Changes> batch = flusher.freezeChanges(victim.customersToFlush, stepBytes);
         if (!batch.isEmpty()) {
             return () -> flusher.writeChanges(batch);
         }
         if (victim.digests.isEmpty()) {
-            return () -> overwriteSegment(victim);
+            if (damage.isMarked(victim.segment)) {
+                // Only an overwrite repairs an unreadable block.
+                victim.staleRange = null;
+            }
+            return () -> reclaimSegment(victim, stepBytes);
         }
         List<Customer> customers = victim.digests.stream()
                 .limit(storage.settings().stepCustomers())
                 .map(digest -> Objects.requireNonNull(index.find(digest)))
                 .toList();
-        return () -> evacuateCustomers(victim, customers);
+        return () -> evacuateCustomers(victim, customers, stepBytes);
     }
 
     private Runnable listCustomers(Segment segment) {
+        IntArrayList boundaries = IntArrayList.of(0, segment.dataEnd, segment.sizeBytes);
         Set<Digest> digests = new LinkedHashSet<>();
         FooterEntry.Integrity integrity = storage.salvageReader()
-                .readFooter(segment, SalvageReader.Source.PAGE_CACHE, entry -> digests.add(entry.getDigest()));
+                .readFooter(segment, SalvageReader.Source.PAGE_CACHE, entry -> {
+                    digests.add(entry.getDigest());
+                    boundaries.add(segment.footerStart + entry.getOffset());
+                    if (entry.getKind() == FooterEntry.KIND_EXTENT) {
+                        boundaries.add(Address.getOffset(entry.getExtentAddress()));
+                    }
+                });
         if (integrity != FooterEntry.Integrity.INTACT) {
             return () -> damage.markSegment(segment);
         }
         storage.log().sealSegment(segment);
         current = new Victim(segment, digests, false);
+        int segmentBytes = storage.settings().segmentBytes();
+        if (segment.sizeBytes == segmentBytes
+                && storage.files().getFile(segment.slot).getSizeBytes() == segmentBytes) {
+            current.staleRange = new StaleRange(boundaries.toIntArray());
+        }
         return () -> {};
     }
 
@@ -150,9 +172,9 @@ public final class Cleaner implements Job {
         return victim;
     }
 
-    private Runnable evacuateCustomers(Victim victim, List<Customer> customers) {
+    private Runnable evacuateCustomers(Victim victim, List<Customer> customers, int stepBytes) {
         List<Runnable> publications = new ArrayList<>();
-        long targetLiveBytes = victim.segment.liveBytes - storage.settings().stepBytes();
+        long targetLiveBytes = victim.segment.liveBytes - stepBytes;
         for (Customer customer : customers) {
 
             if (refersToSlot(customer, victim.segment.slot)) {
@@ -227,7 +249,7 @@ public final class Cleaner implements Job {
                 };
     }
 
-    private Runnable overwriteSegment(Victim victim) {
+    private Runnable reclaimSegment(Victim victim, int stepBytes) {
         Segment segment = victim.segment;
         if (!victim.removed) {
             if (segment.liveEntryCount != 0) {
@@ -237,22 +259,36 @@ public final class Cleaner implements Job {
             storage.log().removeSegment(segment);
             storage.log().commit();
             victim.removed = true;
+            if (victim.staleRange != null && storage.files().needsStaleSpare()) {
+                storage.files().recycleFile(segment.slot, victim.staleRange);
+                return finishVictim(victim, victim.staleRange);
+            }
         }
         DiskFile file = storage.files().getFile(segment.slot);
         long fromOffset = victim.zeroedBytes;
-        long toOffset =
-                Math.min(file.getSizeBytes(), fromOffset + storage.settings().stepBytes());
+        long toOffset = Math.min(file.getSizeBytes(), fromOffset + stepBytes);
         storage.files().writeZeros(segment.slot, fromOffset, toOffset - fromOffset);
         victim.zeroedBytes = toOffset;
         if (toOffset == file.getSizeBytes()) {
             file.sync();
-            for (Customer customer : victim.evacuatedCustomers) {
-                customer.deadExtents = Runs.removeSlot(customer.deadExtents, segment.slot);
-            }
             storage.files().releaseFile(segment.slot);
-            current = null;
-            return () -> damage.forgetSegment(segment);
+            return finishVictim(victim, null);
         }
         return () -> {};
+    }
+
+    /** Removes the victim's extents from their customers, and adds them to {@code staleRange} unless they are zero. */
+    private Runnable finishVictim(Victim victim, @Nullable StaleRange staleRange) {
+        int slot = victim.segment.slot;
+        for (Customer customer : victim.evacuatedCustomers) {
+            for (long extent : customer.deadExtents) {
+                if (staleRange != null && Address.getSlot(extent) == slot) {
+                    staleRange.addExtent(customer.digestLow, extent);
+                }
+            }
+            customer.deadExtents = Runs.removeSlot(customer.deadExtents, slot);
+        }
+        current = null;
+        return () -> damage.forgetSegment(victim.segment);
     }
 }

@@ -8,13 +8,15 @@ import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.index.Customer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
 /**
- * Overwrites the dead extents of some customers with zeros, syncs and reads back from the device. The commit that made
+ * Overwrites the dead and the stale extents of some customers with zeros, syncs and reads back from the device. The commit that made
  * the extents dead must be durable: recovery then never reads them, so a torn overwrite is harmless.
  */
 public final class ExtentEraser {
@@ -57,13 +59,15 @@ public final class ExtentEraser {
     }
 
     private void collectExtents() {
+        LongSet digestLows = new LongOpenHashSet();
         for (Customer customer : customers) {
-            for (long extent : customer.deadExtents) {
-                extents.add(Address.pack(
-                        false, Address.getSlot(extent), Address.getOffset(extent), Address.getLength(extent)));
-            }
+            extents.addElements(extents.size(), customer.deadExtents);
             customer.deadExtents = Runs.EMPTY;
+            digestLows.add(customer.digestLow);
         }
+        storage.files().collectStaleExtents(digestLows, extents);
+        extents.replaceAll((long extent) ->
+                Address.pack(false, Address.getSlot(extent), Address.getOffset(extent), Address.getLength(extent)));
         extents.unstableSort(null);
     }
 

@@ -48,13 +48,11 @@ public final class Flusher {
     }
 
     /** Takes the changes for one step, of the next {@code customers}. Later changes form a new layer. */
-    List<Changes> freezeChanges(Iterator<Customer> customers) {
+    List<Changes> freezeChanges(Iterator<Customer> customers, int stepBytes) {
         SegmentStoreSettings settings = storage.settings();
         List<Changes> batch = new ArrayList<>();
         long estimatedBytes = 0;
-        while (batch.size() < settings.stepCustomers()
-                && estimatedBytes < settings.stepBytes()
-                && customers.hasNext()) {
+        while (batch.size() < settings.stepCustomers() && estimatedBytes < stepBytes && customers.hasNext()) {
             Customer customer = customers.next();
             Changes changes = buffer.takePending(customer);
             if (changes == null) {
@@ -64,11 +62,10 @@ public final class Flusher {
             changes.header = customer.present ? Objects.requireNonNull(HeaderCache.findHeader(customer)) : null;
             changes.damaged = customer.damaged;
             batch.add(changes);
-            estimatedBytes += Math.max(
-                    changes.estimateEncodedBytes(),
-                    Math.min(
-                            computeMaxInputBytes(changes),
-                            changes.estimateEncodedBytes() + Runs.sumBytes(customer.extents)));
+            long[] extents = customer.extents;
+            int firstIndex = MergePolicy.selectFirstExtent(
+                    settings, extents, 0, 0, changes.estimateEncodedBytes(), computeMaxInputBytes(changes));
+            estimatedBytes += changes.estimateEncodedBytes() + Runs.sumBytes(extents, firstIndex, extents.length);
         }
         return batch;
     }

@@ -13,9 +13,9 @@ public interface Job {
 
     BackgroundWork getKind();
 
-    /** Runs on the shard's thread while no step is in progress. Returns null if there is nothing to do now. */
+    /** Plans about {@code stepBytes} of work, on the shard's thread while no step is in progress. Returns null if there is nothing to do now. */
     @Nullable
-    Step planStep();
+    Step planStep(int stepBytes);
 
     /** Returns whether no other job may run until this one's next step. */
     default boolean isExclusive() {

@@ -55,10 +55,14 @@ public final class Merger implements Job {
         this.storage = storage;
     }
 
-    /** Queues the customer if its runs should be merged. */
+    /** Queues the customer if its runs should be merged, unless they are small, new ones that its next checkpoint merges. */
     public void considerCustomer(Customer customer) {
-        if (selectFirstExtent(customer) < customer.extents.length) {
-
+        int firstIndex = selectFirstExtent(customer);
+        long[] extents = customer.extents;
+        if (firstIndex < extents.length
+                && (firstIndex == 0
+                        || Runs.sumBytes(extents, firstIndex, extents.length)
+                                > storage.settings().extentBytes())) {
             candidates.add(customer);
         }
     }
@@ -83,12 +87,12 @@ public final class Merger implements Job {
     }
 
     @Override
-    public @Nullable Step planStep() {
+    public @Nullable Step planStep(int stepBytes) {
         while (current == null && !candidates.isEmpty()) {
             current = planMerge(candidates.removeFirst());
         }
         Merge merge = current;
-        return merge == null ? null : () -> continueMerge(merge);
+        return merge == null ? null : () -> continueMerge(merge, stepBytes);
     }
 
     private int selectFirstExtent(Customer customer) {
@@ -121,7 +125,7 @@ public final class Merger implements Job {
         return smallest != null && storage.space().hasRoomFor(smallestBytes) ? smallest : null;
     }
 
-    private Runnable continueMerge(Merge merge) {
+    private Runnable continueMerge(Merge merge, int stepBytes) {
         Customer customer = merge.customer;
         Descriptor descriptor;
         try {
@@ -141,7 +145,7 @@ public final class Merger implements Job {
         EncodedRecord record;
         try {
             cursor.addRuns(customer.extents, merge.fromIndex, merge.toIndex);
-            record = copyRecords(cursor, writer);
+            record = copyRecords(cursor, writer, stepBytes);
         } catch (CorruptDataException _) {
             storage.retireExtents(customer, writer.abandonRun());
             cancelMerge(customer);
@@ -158,12 +162,12 @@ public final class Merger implements Job {
     }
 
     /** Copies one step's share, and returns the first record that remains. */
-    private @Nullable EncodedRecord copyRecords(MergingCursor cursor, RunWriter writer) {
+    private @Nullable EncodedRecord copyRecords(MergingCursor cursor, RunWriter writer, int stepBytes) {
         EncodedRecord record = cursor.readNext();
         while (record != null) {
             writer.addRecord(record);
             record = cursor.readNext();
-            if (cursor.getConsumedBytes() >= storage.settings().stepBytes()) {
+            if (cursor.getConsumedBytes() >= stepBytes) {
                 break;
             }
         }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * is stalled. It has no clock, so it retries when {@link #resumeIfStalled} finds free space.
  */
 public final class Pipeline implements AutoCloseable {
-    /** A step counts as at least this fraction of a full one, for its reads and its CPU time. */
-    private static final int MIN_STEP_DIVISOR = 4;
+    /** A paced step is this fraction of a full one. It counts as at least that fraction of itself, for its reads. */
+    private static final int STEP_DIVISOR = 4;
 
     private record Outcome(Runnable publication, boolean written) {}
 
@@ -27,7 +27,8 @@ public final class Pipeline implements AutoCloseable {
     private final DiskSpace space;
     private final Scheduler scheduler;
     private final List<Job> jobs;
-    private final int minStepBytes;
+    private final int stepBytes;
+    private final int pacedStepBytes;
     private int lastJobIndex;
     private boolean busy;
     private boolean closed;
@@ -39,7 +40,8 @@ public final class Pipeline implements AutoCloseable {
         this.files = storage.files();
         this.log = storage.log();
         this.space = storage.space();
-        this.minStepBytes = storage.settings().stepBytes() / MIN_STEP_DIVISOR;
+        this.stepBytes = storage.settings().stepBytes();
+        this.pacedStepBytes = Math.ceilDiv(stepBytes, STEP_DIVISOR);
         this.jobs = jobs;
     }
 
@@ -56,7 +58,7 @@ public final class Pipeline implements AutoCloseable {
                 scheduler.runWhenDue(job.getKind(), this::startNextStep);
                 continue;
             }
-            Job.Step step = job.planStep();
+            Job.Step step = job.planStep(scheduler.isPaced(job.getKind()) ? pacedStepBytes : stepBytes);
             if (step != null) {
                 lastJobIndex = jobIndex;
                 submitStep(step);
@@ -90,7 +92,8 @@ public final class Pipeline implements AutoCloseable {
         BackgroundWork kind = jobs.get(lastJobIndex).getKind();
         long startByteCount = files.getWrittenBytes();
         queue.submit(() -> executeStep(step), outcome -> {
-            scheduler.recordStep(kind, Math.max(minStepBytes, files.getWrittenBytes() - startByteCount));
+            scheduler.recordStep(
+                    kind, Math.max(pacedStepBytes / STEP_DIVISOR, files.getWrittenBytes() - startByteCount));
             completeStep(outcome);
         });
     }

@@ -66,7 +66,7 @@ public final class SegmentVerifier implements Job {
     }
 
     @Override
-    public @Nullable Step planStep() {
+    public @Nullable Step planStep(int stepBytes) {
         Request current = request;
         if (current == null) {
             return null;

@@ -19,7 +19,7 @@ public final class SpareAllocator implements Job {
     }
 
     @Override
-    public @Nullable Step planStep() {
+    public @Nullable Step planStep(int stepBytes) {
         if (storage.files().getSpareCount() > 0 || storage.log().getHeadId() == attemptedHeadId) {
             return null;
         }

@@ -58,7 +58,7 @@ public final class Spiller implements Job {
     }
 
     @Override
-    public @Nullable Step planStep() {
+    public @Nullable Step planStep(int stepBytes) {
         Changes changes = queue.poll();
         if (changes == null) {
             return null;

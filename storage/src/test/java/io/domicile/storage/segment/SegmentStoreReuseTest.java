@@ -1,0 +1,119 @@
+package io.domicile.storage.segment;
+
+import static io.domicile.storage.segment.TestRecords.createDigest;
+import static io.domicile.storage.segment.TestRecords.createHeader;
+import static io.domicile.storage.segment.TestRecords.createRecord;
+import static io.domicile.storage.segment.TestRecords.readRecords;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.RecordStore;
+import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.storage.segment.file.ManifestFiles;
+import io.domicile.storage.segment.format.Extent;
+import io.domicile.storage.segment.format.Segment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files of cleaned segments are reused without being zeroed. All extents have one size, so their offsets repeat. */
+class SegmentStoreReuseTest {
+    private static final int CUSTOMER_COUNT = 20;
+
+    private final SimulatedStore simulation = new SimulatedStore(1, SimulatedStore.TINY_SETTINGS);
+    private final SimulatedDisk disk = simulation.disk;
+    private final RecordStore store = simulation.openStore();
+    private long sequence;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void purgeErasesStaleExtentsAndNoOthers(boolean restarts) {
+        overwriteAllCustomers(10);
+        assertThat(listUnlistedPaths()).anyMatch(path -> Segment.parseId(disk.copyRawBytes(path)) != 0);
+        RecordStore current = restarts ? simulation.reopenAfterCrash() : store;
+        for (int index = 0; index < CUSTOMER_COUNT; index++) {
+            assertThat(readRecords(current, createDigest(index))).containsExactly(createMarkedRecord(index));
+            current.apply(createDigest(index), createHeader(++sequence, 1), true, List.of());
+            simulation.awaitCallback(current::purge);
+            assertThat(disk.containsBytes(formatMarker(index).getBytes(UTF_8))).isFalse();
+        }
+    }
+
+    @Test
+    void scanAttributesEveryByteOfPartlyOverwrittenFiles() {
+        overwriteAllCustomers(10);
+        for (int index = 0; index < 5 * CUSTOMER_COUNT; index++) {
+            StoredRecord record = createRecord("key", "v".repeat(index));
+            store.apply(createDigest(index % CUSTOMER_COUNT), createHeader(++sequence, 0), false, List.of(record));
+            simulation.awaitCallback(store::checkpoint);
+            simulation.scheduler.runUntilIdle();
+            assertThat(SegmentScanner.scanDirectory(simulation.openDirectory()).unattributedRanges())
+                    .isEmpty();
+        }
+    }
+
+    /** Otherwise a write that the device loses would make one customer read the records of another. */
+    @Test
+    void noExtentReplacesStaleExtentAtSameOffset() {
+        int reuseCount = 0;
+        for (int round = 0; round < 20; round++) {
+            Map<String, byte[]> spares = new TreeMap<>();
+            listUnlistedPaths().forEach(path -> spares.put(path, disk.copyRawBytes(path)));
+            overwriteAllCustomers(1);
+            spares.keySet().retainAll(disk.listPaths());
+            for (Map.Entry<String, byte[]> spare : spares.entrySet()) {
+                List<Integer> staleOffsets = listExtentOffsets(spare.getValue());
+                byte[] bytes = disk.copyRawBytes(spare.getKey());
+                if (!staleOffsets.isEmpty() && Segment.parseId(bytes) > Segment.parseId(spare.getValue())) {
+                    reuseCount++;
+                    assertThat(listExtentOffsets(bytes)).doesNotContainAnyElementsOf(staleOffsets);
+                }
+            }
+        }
+        assertThat(reuseCount).isGreaterThan(10);
+    }
+
+    private void overwriteAllCustomers(int roundCount) {
+        for (int round = 0; round < roundCount; round++) {
+            for (int index = 0; index < CUSTOMER_COUNT; index++) {
+                store.apply(
+                        createDigest(index), createHeader(++sequence, 0), false, List.of(createMarkedRecord(index)));
+            }
+            simulation.awaitCallback(store::checkpoint);
+            simulation.scheduler.runUntilIdle();
+        }
+    }
+
+    private List<String> listUnlistedPaths() {
+        List<String> paths = new ArrayList<>(disk.listPaths());
+        paths.removeIf(path -> !path.contains("segment"));
+        if (!paths.isEmpty()) {
+            new ManifestFiles(simulation.openDirectory())
+                    .readManifest(ManifestFiles.NAMES)
+                    .segments()
+                    .forEach(segment -> paths.remove("store/segment-" + segment.slot));
+        }
+        return paths;
+    }
+
+    private static List<Integer> listExtentOffsets(byte[] bytes) {
+        return IntStream.range(0, bytes.length)
+                .filter(offset -> Extent.hasValidMetadata(bytes, offset))
+                .boxed()
+                .toList();
+    }
+
+    private static StoredRecord createMarkedRecord(int customerIndex) {
+        return createRecord("key", formatMarker(customerIndex).repeat(10));
+    }
+
+    private static String formatMarker(int customerIndex) {
+        return "<marker %02d>".formatted(customerIndex);
+    }
+}
