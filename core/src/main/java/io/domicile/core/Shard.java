@@ -20,6 +20,7 @@ import io.domicile.core.partition.Checkpointer;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.GroupFactory;
 import io.domicile.core.partition.HolderRegistry;
+import io.domicile.core.partition.LogRetention;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.PartitionListener;
 import io.domicile.core.partition.Partitions;
@@ -43,6 +44,7 @@ import io.domicile.core.request.ResponseWriter;
 import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.CycleBudget;
 import io.domicile.core.runtime.Durability;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
@@ -84,6 +86,9 @@ public final class Shard {
     private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
     private static final int TICKS_PER_SWEEP = 5;
 
+    /** Under load, the rate at which this shard sends the entries that followers have missed. */
+    private static final long LOG_CATCH_UP_BYTES_PER_SECOND = 32 << 20;
+
     private final LocalShard localShard;
     private final ShardSettings settings;
     private final LocalClock clock;
@@ -99,6 +104,8 @@ public final class Shard {
     private final WaitList waitList = new WaitList();
     private final Peers peers;
     private final Partitions partitions;
+    private final LogRetention logRetention;
+    private final CycleBudget logCatchUpBudget = new CycleBudget(LOG_CATCH_UP_BYTES_PER_SECOND);
     private final ReplicaLifecycle lifecycle;
     private final Border border;
     private final Heartbeats heartbeats;
@@ -146,6 +153,7 @@ public final class Shard {
         Customers customers = new Customers(store, steadyClock);
         peers = new Peers(localShard, settings, clock, counters, network, log, durability, incarnations, session);
         partitions = new Partitions(localShard);
+        logRetention = new LogRetention(settings, counters, store, partitions);
         heartbeats = new Heartbeats(
                 localShard,
                 settings,
@@ -160,8 +168,8 @@ public final class Shard {
                 wiring);
         checkpointer = new Checkpointer(
                 settings, clock, steadyClock, scheduler, counters, log, store, incarnations, partitions, peers);
-        GroupFactory groupFactory =
-                new GroupFactory(localShard, settings, clock, counters, health, durability, partitions, wiring);
+        GroupFactory groupFactory = new GroupFactory(
+                localShard, settings, clock, counters, health, durability, logCatchUpBudget, partitions, wiring);
         lifecycle = new ReplicaLifecycle(
                 localShard,
                 clock,
@@ -345,6 +353,7 @@ public final class Shard {
 
     /** Finishes a batch of events: runs what they enabled, sends the frames, and starts the sync. */
     public void flush() {
+        logCatchUpBudget.refillBudget(clock.getNowNanos(), counters.getCount(Counter.REQUESTS));
         do {
             waitList.runReady();
             moveDriver.runReady();
@@ -412,12 +421,8 @@ public final class Shard {
             if (leader != null) {
                 leader.reconfigure();
             }
-            compactLog(group);
         }
-    }
-
-    private void compactLog(RaftGroup group) {
-        group.compactLog(settings.retainedLogBytes() / partitions.getGroups().size());
+        logRetention.compactLogs();
     }
 
     private void dispatchFrame(Peer from, PeerFrameOrBuilder envelope) {
@@ -514,8 +519,8 @@ public final class Shard {
         }
 
         @Override
-        public void compactLog(RaftGroup group) {
-            Shard.this.compactLog(group);
+        public void compactLogs() {
+            logRetention.compactLogs();
         }
 
         @Override

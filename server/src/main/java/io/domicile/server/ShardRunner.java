@@ -90,7 +90,7 @@ final class ShardRunner implements ShardInput {
                             directory.isUntrusted(),
                             directory.getRetiredDiskIds()),
                     ShardSettings.fitToMemory(
-                            Math.min(memoryBytes, Runtime.getRuntime().maxMemory() / setup.topology.shardCount())),
+                            memoryBytes, Runtime.getRuntime().maxMemory() / setup.topology.shardCount()),
                     new Host(
                             Clock.SYSTEM,
                             new SplittableRandom(new SecureRandom().nextLong()),

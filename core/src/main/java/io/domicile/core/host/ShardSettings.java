@@ -31,13 +31,25 @@ public record ShardSettings(
     /** Holds several values of the largest size. */
     private static final long MIN_CHECKPOINT_BYTES = 16 << 20;
 
-    /** Returns the default settings, with checkpoints that fit into the {@code memoryBytes} of one shard. */
-    public static ShardSettings fitToMemory(long memoryBytes) {
+    /** The retained log takes a quarter of a shard's heap above this size. */
+    private static final long RESERVED_HEAP_BYTES = 768 << 20;
+
+    private static final int HEAP_BYTES_PER_RETAINED_BYTE = 4;
+
+    /** Returns the part of the retained log that is kept even if it is too short for the follower furthest behind. */
+    public long getRecentLogBytes() {
+        return Math.min(retainedLogBytes, DEFAULT.retainedLogBytes);
+    }
+
+    /** Returns the default settings, with checkpoints and a retained log that fit into the memory and heap of one shard. */
+    public static ShardSettings fitToMemory(long memoryBytes, long heapBytes) {
         return new ShardSettings(
                 DEFAULT.supportMillis,
                 Math.clamp(
-                        memoryBytes / MEMORY_BYTES_PER_CHECKPOINT_BYTE, MIN_CHECKPOINT_BYTES, DEFAULT.checkpointBytes),
-                DEFAULT.retainedLogBytes,
+                        Math.min(memoryBytes, heapBytes) / MEMORY_BYTES_PER_CHECKPOINT_BYTE,
+                        MIN_CHECKPOINT_BYTES,
+                        DEFAULT.checkpointBytes),
+                Math.max(DEFAULT.retainedLogBytes, (heapBytes - RESERVED_HEAP_BYTES) / HEAP_BYTES_PER_RETAINED_BYTE),
                 DEFAULT.chunkBytes,
                 DEFAULT.maxPendingRequests,
                 DEFAULT.maxTransfers,

@@ -7,6 +7,7 @@ import io.domicile.core.raft.GroupIdentity;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.raft.RaftSettings;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.CycleBudget;
 import io.domicile.core.runtime.Durability;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
@@ -20,6 +21,7 @@ public final class GroupFactory {
     private final Counters counters;
     private final ShardHealth health;
     private final Durability durability;
+    private final CycleBudget catchUpBudget;
     private final Partitions partitions;
     private final PartitionListener listener;
     private final RaftSettings raftSettings;
@@ -31,6 +33,7 @@ public final class GroupFactory {
             Counters counters,
             ShardHealth health,
             Durability durability,
+            CycleBudget catchUpBudget,
             Partitions partitions,
             PartitionListener listener) {
         this.localShard = localShard;
@@ -38,9 +41,10 @@ public final class GroupFactory {
         this.counters = counters;
         this.health = health;
         this.durability = durability;
+        this.catchUpBudget = catchUpBudget;
         this.partitions = partitions;
         this.listener = listener;
-        raftSettings = new RaftSettings(settings.supportMillis(), settings.chunkBytes(), settings.retainedLogBytes());
+        raftSettings = new RaftSettings(settings.supportMillis(), settings.chunkBytes(), settings.getRecentLogBytes());
     }
 
     long getRetainedLogBytes() {
@@ -61,7 +65,7 @@ public final class GroupFactory {
                 raftSettings,
                 clock,
                 new GroupStorage(groupIdentity, durability),
-                new GroupTransport(replicas, home),
+                new GroupTransport(replicas, home, catchUpBudget),
                 replicas,
                 /* stateMachine= */ groupHost,
                 /* node= */ groupHost,

@@ -4,6 +4,7 @@ import com.google.protobuf.CodedOutputStream;
 import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.EntryReader;
 import io.domicile.core.raft.Transport;
+import io.domicile.core.runtime.CycleBudget;
 import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.Slice;
@@ -15,9 +16,11 @@ import io.domicile.protocol.wire.PeerMessage;
 final class GroupTransport implements Transport {
     private final ReplicaSet replicas;
     private final int home;
+    private final CycleBudget catchUpBudget;
     private final Slice entry = new Slice();
 
-    GroupTransport(ReplicaSet replicas, int home) {
+    GroupTransport(ReplicaSet replicas, int home, CycleBudget catchUpBudget) {
+        this.catchUpBudget = catchUpBudget;
         this.replicas = replicas;
         this.home = home;
     }
@@ -49,6 +52,16 @@ final class GroupTransport implements Transport {
     @Override
     public void acknowledgeWhenDurable(Replica to, AppendReply.Builder reply) {
         replicas.resolve(to).acknowledgeWhenDurable(home, reply);
+    }
+
+    @Override
+    public long getCatchUpBudget() {
+        return catchUpBudget.getAvailableBytes();
+    }
+
+    @Override
+    public void consumeCatchUpBudget(long byteCount) {
+        catchUpBudget.consumeBytes(byteCount);
     }
 
     @Override

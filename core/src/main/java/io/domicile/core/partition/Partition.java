@@ -245,7 +245,7 @@ public final class Partition {
             if (appliedBytes > compactionBytes) {
                 // After a start, one batch is the whole log. The store copies it, and two copies may not fit in memory.
                 counters.count(Counter.LOG_COMPACTIONS_DURING_APPLY);
-                listener.compactLog(group);
+                listener.compactLogs();
                 appliedBytes = 0;
             }
         }

@@ -1,7 +1,6 @@
 package io.domicile.core.partition;
 
 import io.domicile.core.peer.RemoteReplica;
-import io.domicile.core.raft.RaftGroup;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
 
@@ -25,8 +24,8 @@ public interface PartitionListener {
     /** A tombstone has covered contents that this replica stored. */
     void requestPurge();
 
-    /** Releases the applied entries of {@code group} that exceed its share of the retained log. */
-    void compactLog(RaftGroup group);
+    /** Releases the applied entries that exceed the memory for retained logs. */
+    void compactLogs();
 
     /** The replica has replaced {@code previous} by {@code header}, whose placement may differ. */
     void notifyPlacementChange(Digest digest, CustomerHeader previous, CustomerHeader header);

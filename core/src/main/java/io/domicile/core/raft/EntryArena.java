@@ -3,19 +3,23 @@ package io.domicile.core.raft;
 import static java.util.Objects.requireNonNull;
 
 import io.domicile.protocol.codec.Slice;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of a log's entries, in a ring of chunks. Addresses rise with each allocation, and bytes never move. Removed
- * bytes are overwritten with zeros, so a reused chunk holds nothing of earlier entries. An entry that exceeds a chunk has
- * an array of its own, which takes the addresses of one chunk and is never reused.
+ * bytes are overwritten with zeros unless their chunk is dropped, so the arena holds nothing of earlier entries. An entry
+ * that exceeds a chunk has an array of its own, which takes the addresses of one chunk and is never reused.
  */
 final class EntryArena {
     static final int CHUNK_BYTES = 32 << 10;
 
     private static final int MAX_SPARE_CHUNK_COUNT = 64;
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private final ArrayDeque<byte[]> spareChunks = new ArrayDeque<>();
     private byte[] @Nullable [] chunks = new byte[4][];
@@ -42,16 +46,24 @@ final class EntryArena {
         entry.copyTo(getChunk(address), getOffset(address));
     }
 
+    void writeLong(long address, long value) {
+        LONGS.set(getChunk(address), getOffset(address), value);
+    }
+
+    long readLong(long address) {
+        return (long) LONGS.get(getChunk(address), getOffset(address));
+    }
+
     Slice viewBytes(long address, int sizeBytes, Slice target) {
         return target.wrap(getChunk(address), getOffset(address), sizeBytes);
     }
 
     /** Removes the allocations that precede the one at {@code address}. */
     void removeBefore(long address) {
-        zeroRange(startAddress, address);
-        releaseChunks(startAddress - getOffset(startAddress), address - getOffset(address));
+        releaseChunks(alignDown(startAddress), alignDown(address));
+        zeroRange(Math.max(startAddress, alignDown(address)), address);
         startAddress = address;
-        while (spareChunks.size() > Math.min(2 * startedChunkCount, MAX_SPARE_CHUNK_COUNT)) {
+        while (spareChunks.size() > getSpareLimit()) {
             spareChunks.removeFirst();
         }
         startedChunkCount = 0;
@@ -59,7 +71,7 @@ final class EntryArena {
 
     /** Removes the allocation at {@code address} and all later ones. */
     void removeFrom(long address) {
-        zeroRange(address, endAddress);
+        zeroRange(address, Math.min(endAddress, alignUp(address)));
         releaseChunks(alignUp(address), alignUp(endAddress));
         endAddress = address;
     }
@@ -87,19 +99,24 @@ final class EntryArena {
         chunks = grownChunks;
     }
 
+    /** Zeroes a range inside one chunk. */
     private void zeroRange(long fromAddress, long toAddress) {
-        for (long address = fromAddress; address < toAddress; address = alignUp(address + 1)) {
-            byte[] chunk = getChunk(address);
-            long endOffset = getOffset(address) + toAddress - address;
-            Arrays.fill(chunk, getOffset(address), endOffset < CHUNK_BYTES ? (int) endOffset : chunk.length, (byte) 0);
+        if (fromAddress < toAddress) {
+            int offset = getOffset(fromAddress);
+            Arrays.fill(getChunk(fromAddress), offset, offset + (int) (toAddress - fromAddress), (byte) 0);
         }
+    }
+
+    private int getSpareLimit() {
+        return Math.min(2 * startedChunkCount + (startAddress < endAddress ? 1 : 0), MAX_SPARE_CHUNK_COUNT);
     }
 
     private void releaseChunks(long fromAddress, long toAddress) {
         for (long address = fromAddress; address < toAddress; address += CHUNK_BYTES) {
             byte[] chunk = getChunk(address);
             chunks[getRingIndex(address, chunks.length)] = null;
-            if (chunk.length == CHUNK_BYTES) {
+            if (chunk.length == CHUNK_BYTES && spareChunks.size() < getSpareLimit()) {
+                Arrays.fill(chunk, (byte) 0);
                 spareChunks.addLast(chunk);
             }
         }
@@ -115,6 +132,10 @@ final class EntryArena {
 
     private static int getOffset(long address) {
         return (int) address & (CHUNK_BYTES - 1);
+    }
+
+    private static long alignDown(long address) {
+        return address & -CHUNK_BYTES;
     }
 
     private static long alignUp(long address) {

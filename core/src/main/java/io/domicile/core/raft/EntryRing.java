@@ -6,34 +6,32 @@ import java.util.function.LongConsumer;
 
 /**
  * Encoded entries by index, without an object per entry: those after {@link #getBaseIndex}, up to {@link #getLastIndex}.
+ * One arena holds their bytes, and another a row of fields for each. Growth copies neither.
  *
- * <p>Each entry links to the previous one whose owner key has the same hash bucket. A chain ends at the base, so removing
- * old entries does not touch it.
+ * <p>Each entry links to the previous one in the hash bucket of its owner key. A chain ends at the base, so removing old
+ * entries does not touch it. When a bucket is split, both halves continue its chain.
  */
 final class EntryRing {
-    private static final int MIN_CAPACITY = 64;
-    private static final int ENTRIES_PER_BUCKET = 8;
+    static final int ROW_BYTES = 64;
 
-    /** The ring is halved below this fraction of its capacity. */
-    private static final int SHRINK_DIVISOR = 16;
+    private static final int MIN_BUCKET_COUNT = 16;
+    private static final int MAX_ENTRIES_PER_BUCKET = 16;
 
+    // The offsets of the fields in a row. END_OFFSET is the total size, as appended, of this and all earlier entries.
     private static final int TERM = 0;
-    /** The total size, as appended, of all entries up to and including this one. */
-    private static final int END_OFFSET = 1;
+    private static final int END_OFFSET = 8;
+    private static final int ADDRESS = 16;
+    private static final int SIZE_BYTES = 24;
+    private static final int OWNER_KEY = 32;
+    private static final int PREVIOUS_INDEX = 40;
 
-    private static final int ADDRESS = 2;
-    private static final int SIZE_BYTES = 3;
-    private static final int OWNER_KEY = 4;
-    private static final int PREVIOUS_INDEX = 5;
-    private static final int FIELD_COUNT = 6;
-
-    private final EntryArena arena = new EntryArena();
-    private int capacity = MIN_CAPACITY;
-    private long[] fields = new long[MIN_CAPACITY * FIELD_COUNT];
-    private long[] lastIndexesByBucket = new long[MIN_CAPACITY / ENTRIES_PER_BUCKET];
+    private final EntryArena payloads = new EntryArena();
+    private final EntryArena rows = new EntryArena();
+    private long[] lastIndexesByBucket = new long[MIN_BUCKET_COUNT];
     private long baseIndex;
     private long baseOffset;
     private long lastIndex;
+    private long lastRow;
 
     long getBaseIndex() {
         return baseIndex;
@@ -44,103 +42,106 @@ final class EntryRing {
     }
 
     long getTerm(long index) {
-        return fields[getRow(index) + TERM];
+        return readField(index, TERM);
     }
 
     long getEndOffset(long index) {
-        return index <= baseIndex ? baseOffset : fields[getRow(index) + END_OFFSET];
+        return index <= baseIndex ? baseOffset : readField(index, END_OFFSET);
     }
 
     Slice readEntry(long index, Slice target) {
-        int row = getRow(index);
-        return arena.viewBytes(fields[row + ADDRESS], (int) fields[row + SIZE_BYTES], target);
+        return payloads.viewBytes(readField(index, ADDRESS), (int) readField(index, SIZE_BYTES), target);
     }
 
     void appendEntry(LogEntry entry) {
-        if (lastIndex - baseIndex == capacity) {
-            resizeRing(2 * capacity);
+        if (lastIndex - baseIndex > (long) MAX_ENTRIES_PER_BUCKET * lastIndexesByBucket.length) {
+            splitBuckets();
         }
         int sizeBytes = entry.getSizeBytes();
         long endOffset = getEndOffset(lastIndex) + sizeBytes;
-        long address = arena.allocateBytes(sizeBytes);
-        int row = getRow(++lastIndex);
-        fields[row + TERM] = entry.getTerm();
-        fields[row + END_OFFSET] = endOffset;
-        fields[row + ADDRESS] = address;
-        fields[row + SIZE_BYTES] = sizeBytes;
-        fields[row + OWNER_KEY] = entry.getOwnerKey();
-        linkEntry(lastIndex);
-        arena.writeEntry(address, entry);
+        long address = payloads.allocateBytes(sizeBytes);
+        payloads.writeEntry(address, entry);
+        lastRow = rows.allocateBytes(ROW_BYTES);
+        lastIndex++;
+        int bucket = getBucket(entry.getOwnerKey());
+        rows.writeLong(lastRow + TERM, entry.getTerm());
+        rows.writeLong(lastRow + END_OFFSET, endOffset);
+        rows.writeLong(lastRow + ADDRESS, address);
+        rows.writeLong(lastRow + SIZE_BYTES, sizeBytes);
+        rows.writeLong(lastRow + OWNER_KEY, entry.getOwnerKey());
+        rows.writeLong(lastRow + PREVIOUS_INDEX, lastIndexesByBucket[bucket]);
+        lastIndexesByBucket[bucket] = lastIndex;
     }
 
     /** Overwrites the bytes at {@code index} with {@code replacement}, which is not longer, and the rest with zeros. */
     void replaceEntry(long index, LogEntry replacement) {
-        int row = getRow(index);
         Slice bytes = readEntry(index, new Slice());
         Arrays.fill(bytes.getArray(), bytes.getOffset() + replacement.getSizeBytes(), bytes.getEndOffset(), (byte) 0);
-        arena.writeEntry(fields[row + ADDRESS], replacement);
-        fields[row + SIZE_BYTES] = replacement.getSizeBytes();
+        payloads.writeEntry(readField(index, ADDRESS), replacement);
+        rows.writeLong(getRow(index) + SIZE_BYTES, replacement.getSizeBytes());
     }
 
     /** Visits the index of each entry that has {@code ownerKey}, newest first. */
     void forEachIndex(long ownerKey, LongConsumer visitor) {
         long index = lastIndexesByBucket[getBucket(ownerKey)];
         while (index > baseIndex) {
-            int row = getRow(index);
-            if (fields[row + OWNER_KEY] == ownerKey) {
+            if (readField(index, OWNER_KEY) == ownerKey) {
                 visitor.accept(index);
             }
-            index = fields[row + PREVIOUS_INDEX];
+            index = readField(index, PREVIOUS_INDEX);
         }
     }
 
     void removeFrom(long index) {
-        arena.removeFrom(fields[getRow(index) + ADDRESS]);
-        for (; lastIndex >= index; lastIndex--) {
-            int row = getRow(lastIndex);
-            lastIndexesByBucket[getBucket(fields[row + OWNER_KEY])] = fields[row + PREVIOUS_INDEX];
+        for (int bucket = 0; bucket < lastIndexesByBucket.length; bucket++) {
+            while (lastIndexesByBucket[bucket] >= index) {
+                lastIndexesByBucket[bucket] = readField(lastIndexesByBucket[bucket], PREVIOUS_INDEX);
+            }
         }
+        long row = getRow(index);
+        payloads.removeFrom(readField(index, ADDRESS));
+        rows.removeFrom(row);
+        lastRow = row - ROW_BYTES;
+        lastIndex = index - 1;
     }
 
     /** Makes {@code index}, which is at least the base, the base. */
     void removeThrough(long index) {
-        if (index == lastIndex) {
-            arena.removeAll();
-        } else {
-            arena.removeBefore(fields[getRow(index + 1) + ADDRESS]);
-        }
         baseOffset = getEndOffset(index);
-        boolean isSparse = capacity > MIN_CAPACITY && lastIndex - baseIndex < capacity / SHRINK_DIVISOR;
+        if (index == lastIndex) {
+            payloads.removeAll();
+            rows.removeAll();
+        } else {
+            payloads.removeBefore(readField(index + 1, ADDRESS));
+            rows.removeBefore(getRow(index + 1));
+        }
+        boolean isSparse = lastIndexesByBucket.length > Math.max(MIN_BUCKET_COUNT, 4 * (lastIndex - baseIndex));
         baseIndex = index;
         if (isSparse) {
-            resizeRing(capacity / 2);
+            rebuildBuckets(Math.max(MIN_BUCKET_COUNT, (int) Long.highestOneBit(lastIndex - baseIndex)));
         }
     }
 
     /** Removes all entries, and makes {@code index} the base. */
     void resetBase(long index) {
-        arena.removeAll();
-        Arrays.fill(lastIndexesByBucket, 0);
+        removeThrough(lastIndex);
         baseIndex = index;
         lastIndex = index;
+        rebuildBuckets(MIN_BUCKET_COUNT);
     }
 
-    private void linkEntry(long index) {
-        int row = getRow(index);
-        int bucket = getBucket(fields[row + OWNER_KEY]);
-        fields[row + PREVIOUS_INDEX] = lastIndexesByBucket[bucket];
-        lastIndexesByBucket[bucket] = index;
+    private void splitBuckets() {
+        int bucketCount = lastIndexesByBucket.length;
+        lastIndexesByBucket = Arrays.copyOf(lastIndexesByBucket, 2 * bucketCount);
+        System.arraycopy(lastIndexesByBucket, 0, lastIndexesByBucket, bucketCount, bucketCount);
     }
 
-    private void resizeRing(int newCapacity) {
-        long[] oldFields = fields;
-        int oldCapacity = capacity;
-        capacity = newCapacity;
-        fields = new long[newCapacity * FIELD_COUNT];
-        lastIndexesByBucket = new long[newCapacity / ENTRIES_PER_BUCKET];
+    private void rebuildBuckets(int bucketCount) {
+        lastIndexesByBucket = new long[bucketCount];
         for (long index = baseIndex + 1; index <= lastIndex; index++) {
-            System.arraycopy(oldFields, computeRow(index, oldCapacity), fields, getRow(index), FIELD_COUNT);
-            linkEntry(index);
+            int bucket = getBucket(readField(index, OWNER_KEY));
+            rows.writeLong(getRow(index) + PREVIOUS_INDEX, lastIndexesByBucket[bucket]);
+            lastIndexesByBucket[bucket] = index;
         }
     }
 
@@ -148,15 +149,15 @@ final class EntryRing {
         return Long.hashCode(ownerKey) & (lastIndexesByBucket.length - 1);
     }
 
-    /** Returns the offset of the entry's first field. */
-    private int getRow(long index) {
+    private long readField(long index, int fieldOffset) {
+        return rows.readLong(getRow(index) + fieldOffset);
+    }
+
+    /** Returns the address of the entry's row. Rows are adjacent, because their size divides that of a chunk. */
+    private long getRow(long index) {
         if (index <= baseIndex || index > lastIndex) {
             throw new IllegalStateException("index " + index + " is outside (" + baseIndex + ", " + lastIndex + "]");
         }
-        return computeRow(index, capacity);
-    }
-
-    private static int computeRow(long index, int ringCapacity) {
-        return ((int) index & (ringCapacity - 1)) * FIELD_COUNT;
+        return lastRow - (lastIndex - index) * ROW_BYTES;
     }
 }

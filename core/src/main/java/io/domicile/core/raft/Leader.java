@@ -229,6 +229,10 @@ public final class Leader {
         return replicators.computeMaximum(Replicator::getRetentionBytes);
     }
 
+    boolean hasMergingFollower() {
+        return replicators.getAll().stream().anyMatch(Replicator::isMerging);
+    }
+
     long getReplicatedIndex() {
         return replicators.getReplicatedIndex(log.getLastIndex());
     }
@@ -262,7 +266,7 @@ public final class Leader {
             syncRequestedIndex = lastIndex;
             state.awaitDurability(syncListener);
         }
-        replicators.flushAll(announceCommit);
+        replicators.flushAll(announceCommit, replicators.hasLaggingFollower() && commitsWithoutLaggingFollowers());
         announceCommit = false;
         Replicator transferee = transfer.findReadyTransferee();
         if (transferee != null) {
@@ -331,6 +335,15 @@ public final class Leader {
             return replicator.getQuorumIndex();
         }
         return replicaId == identity.getReplicaId() ? durableIndex : 0;
+    }
+
+    private boolean commitsWithoutLaggingFollowers() {
+        return Quorums.computeQuorumValue(state.getMembership(), this::countCurrentReplica) == 1;
+    }
+
+    private long countCurrentReplica(int replicaId) {
+        Replicator replicator = replicators.findReplicator(replicaId);
+        return (replicator != null ? replicator.isCurrent() : replicaId == identity.getReplicaId()) ? 1 : 0;
     }
 
     private long getSupportRound(int replicaId) {

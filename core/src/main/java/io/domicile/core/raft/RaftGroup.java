@@ -60,6 +60,7 @@ public final class RaftGroup implements EntryReader {
     private final Follower follower;
     private final Election election;
     private @Nullable Leader leader;
+    private boolean backlogDropped;
 
     public RaftGroup(
             GroupIdentity identity,
@@ -396,11 +397,23 @@ public final class RaftGroup implements EntryReader {
         long retainedBytes = Math.max(shareBytes, leader != null ? leader.getRetentionBytes() : 0);
         long appliedIndex = getAppliedIndex();
         long replicatedIndex = leader != null ? leader.getReplicatedIndex() : follower.getReplicatedIndex();
-        long index = Math.max(log.getBaseIndex(), Math.min(appliedIndex, replicatedIndex));
-        while (index < appliedIndex && log.countBytes(index, appliedIndex) > retainedBytes) {
-            index++;
-        }
-        log.compactThrough(index);
+        long unneededIndex = Math.max(log.getBaseIndex(), Math.min(appliedIndex, replicatedIndex));
+        log.compactThrough(log.findFirstIndexWithin(unneededIndex, appliedIndex, retainedBytes));
+        // A new leader does not know the position of an absent follower, but its log starts no later than its
+        // predecessor's.
+        backlogDropped = log.getBaseIndex() > unneededIndex || (backlogDropped && log.getBaseIndex() > replicatedIndex);
+    }
+
+    /** Returns false from when {@link #compactLog} has dropped entries that a replica lacks, until that one is merging. */
+    public boolean hasCompleteBacklog() {
+        return !backlogDropped || (leader != null && leader.hasMergingFollower());
+    }
+
+    /** Returns the memory that the applied entries take. */
+    public long countRetainedBytes() {
+        long appliedIndex = getAppliedIndex();
+        return log.countBytes(log.getBaseIndex(), appliedIndex)
+                + (appliedIndex - log.getBaseIndex()) * EntryRing.ROW_BYTES;
     }
 
     /** Becomes a follower that knows no leader. Support that this replica has promised stays in force. */

@@ -96,6 +96,21 @@ final class RaftLog implements EntryReader {
         return entries.getEndOffset(throughIndex) - entries.getEndOffset(afterIndex);
     }
 
+    /** Returns the lowest index from {@code fromIndex} on that is at most {@code maxBytes} before {@code throughIndex}. */
+    long findFirstIndexWithin(long fromIndex, long throughIndex, long maxBytes) {
+        long low = fromIndex;
+        long high = countBytes(fromIndex, throughIndex) <= maxBytes ? fromIndex : throughIndex;
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            if (countBytes(middle, throughIndex) > maxBytes) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
     void append(LogEntry entry) {
         entries.appendEntry(entry);
         Membership membership = entry.getMembership();

@@ -46,6 +46,13 @@ final class Replicator {
     private long windowBaseIndex;
 
     private long lastHintIndex = -1;
+
+    /** The last index at the previous flush. */
+    private long flushedLastIndex;
+
+    /** What a lagging follower must be sent so that it falls no further behind. */
+    private long unpacedBytes;
+
     private boolean probing;
 
     /** When to send the next probe, or when streaming, when to give up waiting for an acknowledgement. */
@@ -83,6 +90,7 @@ final class Replicator {
         nextIndex = log.getLastIndex() + 1;
         windowBaseIndex = nextIndex - 1;
         sampledLastIndex = nextIndex;
+        flushedLastIndex = nextIndex - 1;
         replyTimer.start(clock.getNowMillis(), probing ? 0 : ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
     }
 
@@ -104,6 +112,20 @@ final class Replicator {
 
     boolean hasUnsentEntries() {
         return !probing && nextIndex <= log.getLastIndex();
+    }
+
+    /** Returns whether entries were committed before they could be sent to the follower. */
+    boolean isLagging() {
+        return !probing && nextIndex <= log.getCommitIndex();
+    }
+
+    /** Returns whether the follower took part in the latest commit, and will probably take part in the next. */
+    boolean isCurrent() {
+        return !probing && quorumIndex >= log.getCommitIndex() && transport.isHealthy(replica);
+    }
+
+    boolean isMerging() {
+        return merging && clock.getNowMillis() < retainUntilMillis;
     }
 
     boolean isCaughtUp() {
@@ -187,8 +209,14 @@ final class Replicator {
         }
     }
 
-    /** Sends the entries that fit the window, or with {@code announceCommit} at least the commit index. */
-    void flush(boolean announceCommit) {
+    /**
+     * Sends the entries that fit the window, or with {@code announceCommit} at least the commit index.
+     *
+     * @param pacesBacklog no commit waits for a lagging follower, so it gains only the transport's catch-up budget
+     */
+    void flush(boolean announceCommit, boolean pacesBacklog) {
+        long previousLastIndex = flushedLastIndex;
+        flushedLastIndex = log.getLastIndex();
         if (probing || (nextIndex > log.getLastIndex() && !announceCommit) || !mayReceive()) {
             return;
         }
@@ -200,19 +228,17 @@ final class Replicator {
         if (windowBaseIndex == nextIndex - 1) {
             replyTimer.start(clock.getNowMillis(), ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
         }
-        int chunkBytes = settings.chunkBytes();
-        boolean sent = false;
-        while (nextIndex <= log.getLastIndex()
-                && log.countBytes(windowBaseIndex, nextIndex - 1) < (long) WINDOW_CHUNKS * chunkBytes) {
-            Append.Builder append = prepareAppend();
-            do {
-                nextIndex++;
-            } while (nextIndex <= log.getLastIndex()
-                    && log.countBytes(append.getPreviousIndex(), nextIndex) <= chunkBytes);
-            transport.sendAppend(replica, append, log, nextIndex - 1);
-            sent = true;
+        long sentBytes;
+        if (pacesBacklog && isLagging()) {
+            long appendedBytes = log.countBytes(previousLastIndex, flushedLastIndex);
+            unpacedBytes = Math.min(unpacedBytes + appendedBytes, getWindowBytes());
+            sentBytes = sendEntries(unpacedBytes + transport.getCatchUpBudget());
+            transport.consumeCatchUpBudget(Math.max(0, sentBytes - unpacedBytes));
+            unpacedBytes = Math.max(0, unpacedBytes - sentBytes);
+        } else {
+            sentBytes = sendEntries(Long.MAX_VALUE);
         }
-        if (announceCommit && !sent) {
+        if (announceCommit && sentBytes == 0) {
             sendEmptyAppend();
         }
     }
@@ -222,6 +248,28 @@ final class Replicator {
         transport.send(
                 replica,
                 PeerMessage.newBuilder().setTimeoutNow(TimeoutNow.newBuilder().setTerm(term)));
+    }
+
+    /** Sends entries until the window is full or they reach {@code limitBytes}, and returns their size. */
+    private long sendEntries(long limitBytes) {
+        long sentBytes = 0;
+        while (nextIndex <= log.getLastIndex()
+                && sentBytes < limitBytes
+                && log.countBytes(windowBaseIndex, nextIndex - 1) < getWindowBytes()) {
+            long chunkBytes = Math.min(settings.chunkBytes(), limitBytes - sentBytes);
+            Append.Builder append = prepareAppend();
+            do {
+                nextIndex++;
+            } while (nextIndex <= log.getLastIndex()
+                    && log.countBytes(append.getPreviousIndex(), nextIndex) <= chunkBytes);
+            transport.sendAppend(replica, append, log, nextIndex - 1);
+            sentBytes += log.countBytes(append.getPreviousIndex(), nextIndex - 1);
+        }
+        return sentBytes;
+    }
+
+    private long getWindowBytes() {
+        return (long) WINDOW_CHUNKS * settings.chunkBytes();
     }
 
     private void sendEmptyAppend() {

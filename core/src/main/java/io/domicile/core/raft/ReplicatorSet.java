@@ -61,9 +61,18 @@ final class ReplicatorSet {
         return false;
     }
 
-    void flushAll(boolean announceCommit) {
+    boolean hasLaggingFollower() {
         for (int index = 0; index < replicators.size(); index++) {
-            replicators.get(index).flush(announceCommit);
+            if (replicators.get(index).isLagging()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void flushAll(boolean announceCommit, boolean pacesBacklog) {
+        for (int index = 0; index < replicators.size(); index++) {
+            replicators.get(index).flush(announceCommit, pacesBacklog);
         }
     }
 

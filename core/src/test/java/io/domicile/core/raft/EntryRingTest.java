@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares the ring with a sorted map, and checks that no array that it has used keeps the bytes of a removed entry. */
+/** Compares the ring with a sorted map, and checks that no array that it uses keeps the bytes of a removed entry. */
 class EntryRingTest {
     private static final int OWNER_COUNT = 50;
 
@@ -61,11 +61,8 @@ class EntryRingTest {
             }
             changeEntries(random);
             assertEntries(random.nextInt(OWNER_COUNT));
-            if (step % 20 == 0) {
-                assertOnlyRetainedBytesAreSet();
-            }
+            assertOnlyRetainedBytesAreSet();
         }
-        assertOnlyRetainedBytesAreSet();
     }
 
     @Test
@@ -137,7 +134,9 @@ class EntryRingTest {
     }
 
     private void assertOnlyRetainedBytesAreSet() {
-        long nonzeroCount = usedArrays.stream()
+        long nonzeroCount = expectedEntries.keySet().stream()
+                .map(index -> ring.readEntry(index, new Slice()).getArray())
+                .distinct()
                 .mapToLong(array -> IntStream.range(0, array.length)
                         .filter(offset -> array[offset] != 0)
                         .count())

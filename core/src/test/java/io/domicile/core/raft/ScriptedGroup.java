@@ -35,6 +35,7 @@ import java.util.stream.Stream;
  * step-down ID...             makes a leader a follower
  * finish-reconciliation ID    proposes the end of a reconciliation
  * compact ID...               drops the applied entries from the log
+ * limit-catch-up ID COUNT     sets the remaining catch-up budget to COUNT entries
  * finish-merge ID...          completes the merge that ID has requested
  * cut ID ID...                cuts the links from the first ID to the others; heal restores all links
  * crash ID...                 stops the process, which loses its unsynced records
@@ -88,6 +89,7 @@ final class ScriptedGroup implements ReplicaDirectory {
             case "run" -> runSteps(numbers.getFirst() / STEP_MILLIS);
             case "propose" -> getReplica(numbers.getFirst()).proposePayload(words.getLast());
             case "cut" -> numbers.stream().skip(1).forEach(id -> network.cutLink(numbers.getFirst(), id));
+            case "limit-catch-up" -> getReplica(numbers.get(0)).setCatchUpBudget(numbers.get(1));
             case "heal" -> network.restoreLinks();
             case "start" -> numbers.forEach(id -> startReplica(id, false));
             case "start-untrusted" -> numbers.forEach(id -> startReplica(id, true));

@@ -45,6 +45,7 @@ final class TestReplica
     private boolean shuttingDown;
     private boolean recoveryCommanded;
     private boolean diskFull;
+    private long catchUpBudget = Integer.MAX_VALUE;
     private boolean flushRequested;
 
     TestReplica(
@@ -131,6 +132,10 @@ final class TestReplica
 
     void setDiskFull(boolean full) {
         diskFull = full;
+    }
+
+    void setCatchUpBudget(int entryCount) {
+        catchUpBudget = (long) entryCount * TestEntry.SIZE_BYTES;
     }
 
     void runTimers() {
@@ -233,6 +238,16 @@ final class TestReplica
     @Override
     public void acknowledgeWhenDurable(Replica to, AppendReply.Builder reply) {
         sendWhenDurable(to, PeerMessage.newBuilder().setAppendReply(reply));
+    }
+
+    @Override
+    public long getCatchUpBudget() {
+        return catchUpBudget;
+    }
+
+    @Override
+    public void consumeCatchUpBudget(long byteCount) {
+        catchUpBudget -= byteCount;
     }
 
     @Override

@@ -1,0 +1,63 @@
+package io.domicile.core.partition;
+
+import io.domicile.core.host.ShardSettings;
+import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.Counters;
+import io.domicile.storage.RecordStore;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Divides a shard's memory for applied entries among its groups. A replica that returns within that memory receives
+ * only the entries that it missed. Otherwise it merges, which copies every changed customer whole.
+ *
+ * <p>A backlog is useful only if it is complete. So a group either keeps all entries that some replica lacks, or only
+ * its share of the recent ones.
+ */
+public final class LogRetention {
+    /** A follower's backlog is needed only after an election. */
+    private static final Comparator<RaftGroup> EVICTION_ORDER = Comparator.<RaftGroup, Boolean>comparing(
+                    group -> group.getLeader() != null)
+            .thenComparingLong(group -> -group.countRetainedBytes());
+
+    private final ShardSettings settings;
+    private final Counters counters;
+    private final RecordStore store;
+    private final Partitions partitions;
+
+    public LogRetention(ShardSettings settings, Counters counters, RecordStore store, Partitions partitions) {
+        this.settings = settings;
+        this.counters = counters;
+        this.store = store;
+        this.partitions = partitions;
+    }
+
+    public void compactLogs() {
+        List<RaftGroup> groups = partitions.getGroups();
+        long shareBytes = settings.getRecentLogBytes() / Math.max(1, groups.size());
+        long retainedBytes = 0;
+        for (RaftGroup group : groups) {
+            group.compactLog(group.hasCompleteBacklog() ? Long.MAX_VALUE : shareBytes);
+            retainedBytes += group.countRetainedBytes();
+        }
+        // Overwrites can make a backlog larger than the whole store, which is the most that a merge copies.
+        long maxBytes = Math.min(settings.retainedLogBytes(), store.getStoredBytes());
+        if (retainedBytes > maxBytes) {
+            dropBacklogs(retainedBytes - maxBytes, shareBytes);
+        }
+    }
+
+    private void dropBacklogs(long minBytes, long shareBytes) {
+        long droppedBytes = 0;
+        for (RaftGroup group :
+                partitions.getGroups().stream().sorted(EVICTION_ORDER).toList()) {
+            if (droppedBytes < minBytes && group.hasCompleteBacklog()) {
+                long previousBytes = group.countRetainedBytes();
+                group.compactLog(shareBytes);
+                droppedBytes += previousBytes - group.countRetainedBytes();
+                counters.count(Counter.LOG_BACKLOGS_DROPPED, group.hasCompleteBacklog() ? 0 : 1);
+            }
+        }
+    }
+}
