@@ -136,8 +136,9 @@ abstract class UpgradeIT {
         writePayerRecords("uncheckpointed");
         euAdmin.putRecord("eu:payer", "overwritten-later", "new");
         euAdmin.sendRequest("DELETE", "eu:payer/records/deleted-later").requireStatus(204);
-        // A second log then holds the customer's newest changes.
-        euAdmin.sendRequest("POST", "eu:payer/rehome", "--data", Curl.formatHome("eu-2"))
+        // A second log then holds the customer's newest changes. Without the pin, the home would follow the test's
+        // requests to eu-1 after 30 s.
+        euAdmin.sendRequest("POST", "eu:payer/rehome", "--data", "{\"home\": \"eu-2\", \"pinned\": true}")
                 .requireStatus(200);
         makeDeposit(euAdmin, "eu:payer", "after-rehome", "eu-1");
     }
