@@ -7,8 +7,8 @@ import java.util.stream.LongStream;
 
 /** Sizes and touches the heap before the warm-up. The first touch of a page costs as much CPU time as a request. */
 final class GeneratorHeap {
-    /** The garbage of a few seconds, or the requests that wait during an outage. */
-    private static final long FREE_BYTES_PER_REQUEST_PER_SECOND = 4 << 10;
+    /** The garbage of about five seconds. Each collection slows every thread for some milliseconds. */
+    private static final long FREE_BYTES_PER_REQUEST_PER_SECOND = 12 << 10;
 
     private static final long MIN_FREE_BYTES = 256 << 20;
     private static final int CHUNK_BYTES = 64 << 10;

@@ -142,6 +142,10 @@ final class Measurement {
                 Futures.awaitAll(futures, Math.min(remainingNanos, SAMPLE_INTERVAL_NANOS));
                 if (clock.getNanos() >= 0) {
                     sampleCpu();
+                } else {
+                    // The measurement starts with this request, so the compiled code of clients and nodes must cover
+                    // it.
+                    var _ = requestCosts();
                 }
                 collector.mergePublishedWindows();
                 reportTraffic();

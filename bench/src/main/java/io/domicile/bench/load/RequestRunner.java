@@ -60,10 +60,7 @@ final class RequestRunner {
 
     /** Counts a request of the workload toward the offered load, whatever becomes of it. */
     void countOffer(Customer customer, int stream, long scheduledNanos) {
-        if (scheduledNanos >= 0) {
-            recorder.getStatistics(scheduledNanos, stream, getHomeRegion(customer))
-                    .countOffer();
-        }
+        recorder.countOffer(scheduledNanos, stream, getHomeRegion(customer));
     }
 
     /** Records a request that was due but is not sent, as a miss. */

@@ -194,7 +194,7 @@ final class Worker {
 
     /** Rises from 0 to 1 early in the warm-up, so that code is compiled before it carries the whole load. */
     private double getWarmupFactor(double seconds) {
-        return seconds >= 0 ? 1 : Math.min(1, (1 - seconds * 1e9 / startNanos) / WARMUP_RAMP_FRACTION);
+        return startNanos == 0 ? 1 : Math.min(1, (1 - seconds * 1e9 / startNanos) / WARMUP_RAMP_FRACTION);
     }
 
     private void startScheduledRequest(StreamGenerator generator, long scheduledNanos) {

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 public final class StatisticsCollector {
     private final TrafficStatistics statistics;
     private final long windowNanos;
+    private final long warmupWindowCount;
     private final Queue<WindowRecorder.Batch> publishedBatches = new ConcurrentLinkedQueue<>();
     private final LongAdder progressAnswerCount = new LongAdder();
 
@@ -28,6 +29,7 @@ public final class StatisticsCollector {
                 (long) (workload.durationSeconds() * 1e9),
                 Math.round(workload.durationSeconds() / workload.windowSeconds()));
         windowNanos = statistics.getWindowNanos();
+        warmupWindowCount = (long) (workload.warmupSeconds() * 1e9) / windowNanos + 1;
     }
 
     public WindowRecorder createRecorder() {
@@ -41,7 +43,7 @@ public final class StatisticsCollector {
 
     public void mergePublishedWindows() {
         for (WindowRecorder.Batch batch; (batch = publishedBatches.poll()) != null; ) {
-            if (batch.window != WindowRecorder.WARMUP_WINDOW) {
+            if (batch.window >= 0) {
                 statistics.addBatch(batch);
             }
         }
@@ -57,10 +59,10 @@ public final class StatisticsCollector {
         return statistics.endNanos();
     }
 
+    /** Returns the index of the window of {@code nanos}. It is negative in the warm-up. */
     int getWindow(long nanos) {
-        return nanos < 0
-                ? WindowRecorder.WARMUP_WINDOW
-                : (int) Math.min(nanos / windowNanos, statistics.windows().size() - 1);
+        long window = (nanos + warmupWindowCount * windowNanos) / windowNanos - warmupWindowCount;
+        return Math.min((int) window, statistics.windows().size() - 1);
     }
 
     WindowRecorder.Batch createBatch(int window) {

@@ -5,9 +5,13 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One worker's statistics of the current time window. It hands each finished window to the collector. */
+/**
+ * One worker's statistics of the current time window. It hands each finished window to the collector.
+ *
+ * <p>The measured time is one <i>phase</i>, and so is each window of the warm-up. The start of the measurement therefore
+ * takes no branch that the warm-up has not taken, which would make the JVM discard the compiled request path.
+ */
 public final class WindowRecorder {
-    static final int WARMUP_WINDOW = -1;
     private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final StatisticsCollector collector;
@@ -30,12 +34,21 @@ public final class WindowRecorder {
 
     WindowRecorder(StatisticsCollector collector) {
         this.collector = collector;
-        batch = collector.createBatch(WARMUP_WINDOW);
+        batch = collector.createBatch(Integer.MIN_VALUE);
     }
 
-    /** Returns whether a request was scheduled and answered in the same phase: the warm-up or the measured time. */
+    /** Returns whether a request was scheduled and answered in the same phase. */
     public boolean isInOnePhase(long scheduledNanos, long receivedNanos) {
-        return scheduledNanos < 0 ? receivedNanos < 0 : receivedNanos < collector.getEndNanos();
+        return receivedNanos < collector.getEndNanos()
+                && getPhase(collector.getWindow(scheduledNanos)) == getPhase(collector.getWindow(receivedNanos));
+    }
+
+    /** Counts a request toward the offered load, unless its phase is over. */
+    public void countOffer(long scheduledNanos, int stream, int region) {
+        RequestStatistics statistics = getStatistics(scheduledNanos, stream, region);
+        if (getPhase(collector.getWindow(scheduledNanos)) == getPhase(batch.window)) {
+            statistics.countOffer();
+        }
     }
 
     /** Returns the statistics for a request that finished at {@code nanos} of run time. */
@@ -73,6 +86,10 @@ public final class WindowRecorder {
         publishedAnswerCount = 0;
         collector.publishBatch(batch);
         batch = collector.createBatch(batch.window);
+    }
+
+    private static int getPhase(int window) {
+        return Math.min(window, 0);
     }
 
     private void publishAnswerCount() {
