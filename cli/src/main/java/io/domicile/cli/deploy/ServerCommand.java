@@ -2,6 +2,7 @@ package io.domicile.cli.deploy;
 
 import io.domicile.server.DomicileServer;
 import io.domicile.server.NodeConfig;
+import io.domicile.server.memory.HeapSizer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -31,6 +32,7 @@ public final class ServerCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         VolumeCheck.requireErasableVolume(configFile);
         new FirstStart(configFile).prepareDataDirectory(bootstrap, restored);
+        HeapSizer.startSizing();
         DomicileServer.start(NodeConfig.read(configFile), restored).awaitTermination();
         return ExitCode.OK;
     }

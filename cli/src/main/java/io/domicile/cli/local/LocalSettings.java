@@ -38,7 +38,6 @@ record LocalSettings(
     private static final int HEAP_PERCENT = 35;
     private static final int STORE_PERCENT = 15;
     private static final long MIN_HEAP_MIB = 384;
-    private static final int INITIAL_HEAP_DIVISOR = 4;
     private static final long MAX_HEAP_MIB = 16_384;
     private static final long MIN_STORE_MIB = 64;
 
@@ -107,11 +106,10 @@ record LocalSettings(
         return command;
     }
 
-    /** The collector keeps the heap at its initial size for as long as the load allows. */
+    /** A node grows its heap in the background, so a small initial one shortens its start. */
     private List<String> listHeapOptions() {
         long maxMib = Math.clamp(memoryMib * HEAP_PERCENT / 100 / options.getNodeCount(), MIN_HEAP_MIB, MAX_HEAP_MIB);
-        long initialMib = Math.max(MIN_HEAP_MIB, maxMib / INITIAL_HEAP_DIVISOR);
-        return List.of("-Xms" + initialMib + "m", "-XX:SoftMaxHeapSize=" + initialMib + "m", "-Xmx" + maxMib + "m");
+        return List.of("-Xms" + MIN_HEAP_MIB + "m", "-Xmx" + maxMib + "m");
     }
 
     private static List<String> readJavaOptions(String resourceName) {
