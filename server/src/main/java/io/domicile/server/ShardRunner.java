@@ -45,6 +45,9 @@ final class ShardRunner implements ShardInput {
     /** With fewer ready sockets per poll there is nothing to batch, and the shard polls again at once. */
     static final double MIN_READY_COUNT_FOR_POLL_INTERVAL = 1.15;
 
+    /** Lets a waking loop preempt the compiler, the collector and the store, but not a commit. */
+    private static final Duration TIME_SLICE = Duration.ofMillis(1);
+
     private static final Logger LOG = LoggerFactory.getLogger(ShardRunner.class);
 
     private final EventLoop loop;
@@ -123,6 +126,7 @@ final class ShardRunner implements ShardInput {
     @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with the loop, and runEvent handles its errors.
     void start(DiskListener listener) {
         postEvent(() -> {
+            TimeSlices.requestTimeSlice(TIME_SLICE);
             shard.start(listener);
             // A fixed rate would run a burst of ticks after a pause.
             loop.scheduleWithFixedDelay(

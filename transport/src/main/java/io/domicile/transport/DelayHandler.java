@@ -5,8 +5,11 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,7 +21,15 @@ final class DelayHandler extends ChannelOutboundHandlerAdapter {
     static final int MAX_HELD_BYTES = 8 << 20;
     private static final int WRITABILITY_INDEX = 1;
 
-    private record HeldFrame(ByteBuf frame, ChannelPromise promise, long dueNanos) {}
+    /** The handlers of this thread that hold frames. */
+    private static final FastThreadLocal<List<DelayHandler>> ACTIVE_HANDLERS = new FastThreadLocal<>() {
+        @Override
+        protected List<DelayHandler> initialValue() {
+            return new ArrayList<>();
+        }
+    };
+
+    private record HeldFrame(ChannelHandlerContext context, ByteBuf frame, ChannelPromise promise, long dueNanos) {}
 
     private final long delayNanos;
     private final ArrayDeque<HeldFrame> heldFrames = new ArrayDeque<>();
@@ -29,6 +40,18 @@ final class DelayHandler extends ChannelOutboundHandlerAdapter {
         this.delayNanos = delayNanos;
     }
 
+    /** A loop on a fixed cycle calls this before and after its pause, since its timers run only once per cycle. */
+    static void releaseDueFramesOfThread() {
+        List<DelayHandler> handlers = ACTIVE_HANDLERS.get();
+        for (int index = 0; index < handlers.size(); index++) {
+            DelayHandler handler = handlers.get(index);
+            HeldFrame oldest = handler.heldFrames.peek();
+            if (oldest != null) {
+                handler.releaseDueFrames(oldest.context());
+            }
+        }
+    }
+
     long getHeldBytes() {
         return heldBytes;
     }
@@ -36,7 +59,7 @@ final class DelayHandler extends ChannelOutboundHandlerAdapter {
     @Override
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
         ByteBuf frame = (ByteBuf) message;
-        heldFrames.add(new HeldFrame(frame, promise, getNanos(context) + delayNanos));
+        heldFrames.add(new HeldFrame(context, frame, promise, getNanos(context) + delayNanos));
         heldBytes += frame.readableBytes();
         scheduleRelease(context);
         updateWritability(context);
@@ -61,22 +84,32 @@ final class DelayHandler extends ChannelOutboundHandlerAdapter {
     private void scheduleRelease(ChannelHandlerContext context) {
         if (!isScheduled && !heldFrames.isEmpty()) {
             isScheduled = true;
+            ACTIVE_HANDLERS.get().add(this);
             long waitNanos = heldFrames.element().dueNanos() - getNanos(context);
-            context.executor().schedule(() -> releaseDueFrames(context), waitNanos, TimeUnit.NANOSECONDS);
+            context.executor().schedule(() -> handleTimer(context), waitNanos, TimeUnit.NANOSECONDS);
         }
+    }
+
+    private void handleTimer(ChannelHandlerContext context) {
+        releaseDueFrames(context);
+        isScheduled = false;
+        ACTIVE_HANDLERS.get().remove(this);
+        scheduleRelease(context);
     }
 
     private void releaseDueFrames(ChannelHandlerContext context) {
         long nowNanos = getNanos(context);
+        boolean hasReleased = false;
         while (!heldFrames.isEmpty() && heldFrames.element().dueNanos() - nowNanos <= 0) {
             HeldFrame held = heldFrames.remove();
             heldBytes -= held.frame().readableBytes();
             context.write(held.frame(), held.promise());
+            hasReleased = true;
         }
-        context.flush();
-        isScheduled = false;
-        scheduleRelease(context);
-        updateWritability(context);
+        if (hasReleased) {
+            context.flush();
+            updateWritability(context);
+        }
     }
 
     private void updateWritability(ChannelHandlerContext context) {

@@ -18,9 +18,11 @@ final class PacedIoHandler implements IoHandler {
 
     @Override
     public int run(IoHandlerContext context) {
+        DelayHandler.releaseDueFramesOfThread();
         long delayNanos = pacer.getDelayNanos(System.nanoTime());
         if (delayNanos > 0) {
             LockSupport.parkNanos(delayNanos);
+            DelayHandler.releaseDueFramesOfThread();
         }
         long startNanos = System.nanoTime();
         int readyCount = delegate.run(context);

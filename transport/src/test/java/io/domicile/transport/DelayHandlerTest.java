@@ -34,6 +34,19 @@ class DelayHandlerTest {
     }
 
     @Test
+    void releasesADueFrameWithoutItsTimerButNeverEarly() {
+        ByteBuf frame = Unpooled.copyInt(1);
+        channel.writeAndFlush(frame);
+
+        channel.advanceTimeBy(1_999, MICROSECONDS);
+        DelayHandler.releaseDueFramesOfThread();
+        assertThat(channel.outboundMessages()).isEmpty();
+        channel.advanceTimeBy(1, MICROSECONDS);
+        DelayHandler.releaseDueFramesOfThread();
+        assertThat(channel.outboundMessages()).containsExactly(frame);
+    }
+
+    @Test
     void isUnwritableWhileItHoldsTheLimit() {
         channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[DelayHandler.MAX_HELD_BYTES]));
         assertThat(channel.isWritable()).isFalse();
