@@ -87,7 +87,7 @@ public final class Shard {
     private static final int TICKS_PER_SWEEP = 5;
 
     /** Under load, the rate at which this shard sends the entries that followers have missed. */
-    private static final long LOG_CATCH_UP_BYTES_PER_SECOND = 32 << 20;
+    private static final long LOG_CATCH_UP_CHUNKS_PER_SECOND = 64;
 
     private final LocalShard localShard;
     private final ShardSettings settings;
@@ -105,7 +105,7 @@ public final class Shard {
     private final Peers peers;
     private final Partitions partitions;
     private final LogRetention logRetention;
-    private final CycleBudget logCatchUpBudget = new CycleBudget(LOG_CATCH_UP_BYTES_PER_SECOND);
+    private final CycleBudget logCatchUpBudget;
     private final ReplicaLifecycle lifecycle;
     private final Border border;
     private final Heartbeats heartbeats;
@@ -153,6 +153,8 @@ public final class Shard {
         Customers customers = new Customers(store, steadyClock);
         peers = new Peers(localShard, settings, clock, counters, network, log, durability, incarnations, session);
         partitions = new Partitions(localShard);
+        logCatchUpBudget =
+                new CycleBudget(LOG_CATCH_UP_CHUNKS_PER_SECOND * settings.chunkBytes(), settings.busyRequestRate());
         logRetention = new LogRetention(settings, counters, store, partitions);
         heartbeats = new Heartbeats(
                 localShard,
@@ -364,6 +366,7 @@ public final class Shard {
         scheduler.poll(counters.getCount(Counter.REQUESTS) + counters.getCount(Counter.ENTRIES_APPLIED));
         log.flush();
         heartbeats.flush();
+        catchUp.flush();
         peers.flush();
     }
 

@@ -11,6 +11,7 @@ package io.domicile.core.host;
  * @param maxTransfers moves that are copied at once to one jurisdiction; twice as many may wait
  * @param homeFollowMillis how long all requests must come from one other region before the home moves there
  * @param scrubIntervalMillis the longest pause between two slices of a scrubbing pass
+ * @param busyRequestRate requests per second from which the shard paces the catch-up of other replicas
  */
 public record ShardSettings(
         long supportMillis,
@@ -21,9 +22,10 @@ public record ShardSettings(
         int maxTransfers,
         long idempotencyRetentionMillis,
         long homeFollowMillis,
-        long scrubIntervalMillis) {
+        long scrubIntervalMillis,
+        int busyRequestRate) {
     public static final ShardSettings DEFAULT =
-            new ShardSettings(400, 256 << 20, 64 << 20, 512 << 10, 20_000, 64, 24 * 3_600_000L, 30_000, 1_000);
+            new ShardSettings(400, 256 << 20, 64 << 20, 512 << 10, 20_000, 64, 24 * 3_600_000L, 30_000, 1_000, 5_000);
 
     /** A start holds a log of up to twice the checkpoint size in memory, and unsaved changes may reach thrice that size. */
     private static final int MEMORY_BYTES_PER_CHECKPOINT_BYTE = 8;
@@ -55,6 +57,7 @@ public record ShardSettings(
                 DEFAULT.maxTransfers,
                 DEFAULT.idempotencyRetentionMillis,
                 DEFAULT.homeFollowMillis,
-                DEFAULT.scrubIntervalMillis);
+                DEFAULT.scrubIntervalMillis,
+                DEFAULT.busyRequestRate);
     }
 }

@@ -8,6 +8,7 @@ import io.domicile.core.partition.Partitions;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.CycleBudget;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
@@ -16,6 +17,7 @@ import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.storage.RecordStore;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +33,9 @@ import org.slf4j.LoggerFactory;
 public final class CatchUp {
     private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
 
+    /** Under load, the rate at which this shard sends customers. */
+    private static final int COPY_CHUNKS_PER_SECOND = 128;
+
     private record SenderKey(RemoteReplica peer, int slot) {}
 
     private record MergeRequest(RemoteReplica peer, Runnable onMerged) {}
@@ -45,6 +50,8 @@ public final class CatchUp {
     private final Customers customers;
     private final Checkpointer checkpointer;
     private final Repair repair;
+    private final CycleBudget copyBudget;
+    private final Set<CopySender> replyingSenders = new LinkedHashSet<>();
     private final Map<Partition, CopyWindow> windows = new LinkedHashMap<>();
     private final Map<SenderKey, CopySender> senders = new LinkedHashMap<>();
     private final LinkedHashMap<Partition, MergeRequest> queuedMerges = new LinkedHashMap<>();
@@ -72,6 +79,7 @@ public final class CatchUp {
         this.store = store;
         this.customers = customers;
         this.checkpointer = checkpointer;
+        copyBudget = new CycleBudget((long) COPY_CHUNKS_PER_SECOND * settings.chunkBytes(), settings.busyRequestRate());
         repair = new Repair(localShard, clock, counters, partitions, customers, checkpointer);
     }
 
@@ -105,9 +113,12 @@ public final class CatchUp {
     public void receive(Partition partition, RemoteReplica from, PeerMessage message) {
         switch (message.getBodyCase()) {
             case LIST_REQUEST -> getSender(partition, from, 0).receiveListRequest(message.getListRequest());
-            case COPY_REQUEST ->
-                getSender(partition, from, message.getCopyRequest().getSlot())
-                        .receiveCopyRequest(message.getCopyRequest());
+            case COPY_REQUEST -> {
+                CopySender sender =
+                        getSender(partition, from, message.getCopyRequest().getSlot());
+                sender.receiveCopyRequest(message.getCopyRequest());
+                replyingSenders.add(sender);
+            }
             case COPY_REPLY -> getWindow(partition).receiveReply(from, message.getCopyReply());
             case LIST_REPLY -> {
                 if (merge != null) {
@@ -121,6 +132,7 @@ public final class CatchUp {
     public void removePartition(Partition partition) {
         windows.remove(partition);
         senders.keySet().removeIf(key -> key.peer().partition() == partition.getIndex());
+        replyingSenders.retainAll(senders.values());
         queuedMerges.remove(partition);
         awaitingCheckpoint.remove(partition);
         if (merge != null && merge.getPartition().equals(partition)) {
@@ -128,8 +140,22 @@ public final class CatchUp {
         }
     }
 
+    /** Continues the replies to copy requests, oldest first. */
+    public void flush() {
+        copyBudget.refillBudget(clock.getNowNanos(), counters.getCount(Counter.REQUESTS));
+        if (!replyingSenders.isEmpty()) {
+            replyingSenders.forEach(sender -> sender.continueReply(copyBudget));
+            replyingSenders.removeIf(sender -> !sender.isReplying());
+        }
+    }
+
     public void tick() {
-        senders.values().forEach(CopySender::tick);
+        for (CopySender sender : senders.values()) {
+            sender.tick();
+            if (sender.isReplying()) {
+                replyingSenders.add(sender);
+            }
+        }
         windows.values().forEach(CopyWindow::tick);
         // It precedes the merge, which would otherwise keep asking only its own, damaged peer.
         repair.tick();

@@ -32,21 +32,24 @@ final class CopyReceiver {
     private static final int MAX_QUEUED_CUSTOMERS = 10_000;
     private static final int MAX_REQUESTED_CUSTOMERS = 256;
 
-    private record Need(RemoteReplica peer, long minSequence) {}
+    private record PendingCopy(RemoteReplica peer, long minSequence) {}
 
-    private record Flight(RemoteReplica peer, long session, List<Digest> digests, CopyRequest request) {}
+    private record InFlightRequest(RemoteReplica peer, long session, List<Digest> digests, CopyRequest request) {}
 
     private final LocalClock clock;
     private final Counters counters;
     private final Partition partition;
     private final Customers customers;
     private final Repair repair;
-    private final LinkedHashMap<Digest, Need> needs = new LinkedHashMap<>();
-    private final ReplyTimer flightTimer = new ReplyTimer();
+    private final LinkedHashMap<Digest, PendingCopy> pendingCopies = new LinkedHashMap<>();
+    private final ReplyTimer replyTimer = new ReplyTimer();
     private final ReplyTimer resendTimer = new ReplyTimer();
     private final int slot;
     private long requestId;
-    private @Nullable Flight flight;
+    private @Nullable InFlightRequest inFlight;
+
+    /** The customers of the request in flight that earlier parts of the reply have covered. */
+    private int answeredCount;
 
     /** The customer that the last reply left incomplete. */
     private @Nullable Digest importing;
@@ -62,11 +65,11 @@ final class CopyReceiver {
     }
 
     boolean isQueued(Digest digest) {
-        return needs.containsKey(digest);
+        return pendingCopies.containsKey(digest);
     }
 
     boolean hasRequestInFlight() {
-        return flight != null;
+        return inFlight != null;
     }
 
     boolean isImporting() {
@@ -74,58 +77,61 @@ final class CopyReceiver {
     }
 
     void request(Digest digest, long minSequence, RemoteReplica peer) {
-        if (needs.size() < MAX_QUEUED_CUSTOMERS) {
-            needs.putIfAbsent(digest, new Need(peer, minSequence));
+        if (pendingCopies.size() < MAX_QUEUED_CUSTOMERS) {
+            pendingCopies.putIfAbsent(digest, new PendingCopy(peer, minSequence));
         }
     }
 
     void receiveReply(RemoteReplica from, CopyReply reply) {
-        Flight answered = flight;
+        InFlightRequest answered = inFlight;
         if (answered == null || reply.getRequestId() != requestId || !isAnswerTo(answered, from, reply)) {
             return;
         }
-        flight = null;
+        inFlight = reply.getHasMore() ? answered : null;
+        counters.count(Counter.COPY_REPLIES_DIVIDED, reply.getHasMore() ? 1 : 0);
         counters.count(Counter.COPY_BYTES_RECEIVED, reply.getSerializedSize());
-        for (int index = 0; index < reply.getChunksCount(); index++) {
-            repair.recordAnswer(partition, from, answered.request().getCustomers(index), reply.getChunks(index));
-            receiveChunk(answered.digests().get(index), reply.getChunks(index));
+        replyTimer.start(clock.getNowMillis(), TIMEOUT_MILLIS);
+        for (CustomerChunk chunk : reply.getChunksList()) {
+            repair.recordAnswer(partition, from, answered.request().getCustomers(answeredCount), chunk);
+            receiveChunk(answered.digests().get(answeredCount++), chunk);
         }
     }
 
     void tick() {
-        if (flight == null) {
+        if (inFlight == null) {
             return;
         }
         long nowMillis = clock.getNowMillis();
-        long backlogMillis = flight.peer().peer().getBacklogMillis();
-        if (flightTimer.isExpired(nowMillis, backlogMillis)
-                || flight.session() != flight.peer().getSession()) {
-            flight.digests().forEach(needs::remove);
-            flight = null;
+        long backlogMillis = inFlight.peer().peer().getBacklogMillis();
+        if (replyTimer.isExpired(nowMillis, backlogMillis)
+                || inFlight.session() != inFlight.peer().getSession()) {
+            inFlight.digests().forEach(pendingCopies::remove);
+            inFlight = null;
             discardImport();
         } else if (importing != null && resendTimer.isExpired(nowMillis, backlogMillis)) {
-            sendRequest(flight);
+            sendRequest(inFlight);
         }
     }
 
     void flush() {
-        if (flight != null || needs.isEmpty()) {
+        if (inFlight != null || pendingCopies.isEmpty()) {
             return;
         }
         CopyRequest.Builder request = CopyRequest.newBuilder().setSlot(slot);
         List<Digest> digests = new ArrayList<>();
         RemoteReplica peer = null;
-        Iterator<Map.Entry<Digest, Need>> iterator = needs.entrySet().iterator();
+        Iterator<Map.Entry<Digest, PendingCopy>> iterator =
+                pendingCopies.entrySet().iterator();
         while (iterator.hasNext() && digests.size() < MAX_REQUESTED_CUSTOMERS) {
-            Map.Entry<Digest, Need> entry = iterator.next();
+            Map.Entry<Digest, PendingCopy> entry = iterator.next();
             Digest digest = entry.getKey();
-            Need need = entry.getValue();
+            PendingCopy pending = entry.getValue();
             long sequence = customers.getUselessSequence(digest);
-            if ((sequence >= need.minSequence() && !customers.isDamaged(digest))
-                    || !need.peer().isReachable()) {
+            if ((sequence >= pending.minSequence() && !customers.isDamaged(digest))
+                    || !pending.peer().isReachable()) {
                 iterator.remove();
-            } else if (peer == null || peer.equals(need.peer())) {
-                peer = need.peer();
+            } else if (peer == null || peer.equals(pending.peer())) {
+                peer = pending.peer();
                 digests.add(digest);
                 request.addCustomers(Positions.create(digest, sequence));
             }
@@ -138,36 +144,39 @@ final class CopyReceiver {
         if (peer != null) {
             request.setRequestId(++requestId)
                     .setCheckExhaustion(digests.stream().anyMatch(repair::isAdoptionPending));
-            flight = new Flight(peer, peer.getSession(), digests, request.build());
-            flightTimer.start(clock.getNowMillis(), TIMEOUT_MILLIS);
-            sendRequest(flight);
+            answeredCount = 0;
+            inFlight = new InFlightRequest(peer, peer.getSession(), digests, request.build());
+            replyTimer.start(clock.getNowMillis(), TIMEOUT_MILLIS);
+            sendRequest(inFlight);
         }
     }
 
-    private void sendRequest(Flight sent) {
+    private void sendRequest(InFlightRequest sent) {
         resendTimer.start(clock.getNowMillis(), RESEND_MILLIS);
         sent.peer().sendBulk(PeerMessage.newBuilder().setCopyRequest(sent.request()));
     }
 
-    private static boolean isAnswerTo(Flight flight, RemoteReplica from, CopyReply reply) {
-        return from.equals(flight.peer())
-                && from.getSession() == flight.session()
-                && reply.getChunksCount() <= flight.digests().size();
+    /** Parts count only in order, since the first may continue an import. */
+    private boolean isAnswerTo(InFlightRequest sent, RemoteReplica from, CopyReply reply) {
+        return from.equals(sent.peer())
+                && from.getSession() == sent.session()
+                && reply.getFirstIndex() == answeredCount
+                && reply.getChunksCount() <= sent.digests().size() - answeredCount;
     }
 
     private void receiveChunk(Digest digest, CustomerChunk chunk) {
-        Need need = needs.remove(digest);
+        PendingCopy pending = pendingCopies.remove(digest);
         boolean accepted = !chunk.getUnavailable()
                 && (digest.equals(importing) || customers.beginImport(digest, chunk.getGeneration()))
                 && customers.addToImport(digest, chunk.getMutationsList());
         importing = null;
-        if (!accepted || need == null) {
+        if (!accepted || pending == null) {
             customers.discardImport(digest);
         } else if (chunk.hasHeader()) {
             partition.installImport(digest, chunk.getHeader());
         } else {
             importing = digest;
-            needs.putFirst(digest, need);
+            pendingCopies.putFirst(digest, pending);
         }
     }
 

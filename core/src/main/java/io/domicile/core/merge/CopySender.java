@@ -11,6 +11,7 @@ import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.CycleBudget;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
@@ -52,6 +53,12 @@ final class CopySender {
 
     private long session;
     private long lastRequestId;
+
+    /** The request whose reply is being sent in parts. */
+    private @Nullable CopyRequest activeRequest;
+
+    private int nextCustomerIndex;
+    private long remainingReplyBytes;
 
     /** The customer that the last reply left incomplete. */
     private @Nullable Export openExport;
@@ -102,6 +109,7 @@ final class CopySender {
             lastRequestId = 0;
             closeExport();
             deferredRequest = null;
+            activeRequest = null;
         }
         if (!partition.isHolder(peer)) {
             // An empty replica knows no holder, and cannot become one while the requester blocks every commit.
@@ -121,30 +129,39 @@ final class CopySender {
             return;
         }
         deferredRequest = null;
-        boolean continues = request.getContinuedRequestId() != 0;
+
         if (request.getContinuedRequestId() != lastRequestId) {
             closeExport();
         }
         lastRequestId = request.getRequestId();
         exportTimer.start(clock.getNowMillis(), EXPORT_TIMEOUT_MILLIS);
-        CopyReply.Builder reply =
-                CopyReply.newBuilder().setRequestId(lastRequestId).setSlot(request.getSlot());
-        long remainingBytes = settings.chunkBytes();
-        Set<Digest> uncommitted = request.getCheckExhaustion() ? partition.listUncommittedCustomers() : Set.of();
-        for (CustomerPosition position : request.getCustomersList()) {
-            CustomerChunk chunk = readChunkOrDamage(position, continues, remainingBytes);
-            if (request.getCheckExhaustion() && isExhausted(position, uncommitted)) {
-                chunk = chunk.toBuilder().setExhausted(true).build();
-            }
-            reply.addChunks(chunk);
-            continues = false;
-            remainingBytes -= chunk.getSerializedSize();
-            if (openExport != null || remainingBytes <= 0) {
-                break;
-            }
+        lastContinuation = null;
+        activeRequest = request;
+        nextCustomerIndex = 0;
+        remainingReplyBytes = settings.chunkBytes();
+    }
+
+    boolean isReplying() {
+        return activeRequest != null;
+    }
+
+    /** Sends the part of the reply that {@code budget} allows, or all of it if a quorum needs the peer. */
+    void continueReply(CycleBudget budget) {
+        CopyRequest request = activeRequest;
+        if (request == null || session != peer.getSession() || !partition.isHolder(peer)) {
+            activeRequest = null;
+            return;
         }
-        lastContinuation = openExport != null && reply.getChunksCount() == 1 ? reply.build() : null;
-        peer.sendBulk(PeerMessage.newBuilder().setCopyReply(reply));
+        boolean isPaced = partition.getReplicas().getListedOthers().stream()
+                .anyMatch(other -> other.id() != peer.id() && other.peer().isHealthy());
+        long partBytes = isPaced ? budget.getAvailableBytes() : remainingReplyBytes;
+        if (partBytes > 0) {
+            CopyReply part = readPart(request, partBytes);
+            budget.consumeBytes(isPaced ? part.getSerializedSize() : 0);
+            activeRequest = part.getHasMore() ? request : null;
+            lastContinuation = openExport != null && nextCustomerIndex == 1 ? part : null;
+            peer.sendBulk(PeerMessage.newBuilder().setCopyReply(part));
+        }
     }
 
     void tick() {
@@ -155,6 +172,28 @@ final class CopySender {
                 || exportTimer.isExpired(clock.getNowMillis(), peer.peer().getBacklogMillis())) {
             closeExport();
         }
+    }
+
+    private CopyReply readPart(CopyRequest request, long partBytes) {
+        CopyReply.Builder part = CopyReply.newBuilder()
+                .setRequestId(lastRequestId)
+                .setSlot(request.getSlot())
+                .setFirstIndex(nextCustomerIndex);
+        long remainingBytesAfterPart = remainingReplyBytes - partBytes;
+        Set<Digest> uncommitted = request.getCheckExhaustion() ? partition.listUncommittedCustomers() : Set.of();
+        boolean hasMore = nextCustomerIndex < request.getCustomersCount();
+        while (hasMore && remainingReplyBytes > remainingBytesAfterPart) {
+            boolean continues = nextCustomerIndex == 0 && request.getContinuedRequestId() != 0;
+            CustomerPosition position = request.getCustomers(nextCustomerIndex++);
+            CustomerChunk chunk = readChunkOrDamage(position, continues, remainingReplyBytes);
+            if (request.getCheckExhaustion() && isExhausted(position, uncommitted)) {
+                chunk = chunk.toBuilder().setExhausted(true).build();
+            }
+            part.addChunks(chunk);
+            remainingReplyBytes -= chunk.getSerializedSize();
+            hasMore = openExport == null && remainingReplyBytes > 0 && nextCustomerIndex < request.getCustomersCount();
+        }
+        return part.setHasMore(hasMore).build();
     }
 
     /** A customer that is not in memory counts as empty, so a trial also loads the customers of later requests. */

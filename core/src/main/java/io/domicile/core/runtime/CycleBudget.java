@@ -9,19 +9,19 @@ import java.util.concurrent.TimeUnit;
 public final class CycleBudget {
     private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** With fewer requests per second, a shard has so much idle time that the transfer is not limited. */
-    private static final long MIN_REQUEST_RATE = 5_000;
-
     private static final long UNLIMITED_BYTES = Long.MAX_VALUE / 2;
 
     private final long bytesPerSecond;
+    private final int busyRequestRate;
     private long availableBytes = UNLIMITED_BYTES;
     private long lastRefillNanos;
     private long sampleStartNanos;
     private long sampledRequestCount;
     private boolean loaded;
 
-    public CycleBudget(long bytesPerSecond) {
+    /** Below {@code busyRequestRate} requests per second, the transfer is not limited. */
+    public CycleBudget(long bytesPerSecond, int busyRequestRate) {
+        this.busyRequestRate = busyRequestRate;
         this.bytesPerSecond = bytesPerSecond;
     }
 
@@ -29,7 +29,7 @@ public final class CycleBudget {
     public void refillBudget(long nowNanos, long requestCount) {
         long sampleNanos = nowNanos - sampleStartNanos;
         if (sampleNanos >= SAMPLE_NANOS) {
-            loaded = (requestCount - sampledRequestCount) * 1e9 >= (double) MIN_REQUEST_RATE * sampleNanos;
+            loaded = (requestCount - sampledRequestCount) * 1e9 >= (double) busyRequestRate * sampleNanos;
             sampleStartNanos = nowNanos;
             sampledRequestCount = requestCount;
         }

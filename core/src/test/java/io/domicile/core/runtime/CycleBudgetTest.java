@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class CycleBudgetTest {
     private static final int BYTES_PER_BATCH = 1_000;
 
-    private final CycleBudget budget = new CycleBudget(1_000 * BYTES_PER_BATCH);
+    private final CycleBudget budget = new CycleBudget(1_000 * BYTES_PER_BATCH, 5_000);
     private long nowNanos;
     private long requestCount;
 

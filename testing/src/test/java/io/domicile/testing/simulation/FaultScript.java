@@ -110,7 +110,8 @@ final class FaultScript {
                 defaults.maxTransfers(),
                 defaults.idempotencyRetentionMillis(),
                 defaults.homeFollowMillis(),
-                defaults.scrubIntervalMillis());
+                defaults.scrubIntervalMillis(),
+                defaults.busyRequestRate());
     }
 
     /** Returns settings with which a shard saves its store soon after each change. */

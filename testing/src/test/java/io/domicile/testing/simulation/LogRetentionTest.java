@@ -97,6 +97,7 @@ class LogRetentionTest {
                 defaults.maxTransfers(),
                 defaults.idempotencyRetentionMillis(),
                 defaults.homeFollowMillis(),
-                defaults.scrubIntervalMillis());
+                defaults.scrubIntervalMillis(),
+                defaults.busyRequestRate());
     }
 }

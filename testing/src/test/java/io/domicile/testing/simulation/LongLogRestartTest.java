@@ -20,7 +20,8 @@ class LongLogRestartTest {
             ShardSettings.DEFAULT.maxTransfers(),
             ShardSettings.DEFAULT.idempotencyRetentionMillis(),
             ShardSettings.DEFAULT.homeFollowMillis(),
-            ShardSettings.DEFAULT.scrubIntervalMillis());
+            ShardSettings.DEFAULT.scrubIntervalMillis(),
+            ShardSettings.DEFAULT.busyRequestRate());
 
     @Test
     void firstCheckpointDoesNotCopyReplayedEntries() {

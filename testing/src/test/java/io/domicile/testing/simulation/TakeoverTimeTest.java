@@ -78,7 +78,8 @@ class TakeoverTimeTest {
                     settings.maxTransfers(),
                     settings.idempotencyRetentionMillis(),
                     settings.homeFollowMillis(),
-                    ShardSettings.DEFAULT.scrubIntervalMillis());
+                    ShardSettings.DEFAULT.scrubIntervalMillis(),
+                    ShardSettings.DEFAULT.busyRequestRate());
             home.holdDown(false);
             home.release();
             script.runForMillis(10_000);
