@@ -79,6 +79,7 @@ final class ShardRunner implements ShardInput {
         storage = ShardStorage.open(
                 directory,
                 shardIndex,
+                setup.topology.shardCount(),
                 memoryBytes,
                 setup.deviceSchedule,
                 this::postEvent,

@@ -1,5 +1,6 @@
 package io.domicile.server;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.directory.DataDirectory;
@@ -11,6 +12,7 @@ import io.domicile.storage.segment.SegmentStore;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SegmentedLog;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executor;
 
 /** The log, record store and signing thread of one shard. This is the only class that chooses their implementations. */
@@ -19,10 +21,16 @@ record ShardStorage(WriteAheadLog log, RecordStore store, Scheduler scheduler, W
     /** The store's cache gets this fraction of the shard's memory. */
     private static final int CACHE_DIVISOR = 8;
 
+    private static final int RECORD_CACHE_DIVISOR = 3;
+
+    /** The record caches are outside the heap, so they also stay below this fraction of the machine's or cgroup's memory. */
+    private static final int PHYSICAL_MEMORY_DIVISOR = 16;
+
     /** Opens them. {@code completionExecutor} runs their callbacks on the shard's thread. */
     static ShardStorage open(
             DataDirectory directory,
             int shardIndex,
+            int shardCount,
             long memoryBytes,
             DeviceSchedule deviceSchedule,
             Executor completionExecutor,
@@ -38,7 +46,8 @@ record ShardStorage(WriteAheadLog log, RecordStore store, Scheduler scheduler, W
                     log,
                     SegmentStore.open(
                             storeDisk,
-                            SegmentStoreSettings.DEFAULT.withCacheBytes(memoryBytes / CACHE_DIVISOR),
+                            SegmentStoreSettings.DEFAULT.withCacheBytes(
+                                    memoryBytes / CACHE_DIVISOR, computeRecordCacheBytes(memoryBytes, shardCount)),
                             scheduler),
                     scheduler,
                     storeDisk.openQueue("signing"));
@@ -46,6 +55,15 @@ record ShardStorage(WriteAheadLog log, RecordStore store, Scheduler scheduler, W
             log.close();
             throw e;
         }
+    }
+
+    private static int computeRecordCacheBytes(long memoryBytes, int shardCount) {
+        long physicalBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return Math.clamp(
+                Math.min(memoryBytes / RECORD_CACHE_DIVISOR, physicalBytes / PHYSICAL_MEMORY_DIVISOR / shardCount),
+                0,
+                Integer.MAX_VALUE - Long.BYTES);
     }
 
     @Override

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
-import io.domicile.protocol.codec.ProtoReader;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.ScanView;
@@ -13,7 +12,6 @@ import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -34,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * replaces them. The mark is part of the customer's state, so a checkpoint makes it durable.
  */
 public interface RecordStore extends AutoCloseable {
+    /** The first byte of the keys that belong to the system. No key of a user contains it. */
+    byte SYSTEM_KEY_PREFIX = (byte) 0xFF;
+
     /** A customer's position in its history. */
     record IndexEntry(Digest digest, long sequence) {}
 
@@ -64,7 +65,7 @@ public interface RecordStore extends AutoCloseable {
     /**
      * Finds out whether {@code reads} would wait for the disk, and if so loads their data in the background.
      *
-     * @param reads calls {@link #getRecord} and {@link #scanRecords}, and has no effects. It may run once as a trial, in
+     * @param reads reads records, and has no effects. It may run once as a trial, in
      *     which records that are not in memory appear to be missing.
      */
     LoadStatus loadRecords(Runnable reads, Runnable onLoaded);
@@ -76,38 +77,14 @@ public interface RecordStore extends AutoCloseable {
     boolean readHeader(long digestHigh, long digestLow, HeaderView target);
 
     /** Points {@code target} at a record until the next call of the store, or returns false if there is none. */
-    default boolean readRecord(long digestHigh, long digestLow, Slice key, RecordView target) {
-        StoredRecord record = getRecord(new Digest(digestHigh, digestLow), key.toByteString());
-        if (record != null) {
-            target.readFields(new ProtoReader().wrap(new Slice().wrap(record.toByteArray())));
-        }
-        return record != null;
-    }
+    boolean readRecord(long digestHigh, long digestLow, Slice key, RecordView target);
 
     /**
      * Visits the records that have the scan's prefix and follow its {@code after_key} in its direction, until {@code
      * visitor} returns false. It omits the keys in which byte 0xFF follows the prefix, and therefore the system's keys.
      * The visitor may modify the view, but must not call the store.
      */
-    default void scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
-        Comparator<ByteString> keyOrder = ByteString.unsignedLexicographicalComparator();
-        ByteString fromKey = scan.getPrefix().toByteString();
-        ByteString toKey = fromKey.concat(ByteString.copyFrom(new byte[] {(byte) 0xFF}));
-        ByteString afterKey = scan.getAfterKey().toByteString();
-        if (!afterKey.isEmpty() && scan.getReverse() && keyOrder.compare(afterKey, toKey) < 0) {
-            toKey = afterKey;
-        } else if (!afterKey.isEmpty() && !scan.getReverse() && keyOrder.compare(afterKey, fromKey) >= 0) {
-            fromKey = afterKey.concat(ByteString.copyFrom(new byte[1]));
-        }
-        if (keyOrder.compare(fromKey, toKey) < 0) {
-            scanRecords(
-                    new Digest(digestHigh, digestLow),
-                    fromKey,
-                    toKey,
-                    scan.getReverse(),
-                    record -> visitor.test(RecordView.copyOf(record)));
-        }
-    }
+    void scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor);
 
     /** Hints that these requests, which may be invalid, are about to run. It has no visible effect, and does no I/O. */
     default void prefetchRequests(List<RequestView> requests) {}
@@ -120,6 +97,7 @@ public interface RecordStore extends AutoCloseable {
         return readHeader(digest.high(), digest.low(), header) ? header.toMessage() : null;
     }
 
+    /** Like {@link #readRecord}, for background work: it neither uses nor fills a cache of records. */
     @Nullable
     StoredRecord getRecord(Digest digest, ByteString key);
 

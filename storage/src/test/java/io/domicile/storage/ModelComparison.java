@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -230,7 +232,10 @@ final class ModelComparison {
         int generation = getGeneration(digest);
         ByteString key = createKey(digest, generation);
         StoredRecord expectedRecord = model.getRecord(digest, key);
-        StoredRecord actualRecord = store.getRecord(digest, key);
+        RecordView view = new RecordView();
+        StoredRecord actualRecord = step % 2 == 0
+                ? store.getRecord(digest, key)
+                : store.readRecord(digest.high(), digest.low(), Slice.copyOf(key), view) ? view.toMessage() : null;
         if (actualRecord != null || (expectedRecord != null && isLive(digest, expectedRecord))) {
             // After a crash the model has lost the expired records that the store still has.
             if (expectedRecord != null || isLive(digest, actualRecord)) {

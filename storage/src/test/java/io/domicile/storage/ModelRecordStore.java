@@ -4,6 +4,10 @@ import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.ProtoReader;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.ScanView;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import java.util.ArrayList;
@@ -56,6 +60,26 @@ public final class ModelRecordStore implements RecordStore {
             target.copyFrom(header);
         }
         return header != null;
+    }
+
+    @Override
+    public boolean readRecord(long digestHigh, long digestLow, Slice key, RecordView target) {
+        StoredRecord record = getRecord(new Digest(digestHigh, digestLow), key.toByteString());
+        if (record != null) {
+            target.readFields(new ProtoReader().wrap(new Slice().wrap(record.toByteArray())));
+        }
+        return record != null;
+    }
+
+    @Override
+    public void scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
+        ByteString prefix = scan.getPrefix().toByteString();
+        ByteString toKey = prefix.concat(ByteString.copyFrom(new byte[] {SYSTEM_KEY_PREFIX}));
+        scanRecords(new Digest(digestHigh, digestLow), prefix, toKey, scan.getReverse(), record -> {
+            int order = Slice.copyOf(record.getKey()).compareBytes(scan.getAfterKey());
+            boolean isSkipped = !scan.getAfterKey().isEmpty() && (scan.getReverse() ? order >= 0 : order <= 0);
+            return isSkipped || visitor.test(RecordView.copyOf(record));
+        });
     }
 
     @Override

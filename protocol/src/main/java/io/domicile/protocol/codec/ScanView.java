@@ -33,6 +33,11 @@ public final class ScanView {
         return keysOnly;
     }
 
+    /** Returns whether this is the first page of a reverse scan. */
+    public boolean startsAtGreatestKey() {
+        return reverse && afterKey.isEmpty();
+    }
+
     void clear() {
         prefix.clear();
         afterKey.clear();

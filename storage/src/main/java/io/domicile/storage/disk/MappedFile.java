@@ -1,16 +1,10 @@
 package io.domicile.storage.disk;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.concurrent.Semaphore;
@@ -28,14 +22,6 @@ final class MappedFile implements DiskFile {
 
     /** A range that happens to start or end with this byte is read by a system call. UTF-8 never contains it. */
     private static final byte SENTINEL = (byte) 0xF7;
-
-    private static final int MADV_RANDOM = 1;
-
-    @SuppressWarnings("restricted") // The JDK has no API for madvise.
-    private static final MethodHandle MADVISE = Linker.nativeLinker()
-            .downcallHandle(
-                    Linker.nativeLinker().defaultLookup().findOrThrow("madvise"),
-                    FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
 
     private final DiskFile file;
     private final Arena arena;
@@ -148,12 +134,7 @@ final class MappedFile implements DiskFile {
 
     /** Without this advice, each page fault also reads the neighboring pages, which belong to other customers. */
     private static void disableReadAhead(MemorySegment mapping) throws IOException {
-        int result;
-        try {
-            result = (int) MADVISE.invokeExact(mapping, mapping.byteSize(), MADV_RANDOM);
-        } catch (Throwable e) {
-            throw new IOException("cannot call madvise", e);
-        }
+        int result = NativeMemory.adviseKernel(mapping, NativeMemory.MADV_RANDOM);
         if (result != 0) {
             throw new IOException("madvise(MADV_RANDOM) returned " + result);
         }

@@ -8,6 +8,7 @@ import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.RecordStore.Import;
+import io.domicile.storage.segment.cache.RecordCache;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.index.ChangeBuffer;
 import io.domicile.storage.segment.index.Changes;
@@ -31,17 +32,19 @@ final class RecordWriter {
     private final DamageTracker damage;
     private final NavigableSet<Digest> unfinishedMoves;
     private final Set<Changes> openImports = new LinkedHashSet<>();
+    private final RecordCache cache;
     private final Spiller spiller;
     private final Pipeline pipeline;
     private final int spillBytes;
 
-    RecordWriter(StoreRecovery.Result recovered, Spiller spiller, Pipeline pipeline) {
+    RecordWriter(StoreRecovery.Result recovered, RecordCache cache, Spiller spiller, Pipeline pipeline) {
         index = recovered.index();
         headerCache = recovered.headerCache();
         buffer = recovered.buffer();
         damage = recovered.damage();
         unfinishedMoves = recovered.unfinishedMoves();
         spillBytes = recovered.storage().settings().stepBytes();
+        this.cache = cache;
         this.spiller = spiller;
         this.pipeline = pipeline;
     }
@@ -53,6 +56,7 @@ final class RecordWriter {
             replacePending(buffer.createChanges(customer, change.getHeader().getGeneration(), true));
         }
         buffer.applyMutations(customer, change);
+        cache.applyMutations(customer, change);
         setHeader(customer, change.getHeader());
     }
 
@@ -97,6 +101,7 @@ final class RecordWriter {
             spiller.abandonChanges(replaced);
         }
         buffer.setPending(changes);
+        cache.eraseCustomer(changes.customer);
     }
 
     private void setHeader(Customer customer, HeaderView header) {

@@ -4,12 +4,16 @@ import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.RequestView;
+import io.domicile.protocol.codec.ScanView;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.schedule.BackgroundWork;
 import io.domicile.storage.schedule.Scheduler;
+import io.domicile.storage.segment.cache.RecordCache;
 import io.domicile.storage.segment.file.DamageMarker;
 import io.domicile.storage.segment.file.SegmentFiles;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
@@ -51,6 +55,7 @@ public final class SegmentStore implements RecordStore {
     private final Storage storage;
     private final DamageMarker damageMarker;
     private final CustomerIndex index;
+    private final RecordCache cache;
     private final RecordReader reader;
     private final RecordWriter writer;
     private final ChangeBuffer buffer;
@@ -84,15 +89,17 @@ public final class SegmentStore implements RecordStore {
                 storage,
                 scheduler,
                 List.of(cleaner, spiller, checkpointer, purger, merger, verifier, new SpareAllocator(storage)));
+        cache = new RecordCache(storage.settings().recordCacheBytes(), disk.openQueue("cache"));
         reader = new RecordReader(
                 index,
                 recovered.headerCache(),
+                cache,
                 buffer,
                 damage,
                 storage.shardReader(),
                 storage.salvageReader(),
                 new Loader(disk, storage.files(), storage.shardReader().getSource()));
-        writer = new RecordWriter(recovered, spiller, pipeline);
+        writer = new RecordWriter(recovered, cache, spiller, pipeline);
         index.visitFrom(Digest.MIN, customer -> {
             merger.considerCustomer(customer);
             return true;
@@ -123,6 +130,16 @@ public final class SegmentStore implements RecordStore {
     @Override
     public void prefetchRequests(List<RequestView> requests) {
         reader.prefetchRequests(requests);
+    }
+
+    @Override
+    public boolean readRecord(long digestHigh, long digestLow, Slice key, RecordView target) {
+        return reader.readRecord(digestHigh, digestLow, key, target);
+    }
+
+    @Override
+    public void scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
+        reader.scanPrefix(digestHigh, digestLow, scan, visitor);
     }
 
     @Override
@@ -224,6 +241,7 @@ public final class SegmentStore implements RecordStore {
         if (purger.isInProgress()) {
             throw new IllegalStateException("A purge is already in progress");
         }
+        cache.zeroBuffers();
         List<Customer> customers = buffer.takeCustomersToErase();
         startRequest(
                 purger,
@@ -299,6 +317,7 @@ public final class SegmentStore implements RecordStore {
     public void close() {
         pipeline.close();
         reader.close();
+        cache.close();
         storage.files().close();
     }
 

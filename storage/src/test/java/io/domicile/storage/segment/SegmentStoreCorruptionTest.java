@@ -99,7 +99,7 @@ class SegmentStoreCorruptionTest {
     void unreadableFooterBlockLosesNoHeader(boolean reopens) {
         int segmentBytes = SegmentStoreSettings.DEFAULT.segmentBytes();
         int customerCount = 200;
-        SimulatedStore large = new SimulatedStore(1, new SegmentStoreSettings(segmentBytes, 512, 128, 1024, 3, 0));
+        SimulatedStore large = new SimulatedStore(1, new SegmentStoreSettings(segmentBytes, 512, 128, 1024, 3, 0, 0));
         RecordStore store = large.openStore();
         for (int index = 0; index < customerCount; index++) {
             store.apply(createDigest(index), createHeader(index + 1, 0), false, List.of(SECRET));

@@ -14,7 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the contract on real files and a real background thread. */
 class SegmentStoreFileTest extends RecordStoreContract {
-    private static final SegmentStoreSettings SETTINGS = new SegmentStoreSettings(16 << 10, 2048, 256, 4096, 4, 8192);
+    private static final SegmentStoreSettings SETTINGS =
+            new SegmentStoreSettings(16 << 10, 2048, 256, 4096, 4, 8192, 4 << 20);
 
     private final ShardThread shardThread = new ShardThread();
 

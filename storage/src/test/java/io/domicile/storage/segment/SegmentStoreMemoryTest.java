@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.ByteSearch;
 import io.domicile.storage.RecordStore;
@@ -33,7 +36,7 @@ class SegmentStoreMemoryTest {
 
     @Test
     void purgeLeavesNoContentsInLiveHeap(@TempDir Path storeDirectory, @TempDir Path dumpDirectory) throws IOException {
-        SegmentStoreSettings settings = new SegmentStoreSettings(16 << 10, 1024, 256, 2048, 4, 1 << 20);
+        SegmentStoreSettings settings = new SegmentStoreSettings(16 << 10, 1024, 256, 2048, 4, 1 << 20, 1 << 20);
         try (RecordStore store = SegmentStore.open(shardThread.openDisk(storeDirectory), settings)) {
             RecordStore.Import installed = store.beginImport(CUSTOMER, 0);
             installed.add(createRecords(0, 200));
@@ -48,12 +51,32 @@ class SegmentStoreMemoryTest {
             discarded.add(createRecords(0, 100));
             assertThat(readRecords(store, CUSTOMER).size()).isEqualTo(200);
             discarded.discard();
+            fillRecordCache(store);
             assertThat(isMarkerInHeap(dumpDirectory.resolve("before.hprof"))).isTrue();
 
             store.apply(CUSTOMER, createHeader(100, 1), true, List.of());
             awaitCallback(store::purge);
 
             assertThat(isMarkerInHeap(dumpDirectory.resolve("after.hprof"))).isFalse();
+        }
+    }
+
+    /** A cache of this size is in the heap. The larger values leave superseded entries behind. */
+    private static void fillRecordCache(RecordStore store) {
+        Scan.Builder scan = Scan.newBuilder().setReverse(true).setLimit(10);
+        assertThat(RecordCacheTest.listRecords(store, CUSTOMER, RecordCacheTest.createScan(scan))
+                        .size())
+                .isEqualTo(11);
+        for (StoredRecord record : createRecords(0, 20)) {
+            assertThat(store.readRecord(
+                            CUSTOMER.high(), CUSTOMER.low(), Slice.copyOf(record.getKey()), new RecordView()))
+                    .isTrue();
+            ByteString value = record.getValue().concat(ByteString.copyFrom(new byte[100]));
+            store.apply(
+                    CUSTOMER,
+                    createHeader(50, 0),
+                    false,
+                    List.of(record.toBuilder().setValue(value).build()));
         }
     }
 

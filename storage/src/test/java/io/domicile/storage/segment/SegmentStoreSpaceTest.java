@@ -35,7 +35,7 @@ class SegmentStoreSpaceTest {
     private static final String VALUE = "v".repeat(1000);
 
     private final SimulatedStore simulation =
-            new SimulatedStore(1, new SegmentStoreSettings(SEGMENT_BYTES, 4096, 1024, 16 << 10, 16, 64 << 10));
+            new SimulatedStore(1, new SegmentStoreSettings(SEGMENT_BYTES, 4096, 1024, 16 << 10, 16, 64 << 10, 0));
     private final SimulatedDisk disk = simulation.disk;
     private final SplittableRandom random = new SplittableRandom(1);
     private RecordStore store = simulation.openStore();

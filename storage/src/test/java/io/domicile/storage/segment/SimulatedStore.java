@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 /** A simulated disk with its scheduler, on which tests open stores. */
 final class SimulatedStore {
     static final String DIRECTORY = "store";
-    static final SegmentStoreSettings TINY_SETTINGS = new SegmentStoreSettings(2048, 512, 128, 1024, 3, 2048);
+    static final SegmentStoreSettings TINY_SETTINGS = new SegmentStoreSettings(2048, 512, 128, 1024, 3, 2048, 2048);
 
     final ManualScheduler scheduler = new ManualScheduler();
     final SimulatedDisk disk;
@@ -32,7 +32,8 @@ final class SimulatedStore {
                 blockBytes,
                 1 << random.nextInt(6, 14),
                 1 << random.nextInt(4),
-                random.nextInt(4) * 2000L);
+                random.nextInt(4) * 2000L,
+                1 << random.nextInt(9, 18));
     }
 
     Disk openDirectory() {

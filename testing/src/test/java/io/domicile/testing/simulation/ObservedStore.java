@@ -4,7 +4,10 @@ import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.RequestView;
+import io.domicile.protocol.codec.ScanView;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
@@ -53,6 +56,16 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
                 delegateImport.discard();
             }
         };
+    }
+
+    @Override
+    public boolean readRecord(long digestHigh, long digestLow, Slice key, RecordView target) {
+        return delegate.readRecord(digestHigh, digestLow, key, target);
+    }
+
+    @Override
+    public void scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
+        delegate.scanPrefix(digestHigh, digestLow, scan, visitor);
     }
 
     @Override

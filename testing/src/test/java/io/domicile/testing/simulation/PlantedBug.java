@@ -91,6 +91,17 @@ enum PlantedBug {
             "core.move.Settlement", "listEarlierMoves(customer, move).isEmpty()", "true", Invariant.ERASURE),
     DONE_INSIDE_RESIDENCE_WINDOW(
             "core.move.Eraser", "nowMillis + Limits.RESIDENCE_EXPIRY_MILLIS", "nowMillis", Invariant.RESIDENCY),
+    STALE_CACHED_RECORD(
+            "storage.segment.cache.RecordCache", "putRecord(customer, mutation, keyHash);", "", Invariant.HISTORY),
+    STALE_CACHED_SCAN(
+            "storage.segment.cache.RecordCache",
+            "newestRecords.applyMutation(customer, mutation);",
+            "",
+            Invariant.HISTORY),
+    STALE_KEY_FILTER("storage.segment.cache.RecordCache", "keyFilters.addKey(keyHash);", "", Invariant.HISTORY),
+    CACHE_SURVIVES_REPLACED_RECORDS(
+            "storage.segment.RecordWriter", "cache.eraseCustomer(changes.customer);", "", Invariant.HISTORY),
+    LEASE_CHECK_OUTLIVES_BATCH("core.partition.Router", "forgetLeases();", "", Invariant.ONE_LEADER),
     STORE_NOT_PURGED(
             "core.partition.Checkpointer",
             "store.purge(",

@@ -115,7 +115,7 @@ final class ScaleSimulation {
         return new Scenario(
                 topology,
                 settings,
-                new SegmentStoreSettings(32_768, 4_096, 512, 16_384, 4, 1 << 20),
+                new SegmentStoreSettings(32_768, 4_096, 512, 16_384, 4, 1 << 20, 32_768),
                 SimulatedDisk.Settings.DEFAULT,
                 0,
                 0.001,

@@ -71,7 +71,10 @@ record Scenario(
                 drawLogUniform(random, 64, extentBytes),
                 drawLogUniform(random, 2_000, 64_000),
                 random.nextInt(1, 5),
-                drawElement(random, List.of(0, 2_000, 1 << 20)));
+                drawElement(random, List.of(0, 2_000, 1 << 20)),
+                0);
+        storeSettings = storeSettings.withCacheBytes(
+                storeSettings.cacheBytes(), Math.clamp(4 * storeSettings.cacheBytes(), 0, 64 << 10));
         int maxTaskNanos = drawLogUniform(random, 200_000, 20_000_000);
         Load load = new Load(
                 random.nextInt(1, 7),

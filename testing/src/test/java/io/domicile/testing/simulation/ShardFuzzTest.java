@@ -174,7 +174,7 @@ class ShardFuzzTest {
                 SegmentedLog.open(openDirectory(disk, "log", nodeId), LogSettings.SIMULATION),
                 SegmentStore.open(
                         openDirectory(disk, "store", nodeId),
-                        new SegmentStoreSettings(1 << 18, 4_096, 512, 16_384, 4, 1 << 20)),
+                        new SegmentStoreSettings(1 << 18, 4_096, 512, 16_384, 4, 1 << 20, 32_768)),
                 Scheduler.createUnpaced(),
                 SimulatedSigner.IN_PLACE_VOLUME,
                 new SimulatedSigner("node-" + nodeId),

@@ -1,18 +1,24 @@
 package io.domicile.storage.segment.format;
 
+import io.domicile.protocol.codec.Slice;
+
 /** A Bloom filter inside a byte array, with about 0.3% false positives. Key hashes are CRC32C values. */
-final class BloomFilter {
+public final class BloomFilter {
     private static final int BITS_PER_KEY = 12;
     private static final int PROBE_COUNT = 7;
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private BloomFilter() {}
 
-    static int computeSizeBytes(int keyCount) {
+    public static int hashKey(Slice key) {
+        return Bytes.computeChecksum(key.getArray(), key.getOffset(), key.getEndOffset());
+    }
+
+    public static int computeSizeBytes(int keyCount) {
         return Address.alignUp(Math.ceilDiv(keyCount * BITS_PER_KEY, Byte.SIZE));
     }
 
-    static void addKey(byte[] bytes, int offset, int sizeBytes, int keyHash) {
+    public static void addKey(byte[] bytes, int offset, int sizeBytes, int keyHash) {
         long state = keyHash;
         for (int probe = 0; probe < PROBE_COUNT; probe++) {
             state = advanceState(state);
@@ -21,7 +27,7 @@ final class BloomFilter {
         }
     }
 
-    static boolean mayContainKey(byte[] bytes, int offset, int sizeBytes, int keyHash) {
+    public static boolean mayContainKey(byte[] bytes, int offset, int sizeBytes, int keyHash) {
         long state = keyHash;
         for (int probe = 0; probe < PROBE_COUNT; probe++) {
             state = advanceState(state);

@@ -83,20 +83,34 @@ public final class EncodedRecord {
         return new EncodedRecord(buffer.array(), 0, buffer.capacity());
     }
 
+    /** Points {@code target} at the record from {@code offset} to {@code endOffset}, which is not a deletion. */
+    public static RecordView decode(byte[] bytes, int offset, int endOffset, RecordView target) {
+        int keyBytes = getKeyLength(bytes, offset);
+        int keyEnd = offset + KEY_OFFSET + keyBytes;
+        boolean expiring = (bytes[offset + FLAGS_OFFSET] & EXPIRING) != 0;
+        int valueOffset = keyEnd + (expiring ? 2 : 1) * Long.BYTES;
+        target.getKey().wrap(bytes, offset + KEY_OFFSET, keyBytes);
+        target.getValue().wrap(bytes, valueOffset, endOffset - valueOffset);
+        target.setMetadata(
+                Bytes.getLong(bytes, keyEnd), false, expiring ? Bytes.getLong(bytes, keyEnd + Long.BYTES) : 0);
+        return target;
+    }
+
+    /** Points {@code target} at a record that is not a deletion. */
+    public RecordView decode(RecordView target) {
+        return decode(bytes, offset, offset + lengthBytes, target);
+    }
+
     /** Decodes a record that is not a deletion. Only a large value shares the array, which holds one customer. */
     public StoredRecord decode() {
-        int keyEnd = getKeyEnd();
-        int valueOffset = keyEnd + (isExpiring() ? 2 : 1) * Long.BYTES;
-        int valueBytes = offset + lengthBytes - valueOffset;
-        return StoredRecord.newBuilder()
-                .setKey(ByteString.copyFrom(bytes, offset + KEY_OFFSET, getKeyLength()))
-                .setVersion(Bytes.getLong(bytes, keyEnd))
-                .setExpiresAtMillis(isExpiring() ? Bytes.getLong(bytes, keyEnd + Long.BYTES) : 0)
-                .setValue(
-                        lengthBytes >= MIN_SHARED_BYTES
-                                ? UnsafeByteOperations.unsafeWrap(bytes, valueOffset, valueBytes)
-                                : ByteString.copyFrom(bytes, valueOffset, valueBytes))
-                .build();
+        RecordView record = decode(new RecordView());
+        Slice value = record.getValue();
+        if (lengthBytes < MIN_SHARED_BYTES) {
+            return record.toMessage();
+        }
+        ByteString sharedValue = UnsafeByteOperations.unsafeWrap(bytes, value.getOffset(), value.getLength());
+        value.clear();
+        return record.toMessage().toBuilder().setValue(sharedValue).build();
     }
 
     public int getLengthBytes() {
@@ -117,6 +131,10 @@ public final class EncodedRecord {
     }
 
     int getKeyLength() {
+        return getKeyLength(bytes, offset);
+    }
+
+    private static int getKeyLength(byte[] bytes, int offset) {
         return (bytes[offset] & 0xFF) << Byte.SIZE | (bytes[offset + 1] & 0xFF);
     }
 
@@ -124,7 +142,7 @@ public final class EncodedRecord {
         return Arrays.copyOfRange(bytes, offset + KEY_OFFSET, getKeyEnd());
     }
 
-    int hashKey() {
+    public int hashKey() {
         return Bytes.computeChecksum(bytes, offset + KEY_OFFSET, getKeyEnd());
     }
 

@@ -106,12 +106,16 @@ public final class Extent {
                 == Bytes.computeChecksum(source, offset, endOffset);
     }
 
+    public int getFilterBytes() {
+        return Bytes.getInt(bytes, startOffset + FILTER_LENGTH_OFFSET);
+    }
+
+    public void copyFilter(byte[] target, int targetOffset) {
+        System.arraycopy(bytes, startOffset + getRowOffset(getBlockCount()), target, targetOffset, getFilterBytes());
+    }
+
     public boolean mayContainKey(int keyHash) {
-        return BloomFilter.mayContainKey(
-                bytes,
-                startOffset + getRowOffset(getBlockCount()),
-                Bytes.getInt(bytes, startOffset + FILTER_LENGTH_OFFSET),
-                keyHash);
+        return BloomFilter.mayContainKey(bytes, startOffset + getRowOffset(getBlockCount()), getFilterBytes(), keyHash);
     }
 
     /** Returns whether the first key of the block is greater than {@code key}. */

@@ -11,11 +11,18 @@ import io.domicile.storage.segment.SegmentStore;
  * @param stepBytes bytes after which a background step ends, and at which an import is written out
  * @param stepCustomers customers in one background step, which bounds its work on the shard's thread
  * @param cacheBytes memory for block indexes, Bloom filters and small extents
+ * @param recordCacheBytes memory for the record cache, which is outside the heap unless it is small
  */
 public record SegmentStoreSettings(
-        int segmentBytes, int extentBytes, int blockBytes, int stepBytes, int stepCustomers, long cacheBytes) {
+        int segmentBytes,
+        int extentBytes,
+        int blockBytes,
+        int stepBytes,
+        int stepCustomers,
+        long cacheBytes,
+        int recordCacheBytes) {
     public static final SegmentStoreSettings DEFAULT =
-            new SegmentStoreSettings(16 << 20, 256 << 10, 1 << 10, 1 << 20, 256, 32 << 20);
+            new SegmentStoreSettings(16 << 20, 256 << 10, 1 << 10, 1 << 20, 256, 32 << 20, 32 << 20);
 
     private static final int MIN_SEGMENT_BYTES = 256;
     private static final int MAX_EXTENT_BYTES = 1 << 20;
@@ -27,6 +34,7 @@ public record SegmentStoreSettings(
         checkRange("stepBytes", stepBytes, 1, Integer.MAX_VALUE);
         checkRange("stepCustomers", stepCustomers, 1, Integer.MAX_VALUE);
         checkRange("cacheBytes", cacheBytes, 0, Long.MAX_VALUE);
+        checkRange("recordCacheBytes", recordCacheBytes, 0, Integer.MAX_VALUE);
         if (segmentBytes % Address.ALIGNMENT_BYTES != 0) {
             throw new IllegalArgumentException("segmentBytes must be a multiple of 8, not " + segmentBytes);
         }
@@ -37,8 +45,9 @@ public record SegmentStoreSettings(
         return Math.clamp(4L * blockBytes, 128, 4096);
     }
 
-    public SegmentStoreSettings withCacheBytes(long newCacheBytes) {
-        return new SegmentStoreSettings(segmentBytes, extentBytes, blockBytes, stepBytes, stepCustomers, newCacheBytes);
+    public SegmentStoreSettings withCacheBytes(long newCacheBytes, int newRecordCacheBytes) {
+        return new SegmentStoreSettings(
+                segmentBytes, extentBytes, blockBytes, stepBytes, stepCustomers, newCacheBytes, newRecordCacheBytes);
     }
 
     private static void checkRange(String name, long value, long minimum, long maximum) {

@@ -60,6 +60,12 @@ public final class Customer {
     /** The size of the records of the oldest run that are known to be shadowed. Only steps use it. */
     public long shadowedBytes;
 
+    /** The length and the head of the list of the customer's entries in the record cache. */
+    public long cacheEntries;
+
+    /** Derived from the prefix whose newest records are cached, so that most other keys need no lookup there. */
+    public byte scannedPrefixTag;
+
     /** Generations restart after a removal, so they do not tell which dead extents must be erased. */
     public boolean everRemoved;
 

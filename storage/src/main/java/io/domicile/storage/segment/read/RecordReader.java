@@ -3,13 +3,19 @@ package io.domicile.storage.segment.read;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.RequestView;
+import io.domicile.protocol.codec.ScanView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
+import io.domicile.storage.segment.cache.KeyFilters;
+import io.domicile.storage.segment.cache.NewestRecords;
+import io.domicile.storage.segment.cache.RecordCache;
 import io.domicile.storage.segment.file.CorruptDataException;
 import io.domicile.storage.segment.file.SalvageReader;
+import io.domicile.storage.segment.format.BloomFilter;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.index.ChangeBuffer;
 import io.domicile.storage.segment.index.Customer;
@@ -18,26 +24,30 @@ import io.domicile.storage.segment.index.DamageTracker;
 import io.domicile.storage.segment.index.HeaderCache;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.ExtentSource.MissException;
-import io.domicile.storage.segment.run.MergingCursor;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads headers and records on the shard's thread. {@link RecordStore} specifies the methods. */
 public final class RecordReader implements AutoCloseable {
     private final CustomerIndex index;
     private final HeaderCache headerCache;
-    private final ChangeBuffer buffer;
+    private final RecordCache cache;
+    private final LayerReader layers;
     private final DamageTracker damage;
     private final ExtentReader extentReader;
     private final SalvageReader salvageReader;
     private final Loader loader;
     private final Prefetcher prefetcher;
+    private final RecordView scannedRecord = new RecordView();
 
     public RecordReader(
             CustomerIndex index,
             HeaderCache headerCache,
+            RecordCache cache,
             ChangeBuffer buffer,
             DamageTracker damage,
             ExtentReader extentReader,
@@ -45,12 +55,13 @@ public final class RecordReader implements AutoCloseable {
             Loader loader) {
         this.index = index;
         this.headerCache = headerCache;
-        this.buffer = buffer;
+        this.cache = cache;
+        layers = new LayerReader(buffer, extentReader);
         this.damage = damage;
         this.extentReader = extentReader;
         this.salvageReader = salvageReader;
         this.loader = loader;
-        prefetcher = new Prefetcher(index);
+        prefetcher = new Prefetcher(index, cache.createPrefetch());
     }
 
     public void prefetchRequests(List<RequestView> requests) {
@@ -78,24 +89,42 @@ public final class RecordReader implements AutoCloseable {
         return true;
     }
 
-    public @Nullable StoredRecord getRecord(Digest digest, ByteString key) {
-        Customer customer = index.find(digest);
+    public boolean readRecord(long digestHigh, long digestLow, Slice key, RecordView target) {
+        Customer customer = findIntactCustomer(digestHigh, digestLow);
         if (customer == null) {
-            return null;
+            return false;
         }
-        checkIntact(customer);
-        byte[] keyBytes = key.toByteArray();
-        EncodedRecord record = null;
+        int keyHash = BloomFilter.hashKey(key);
+        if (cache.readRecord(customer, key, keyHash, target)) {
+            return !target.isDeleted();
+        }
+        KeyFilters.Result filtered = cache.getKeyFilters().testKey(customer, keyHash);
+        return filtered != KeyFilters.Result.ABSENT
+                && readLayers(customer, false, () -> loadRecord(customer, key, keyHash, filtered, target)) != null;
+    }
+
+    public void scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
+        Customer customer = findIntactCustomer(digestHigh, digestLow);
+        if (customer == null) {
+            return;
+        }
         try {
-            record = buffer.prepareLookup(customer, new Slice().wrap(keyBytes))
-                    ? customer.findRecord(extentReader, keyBytes)
-                    : extentReader.findRecord(customer.extents, 0, customer.extents.length, keyBytes);
-        } catch (MissException miss) {
-            loader.addMiss(customer, miss, false);
-        } catch (CorruptDataException e) {
-            throw markDamaged(customer, e);
+            if (!scan.startsAtGreatestKey()) {
+                readLayers(customer, true, () -> scanPage(customer, scan, visitor));
+            } else if (!scanCachedRecords(customer, scan, visitor)) {
+                readLayers(customer, true, () -> scanOlderRecords(customer, scan, visitor));
+            }
+        } finally {
+            scannedRecord.clear();
         }
-        return record == null || record.isDeleted() ? null : record.decode();
+    }
+
+    public @Nullable StoredRecord getRecord(Digest digest, ByteString key) {
+        Customer customer = findIntactCustomer(digest.high(), digest.low());
+        EncodedRecord record = customer == null
+                ? null
+                : readLayers(customer, false, () -> layers.findRecord(customer, Slice.copyOf(key)));
+        return record == null ? null : record.decode();
     }
 
     public void scanRecords(
@@ -104,36 +133,102 @@ public final class RecordReader implements AutoCloseable {
             @Nullable ByteString toKey,
             boolean reverse,
             Predicate<StoredRecord> visitor) {
-        Customer customer = index.find(digest);
-        if (customer == null) {
-            return;
-        }
-        checkIntact(customer);
-        byte[] lowerBound = fromKey.toByteArray();
+        Customer customer = findIntactCustomer(digest.high(), digest.low());
         byte[] upperBound = toKey == null ? null : toKey.toByteArray();
-        MergingCursor cursor = new MergingCursor(extentReader, reverse ? upperBound : lowerBound, reverse);
-        buffer.prepareScan(customer);
-        try {
-            customer.addSourcesTo(cursor);
-            for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
-                boolean pastEnd = reverse
-                        ? record.compareKey(lowerBound) < 0
-                        : upperBound != null && record.compareKey(upperBound) >= 0;
-                if (pastEnd || (!record.isDeleted() && !visitor.test(record.decode()))) {
-                    return;
-                }
+        if (customer != null) {
+            readLayers(
+                    customer,
+                    true,
+                    () -> layers.scanRecords(
+                            customer,
+                            fromKey.toByteArray(),
+                            upperBound,
+                            reverse,
+                            record -> visitor.test(record.decode())));
+        }
+    }
+
+    /** Reads what the cache has missed, and caches it. Returns {@code target}, or null if the key is absent. */
+    private @Nullable RecordView loadRecord(
+            Customer customer, Slice key, int keyHash, KeyFilters.Result filtered, RecordView target) {
+        EncodedRecord record = layers.findRecord(customer, key);
+        if (record != null) {
+            cache.putRecord(customer, record.decode(target), keyHash);
+            return target;
+        }
+        if (filtered == KeyFilters.Result.NO_FILTER) {
+            layers.buildKeyFilter(customer, cache.getKeyFilters());
+        } else {
+            target.getKey().wrap(key);
+            target.setMetadata(0, true, 0);
+            cache.putRecord(customer, target, keyHash);
+        }
+        return null;
+    }
+
+    private boolean scanPage(Customer customer, ScanView scan, Predicate<RecordView> visitor) {
+        byte[] fromKey = scan.getPrefix().toByteArray();
+        byte[] toKey = appendByte(fromKey, RecordStore.SYSTEM_KEY_PREFIX);
+        byte[] afterKey = scan.getAfterKey().toByteArray();
+        if (afterKey.length > 0 && scan.getReverse() && Arrays.compareUnsigned(afterKey, toKey) < 0) {
+            toKey = afterKey;
+        } else if (afterKey.length > 0 && !scan.getReverse() && Arrays.compareUnsigned(afterKey, fromKey) >= 0) {
+            fromKey = appendByte(afterKey, (byte) 0);
+        }
+        return layers.scanRecords(
+                customer, fromKey, toKey, scan.getReverse(), record -> visitor.test(record.decode(scannedRecord)));
+    }
+
+    /** Returns whether the scan has ended. */
+    private boolean scanCachedRecords(Customer customer, ScanView scan, Predicate<RecordView> visitor) {
+        NewestRecords newest = cache.getNewestRecords();
+        newest.beginScan(customer, scan.getPrefix());
+        while (newest.readNext(scannedRecord)) {
+            if (!visitor.test(scannedRecord)) {
+                return true;
             }
+        }
+        return newest.isComplete();
+    }
+
+    /** Continues after {@link #scanCachedRecords}, and caches the records of both. */
+    private boolean scanOlderRecords(Customer customer, ScanView scan, Predicate<RecordView> visitor) {
+        NewestRecords newest = cache.getNewestRecords();
+        byte[] prefix = scan.getPrefix().toByteArray();
+        byte[] toKey = newest.getLeastKey(appendByte(prefix, RecordStore.SYSTEM_KEY_PREFIX));
+        boolean complete = layers.scanRecords(customer, prefix, toKey, true, record -> {
+            newest.appendRecord(record);
+            return visitor.test(record.decode(scannedRecord));
+        });
+        // A visitor takes one record beyond the limit, to learn whether there are more.
+        newest.finishScan(customer, scan.getPrefix(), scan.getLimit() + 1, complete);
+        return complete;
+    }
+
+    /** Returns the result of {@code read}, or null if it is a trial that has missed the page cache. */
+    private <T> @Nullable T readLayers(Customer customer, boolean scans, Supplier<@Nullable T> read) {
+        try {
+            return read.get();
         } catch (MissException miss) {
-            loader.addMiss(customer, miss, true);
+            loader.addMiss(customer, miss, scans);
+            return null;
         } catch (CorruptDataException e) {
             throw markDamaged(customer, e);
         }
     }
 
-    private static void checkIntact(Customer customer) {
-        if (customer.damaged) {
+    private static byte[] appendByte(byte[] key, byte suffix) {
+        byte[] extended = Arrays.copyOf(key, key.length + 1);
+        extended[key.length] = suffix;
+        return extended;
+    }
+
+    private @Nullable Customer findIntactCustomer(long digestHigh, long digestLow) {
+        Customer customer = index.find(digestHigh, digestLow);
+        if (customer != null && customer.damaged) {
             throw new DamagedCustomerException();
         }
+        return customer;
     }
 
     private DamagedCustomerException markDamaged(Customer customer, CorruptDataException cause) {

@@ -70,7 +70,11 @@ public final class ExtentReader {
         return low;
     }
 
-    Extent getExtent(long address) {
+    public @Nullable Extent findCachedExtent(long address) {
+        return cache.findExtent(address);
+    }
+
+    public Extent getExtent(long address) {
         Extent extent = cache.findExtent(address);
         if (extent == null) {
             byte[] bytes = loadExtent(address);

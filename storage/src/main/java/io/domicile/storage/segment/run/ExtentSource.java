@@ -40,31 +40,36 @@ public final class ExtentSource {
     private int hitCount;
     private boolean inTrial;
 
+    /** The trials since the last miss. Those that the record cache answers make no check, but must end the trials too. */
+    private int trialCount;
+
     public ExtentSource(SegmentFiles files) {
         this.files = files;
     }
 
     public boolean isCold() {
-        return hitCount < WARM_HIT_COUNT;
+        return hitCount < WARM_HIT_COUNT && trialCount < WARM_HIT_COUNT;
     }
 
     /** In a trial, a read that would wait for the disk throws {@link MissException}. */
     public void setInTrial(boolean newInTrial) {
         inTrial = newInTrial;
+        trialCount += newInTrial ? 1 : 0;
     }
 
     byte[] readBytes(long address, int offset, int lengthBytes) {
         DiskFile file = files.getFile(Address.getSlot(address));
         long fileOffset = Address.getOffset(address) + (long) offset;
-        if (inTrial || ++readCount % READS_PER_SAMPLE == 0) {
+        if (inTrial || (hitCount < WARM_HIT_COUNT && !isCold()) || ++readCount % READS_PER_SAMPLE == 0) {
             hitCount = file.isCached(fileOffset, lengthBytes) ? Math.min(hitCount + 1, WARM_HIT_COUNT) : 0;
+            trialCount = hitCount == 0 ? 0 : trialCount;
             if (inTrial && hitCount == 0) {
                 throw new MissException(address, offset, lengthBytes);
             }
         }
         byte[] bytes = new byte[lengthBytes];
         try {
-            if (isCold()) {
+            if (hitCount < WARM_HIT_COUNT) {
                 file.read(fileOffset, ByteBuffer.wrap(bytes));
             } else {
                 file.readCached(fileOffset, ByteBuffer.wrap(bytes));

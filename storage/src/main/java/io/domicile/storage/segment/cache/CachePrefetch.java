@@ -1,0 +1,62 @@
+package io.domicile.storage.segment.cache;
+
+import io.domicile.protocol.codec.Slice;
+import io.domicile.storage.segment.cache.EntryTable.Kind;
+import io.domicile.storage.segment.format.BloomFilter;
+
+/** Collects the cache lookups of one batch, and takes each of their steps for all of them together. It is reusable. */
+public final class CachePrefetch {
+    /** More entries would displace each other from the CPU cache. */
+    private static final int MAX_LOOKUPS = 256;
+
+    private final EntryTable table;
+
+    /** The hash of each lookup, and later its slot. */
+    private final long[] lookups = new long[MAX_LOOKUPS];
+
+    private int lookupCount;
+
+    CachePrefetch(EntryTable table) {
+        this.table = table;
+    }
+
+    public void addRecord(long digestLow, Slice key) {
+        addLookup(EntryTable.computeHash(digestLow, Kind.RECORD, BloomFilter.hashKey(key)));
+    }
+
+    public void addKeyFilter(long digestLow) {
+        addLookup(EntryTable.computeHash(digestLow, Kind.KEY_FILTER, 0));
+    }
+
+    public void addNewestRecords(long digestLow) {
+        addLookup(EntryTable.computeHash(digestLow, Kind.NEWEST_RECORDS, 0));
+    }
+
+    /** Returns a value that depends on the loads. */
+    public long loadBuckets() {
+        long sum = 0;
+        for (int index = 0; index < lookupCount; index++) {
+            sum += table.prefetchBucket(lookups[index]);
+        }
+        return sum;
+    }
+
+    /** Ends the batch, and returns a value that depends on the loads. */
+    public long loadEntries() {
+        for (int index = 0; index < lookupCount; index++) {
+            lookups[index] = table.readSlot(lookups[index]);
+        }
+        long sum = 0;
+        for (int index = 0; index < lookupCount; index++) {
+            sum += table.prefetchEntry(lookups[index]);
+        }
+        lookupCount = 0;
+        return sum;
+    }
+
+    private void addLookup(long hash) {
+        if (lookupCount < MAX_LOOKUPS) {
+            lookups[lookupCount++] = hash;
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package io.domicile.storage.segment.cache;
+
+import io.domicile.protocol.codec.ChangeView;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.storage.RecordStore;
+import io.domicile.storage.disk.WorkQueue;
+import io.domicile.storage.segment.cache.EntryTable.Kind;
+import io.domicile.storage.segment.format.BloomFilter;
+import io.domicile.storage.segment.format.Bytes;
+import io.domicile.storage.segment.index.Customer;
+import java.util.Arrays;
+
+/**
+ * The bounded cache of one shard's applied records. Only a read adds an entry, so a replica caches only the customers that
+ * it serves. The store calls {@link #applyMutations} or {@link #eraseCustomer} in the same step as each change of a
+ * customer's records, so no entry is ever stale.
+ *
+ * <p>The payload of a record is its version (8 bytes) and its value, or empty if the key is absent.
+ */
+public final class RecordCache implements AutoCloseable {
+    private final WorkQueue populationQueue;
+    private final EntryTable table;
+    private final KeyFilters keyFilters;
+    private final NewestRecords newestRecords;
+    private final byte[] payload;
+
+    /** Takes ownership of {@code populationQueue}, whose thread touches the cache's memory before the shard does. */
+    public RecordCache(int capacityBytes, WorkQueue populationQueue) {
+        this.populationQueue = populationQueue;
+        table = new EntryTable(capacityBytes, populationQueue);
+        keyFilters = new KeyFilters(table);
+        newestRecords = new NewestRecords(table);
+        payload = new byte[table.getMaxContentBytes()];
+    }
+
+    public KeyFilters getKeyFilters() {
+        return keyFilters;
+    }
+
+    public NewestRecords getNewestRecords() {
+        return newestRecords;
+    }
+
+    public CachePrefetch createPrefetch() {
+        return new CachePrefetch(table);
+    }
+
+    /** Points {@code target} at the cached record or deletion until the next call, or returns false. */
+    public boolean readRecord(Customer customer, Slice key, int keyHash, RecordView target) {
+        int payloadBytes = isCacheable(key)
+                ? table.readPayload(customer, Kind.RECORD, key, keyHash, payload)
+                : EntryTable.NOT_FOUND;
+        if (payloadBytes == EntryTable.NOT_FOUND) {
+            return false;
+        }
+        boolean deleted = payloadBytes == 0;
+        target.getKey().wrap(key);
+        target.getValue().wrap(payload, Long.BYTES, deleted ? 0 : payloadBytes - Long.BYTES);
+        target.setMetadata(deleted ? 0 : Bytes.getLong(payload, 0), deleted, 0);
+        return true;
+    }
+
+    /** Caches the present record or deletion of a key. A large or expiring record only removes the old entry. */
+    public void putRecord(Customer customer, RecordView record, int keyHash) {
+        Slice key = record.getKey();
+        int payloadBytes =
+                record.isDeleted() ? 0 : Long.BYTES + record.getValue().getLength();
+        if (!isCacheable(key)) {
+            return;
+        }
+        if (record.getExpiresAtMillis() != 0 || payloadBytes > payload.length - key.getLength()) {
+            table.removeEntry(customer, Kind.RECORD, keyHash);
+            return;
+        }
+        if (!record.isDeleted()) {
+            Bytes.putLong(payload, 0, record.getVersion());
+            record.getValue().copyTo(payload, Long.BYTES);
+        }
+        table.putEntry(customer, Kind.RECORD, key, keyHash, payload, payloadBytes);
+    }
+
+    public void applyMutations(Customer customer, ChangeView change) {
+        keyFilters.unloadFilter();
+        if (!table.mayHaveEntries(customer)) {
+            return;
+        }
+        boolean hasFilter = keyFilters.tryLoadFilter(customer);
+        for (RecordView mutation = change.readFirstMutation(); mutation != null; mutation = change.readNextMutation()) {
+            Slice key = mutation.getKey();
+            int keyHash = BloomFilter.hashKey(key);
+            if (hasFilter) {
+                keyFilters.addKey(keyHash);
+            }
+            if (isCacheable(key) && table.containsEntry(customer, Kind.RECORD, key, keyHash)) {
+                putRecord(customer, mutation, keyHash);
+            }
+            newestRecords.applyMutation(customer, mutation);
+        }
+        if (hasFilter) {
+            keyFilters.storeFilter(customer);
+        }
+    }
+
+    /** Zeroes all entries of a customer whose records are being replaced or removed. */
+    public void eraseCustomer(Customer customer) {
+        table.eraseEntries(customer);
+        keyFilters.unloadFilter();
+    }
+
+    /** Zeroes the buffers, which hold parts of the most recent entries. A purge calls it. */
+    public void zeroBuffers() {
+        Arrays.fill(payload, (byte) 0);
+        keyFilters.zeroBuffer();
+        newestRecords.zeroBuffer();
+    }
+
+    @Override
+    public void close() {
+        populationQueue.close();
+    }
+
+    /** A system record is rarely read twice, and each write would have to look for its entry. */
+    private static boolean isCacheable(Slice key) {
+        return key.isEmpty() || key.getByte(0) != RecordStore.SYSTEM_KEY_PREFIX;
+    }
+}

@@ -1,0 +1,103 @@
+package io.domicile.storage.segment.read;
+
+import io.domicile.protocol.codec.Slice;
+import io.domicile.storage.segment.cache.KeyFilters;
+import io.domicile.storage.segment.format.EncodedRecord;
+import io.domicile.storage.segment.format.Extent;
+import io.domicile.storage.segment.index.ChangeBuffer;
+import io.domicile.storage.segment.index.Changes;
+import io.domicile.storage.segment.index.Customer;
+import io.domicile.storage.segment.run.ExtentReader;
+import io.domicile.storage.segment.run.MergingCursor;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a customer's unsaved changes and runs, below the record cache. It passes on the exceptions of the extent reader. */
+final class LayerReader {
+    /** These two bound the work of building a key filter. */
+    private static final int MAX_FILTERED_EXTENTS = 8;
+
+    private static final int MAX_FILTERED_MEMTABLE_BYTES = 32 << 10;
+
+    private final ChangeBuffer buffer;
+    private final ExtentReader extentReader;
+
+    LayerReader(ChangeBuffer buffer, ExtentReader extentReader) {
+        this.buffer = buffer;
+        this.extentReader = extentReader;
+    }
+
+    @Nullable
+    EncodedRecord findRecord(Customer customer, Slice key) {
+        EncodedRecord record = buffer.prepareLookup(customer, key)
+                ? customer.findRecord(extentReader, key.toByteArray())
+                : extentReader.findRecord(customer.extents, 0, customer.extents.length, key.toByteArray());
+        return record == null || record.isDeleted() ? null : record;
+    }
+
+    /** Visits the records with {@code fromKey <= key < toKey}, and returns false if {@code visitor} ended the scan. */
+    boolean scanRecords(
+            Customer customer,
+            byte[] fromKey,
+            byte @Nullable [] toKey,
+            boolean reverse,
+            Predicate<EncodedRecord> visitor) {
+        MergingCursor cursor = new MergingCursor(extentReader, reverse ? toKey : fromKey, reverse);
+        buffer.prepareScan(customer);
+        customer.addSourcesTo(cursor);
+        for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
+            if (reverse ? record.compareKey(fromKey) < 0 : toKey != null && record.compareKey(toKey) >= 0) {
+                return true;
+            }
+            if (!record.isDeleted() && !visitor.test(record)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Caches a filter of the customer's keys, if it is small. It does not wait for the disk. */
+    void buildKeyFilter(Customer customer, KeyFilters filters) {
+        if (customer.extents.length > MAX_FILTERED_EXTENTS || customer.flushing != null || isLarge(customer.pending)) {
+            return;
+        }
+        long[] addresses = customer.pending != null && customer.pending.cleared ? new long[0] : customer.extents;
+        List<Extent> extents = new ArrayList<>(addresses.length);
+        for (long address : addresses) {
+            Extent extent = extentReader.getSource().isCold()
+                    ? extentReader.findCachedExtent(address)
+                    : extentReader.getExtent(address);
+            if (extent == null) {
+                return;
+            }
+            extents.add(extent);
+        }
+        if (filters.fitsFilter(extents, 0)) {
+            filters.putFilter(customer, extents, listPendingKeyHashes(customer));
+        }
+    }
+
+    private IntList listPendingKeyHashes(Customer customer) {
+        IntList keyHashes = new IntArrayList();
+        buffer.prepareScan(customer);
+        if (customer.pending != null) {
+            MergingCursor cursor = new MergingCursor(extentReader, MergingCursor.MIN_KEY, false);
+            customer.pending.addSourcesTo(cursor);
+            for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
+                keyHashes.add(record.hashKey());
+            }
+        }
+        return keyHashes;
+    }
+
+    private static boolean isLarge(@Nullable Changes changes) {
+        return changes != null
+                && (changes.memtable.getEncodedBytes() > MAX_FILTERED_MEMTABLE_BYTES
+                        || changes.spillingMemtable != null
+                        || changes.spilledExtents.length > 0);
+    }
+}
