@@ -100,10 +100,7 @@ public final class SegmentStore implements RecordStore {
                 storage.salvageReader(),
                 new Loader(disk, storage.files(), storage.shardReader().getSource()));
         writer = new RecordWriter(recovered, cache, spiller, pipeline);
-        index.visitFrom(Digest.MIN, customer -> {
-            merger.considerCustomer(customer);
-            return true;
-        });
+        recovered.customers().forEach(merger::considerCustomer);
     }
 
     /**

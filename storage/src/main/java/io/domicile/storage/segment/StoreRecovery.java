@@ -2,7 +2,7 @@ package io.domicile.storage.segment;
 
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.HeaderView;
-import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.codec.ProtoReader;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
 import io.domicile.storage.segment.file.DamageMarker;
@@ -26,21 +26,25 @@ import io.domicile.storage.segment.index.Customer;
 import io.domicile.storage.segment.index.CustomerIndex;
 import io.domicile.storage.segment.index.DamageTracker;
 import io.domicile.storage.segment.index.HeaderCache;
+import io.domicile.storage.segment.index.IndexBuilder;
 import io.domicile.storage.segment.job.Storage;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.ExtentSource;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /** Rebuilds the index from the committed footers, and overwrites whatever was written after the last commit. */
 final class StoreRecovery {
+    private static final int PREFETCH_COUNT = 32;
+
     /** The state of an opened store. */
     record Result(
             Storage storage,
             CustomerIndex index,
+            List<Customer> customers,
             HeaderCache headerCache,
             ChangeBuffer buffer,
             NavigableSet<Digest> unfinishedMoves,
@@ -51,12 +55,17 @@ final class StoreRecovery {
     private final SegmentLog log;
     private final DamageMarker damageMarker;
     private final long purgedSegmentId;
-    private final CustomerIndex index = new CustomerIndex();
+    private final IndexBuilder index = new IndexBuilder();
     private final HeaderCache headerCache;
     private final ChangeBuffer buffer;
     private final NavigableSet<Digest> unfinishedMoves = new TreeSet<>();
     private final DamageTracker damage;
-    private @Nullable Customer lastCustomer;
+    private final HeaderView header = new HeaderView();
+    private final ProtoReader headerReader = new ProtoReader();
+
+    /** Keeps the compiler from removing the loads of {@link #loadEntries}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
 
     private StoreRecovery(Storage storage, DamageMarker damageMarker, long purgedSegmentId) {
         this.storage = storage;
@@ -101,7 +110,8 @@ final class StoreRecovery {
 
         return new Result(
                 storage,
-                recovery.index,
+                recovery.index.buildIndex(),
+                recovery.index.getCustomers(),
                 recovery.headerCache,
                 recovery.buffer,
                 recovery.unfinishedMoves,
@@ -133,8 +143,12 @@ final class StoreRecovery {
 
     private void rebuildIndex() {
         for (Segment segment : List.copyOf(log.getSegments()).reversed()) {
-            FooterEntry.Integrity integrity = storage.salvageReader()
-                    .readFooter(segment, SalvageReader.Source.PAGE_CACHE, entry -> loadEntry(segment, entry));
+            List<FooterEntry> entries = new ArrayList<>();
+            FooterEntry.Integrity integrity =
+                    storage.salvageReader().readFooter(segment, SalvageReader.Source.PAGE_CACHE, entries::add);
+            for (int fromIndex = 0; fromIndex < entries.size(); fromIndex += PREFETCH_COUNT) {
+                loadEntries(segment, entries.subList(fromIndex, Math.min(entries.size(), fromIndex + PREFETCH_COUNT)));
+            }
             if (integrity == FooterEntry.Integrity.ENTRIES_LOST) {
                 damageMarker.create();
             }
@@ -150,10 +164,19 @@ final class StoreRecovery {
         }
         if (damageMarker.isPresent()) {
 
-            index.visitFrom(Digest.MIN, customer -> {
-                inspectCustomer(customer);
-                return true;
-            });
+            index.getCustomers().forEach(this::inspectCustomer);
+        }
+    }
+
+    private void loadEntries(Segment segment, List<FooterEntry> entries) {
+        for (FooterEntry entry : entries) {
+            prefetchSink += index.prefetchSlot(entry.getDigest().low());
+        }
+        for (FooterEntry entry : entries) {
+            prefetchSink += index.prefetchCustomer(entry.getDigest().low());
+        }
+        for (FooterEntry entry : entries) {
+            loadEntry(segment, entry);
         }
     }
 
@@ -161,11 +184,7 @@ final class StoreRecovery {
     private void loadEntry(Segment segment, FooterEntry entry) {
         segment.entryCount++;
         Digest digest = entry.getDigest();
-        Customer customer = lastCustomer;
-        if (customer == null || !customer.getDigest().equals(digest)) {
-            customer = index.findOrAdd(digest);
-            lastCustomer = customer;
-        }
+        Customer customer = index.findOrAdd(digest.high(), digest.low());
         if (entry.getKind() == FooterEntry.KIND_DESCRIPTOR) {
             if (customer.descriptor == Address.NONE) {
                 loadDescriptor(customer, segment, entry);
@@ -194,11 +213,11 @@ final class StoreRecovery {
         segment.countDescriptor(customer.descriptor, 1);
         Descriptor descriptor = Descriptor.decode(entry);
         customer.everRemoved = descriptor.everRemoved();
-        CustomerHeader header = descriptor.header();
-        if (header == null) {
+        if (descriptor.encodedHeader() == null) {
             return;
         }
-        if (Arrays.stream(descriptor.extents()).allMatch(extent -> existsBefore(extent, segment))) {
+        header.clear().mergeFields(headerReader.wrap(descriptor.encodedHeader()));
+        if (hasAllSegments(descriptor.extents(), segment)) {
             customer.extents = descriptor.extents();
             customer.shadowedBytes = descriptor.shadowedBytes();
             for (long extent : customer.extents) {
@@ -213,16 +232,21 @@ final class StoreRecovery {
             buffer.queueErasure(customer);
             damage.setDamaged(customer, true);
         }
-        headerCache.putHeader(customer, new HeaderView().copyFrom(header));
-        if (header.getHasUnfinishedMoves()) {
+        headerCache.putHeader(customer, header);
+        if (header.hasUnfinishedMoves()) {
             unfinishedMoves.add(descriptor.digest());
         }
     }
 
     /** A segment that is newer than the descriptor's has reused the slot of the one that the descriptor names. */
-    private boolean existsBefore(long extent, Segment descriptorSegment) {
-        Segment extentSegment = log.findSegment(extent);
-        return extentSegment != null && extentSegment.id <= descriptorSegment.id;
+    private boolean hasAllSegments(long[] extents, Segment descriptorSegment) {
+        for (long extent : extents) {
+            Segment extentSegment = log.findSegment(extent);
+            if (extentSegment == null || extentSegment.id > descriptorSegment.id) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** A customer whose newest descriptor is lost has an older one, whose extents an erasure may have overwritten. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CustomerIndex {
     private static final int LEAF_CAPACITY = 256;
+    private static final int LOADED_LEAF_SIZE = LEAF_CAPACITY * 7 / 8;
     private static final int INITIAL_CAPACITY = 8;
     private static final int CACHE_SLOTS_PER_LEAF = 4 * LEAF_CAPACITY;
     private static final int MAX_CACHE_SLOTS = 1 << 20;
@@ -59,13 +60,32 @@ public final class CustomerIndex {
     /** The first customer of each leaf except the first leaf. */
     private final Node separators = new Node();
 
-    private Node[] leaves = {new Node()};
+    private Node[] leaves;
 
     /** Entries never leave the index, so neither of these two needs invalidation. */
-    private LookupCache cache = new LookupCache(LookupCache.WAY_COUNT);
+    private LookupCache cache;
 
     /** The calls of one request look up the same customer. */
     private @Nullable Customer lastCustomer;
+
+    /** {@code highs} has the high half of each digest of {@code sortedCustomers}. */
+    CustomerIndex(Customer[] sortedCustomers, long[] highs) {
+        int leafCount = Math.max(1, Math.ceilDiv(highs.length, LOADED_LEAF_SIZE));
+        leaves = new Node[Integer.highestOneBit(2 * leafCount - 1)];
+        for (int leafIndex = 0; leafIndex < leafCount; leafIndex++) {
+            int fromIndex = leafIndex * LOADED_LEAF_SIZE;
+            Node leaf = new Node();
+            leaf.size = Math.min(LOADED_LEAF_SIZE, highs.length - fromIndex);
+            leaf.highs = Arrays.copyOfRange(highs, fromIndex, fromIndex + LEAF_CAPACITY);
+            leaf.customers = Arrays.copyOfRange(sortedCustomers, fromIndex, fromIndex + LEAF_CAPACITY);
+            leaves[leafIndex] = leaf;
+            if (leafIndex > 0) {
+                separators.insertAt(leafIndex - 1, leaf.customers[0]);
+            }
+        }
+        cache = new LookupCache(
+                Math.clamp((long) CACHE_SLOTS_PER_LEAF * (leaves.length / 2), LookupCache.WAY_COUNT, MAX_CACHE_SLOTS));
+    }
 
     public @Nullable Customer find(Digest digest) {
         return find(digest.high(), digest.low());
