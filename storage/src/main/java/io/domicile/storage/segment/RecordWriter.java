@@ -113,13 +113,12 @@ final class RecordWriter {
             buffer.queueErasure(customer);
         }
 
-        headerCache.putHeader(customer, header);
-
         if (header.hasUnfinishedMoves()) {
             unfinishedMoves.add(customer.getDigest());
-        } else if (!unfinishedMoves.isEmpty()) {
+        } else if (customer.hasUnfinishedMoves) {
             unfinishedMoves.remove(customer.getDigest());
         }
+        headerCache.putHeader(customer, header);
     }
 
     private final class OpenImport implements Import {

@@ -28,7 +28,7 @@ public final class Customer {
     public long watermarkMillis;
     long latestRequestMillis;
     long clockReading;
-    boolean hasUnfinishedMoves;
+    public boolean hasUnfinishedMoves;
     boolean hasPlacement;
 
     /** That of the newest header while the {@link HeaderCache} keeps it. Stale unless {@link #present}. */
