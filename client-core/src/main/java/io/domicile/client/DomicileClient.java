@@ -17,6 +17,7 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.ScanResult;
+import io.domicile.protocol.wire.ShardStatusQuery;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.Transaction;
 import java.util.ArrayList;
@@ -287,9 +288,12 @@ public final class DomicileClient implements AutoCloseable {
 
     /** Returns a report for every shard of every node of this jurisdiction, reachable or not. Needs role admin. */
     public CompletableFuture<List<ShardReport>> getShardReports() {
-        return sendToAllShards(Request.newBuilder()
-                .setGetShardStatus(Empty.getDefaultInstance())
-                .build());
+        return getShardReports(ShardStatusQuery.getDefaultInstance());
+    }
+
+    /** Like {@link #getShardReports()}, for Domicile's own tools. */
+    public CompletableFuture<List<ShardReport>> getShardReports(ShardStatusQuery query) {
+        return sendToAllShards(Request.newBuilder().setGetShardStatus(query).build());
     }
 
     /**

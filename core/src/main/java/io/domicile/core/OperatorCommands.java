@@ -84,7 +84,11 @@ final class OperatorCommands {
                         .setFailure(Requests.createFailure(FailureCode.FAILURE_CODE_INVALID_ARGUMENT, problem));
             }
         }
-        return Response.newBuilder().setShardStatus(getStatus());
+        ShardStatus.Builder status = getStatus().toBuilder();
+        if (!request.getGetShardStatus().getOmitsMoves()) {
+            status.addAllMoves(driver.listUnfinishedMoves());
+        }
+        return Response.newBuilder().setShardStatus(status);
     }
 
     ShardStatus getStatus() {
@@ -95,7 +99,7 @@ final class OperatorCommands {
                 .setDamagedCustomerCount(customers.countDamagedCustomers())
                 .setUnrepairableCustomerCount(customers.countUnrepairableCustomers())
                 .addAllHolders(holders.listHolders())
-                .addAllMoves(driver.listUnfinishedMoves())
+                .setMovingCustomerCount(driver.countMovingCustomers())
                 .putAllCounters(counters.getCounts());
         for (Partition partition : partitions.getAll()) {
             partition.getGroups().forEach(group -> status.addGroups(describe(partition, group)));

@@ -8,6 +8,7 @@ import io.domicile.client.Placement;
 import io.domicile.client.ShardReport;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ShardStatusQuery;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -75,7 +76,8 @@ final class ClientPool implements ClusterClients, AutoCloseable {
         DomicileClient client = adminClients.get(region);
         // A client learns of a removal only from a redirect, and would report the removed node as unreachable.
         client.updateTopology(topology);
-        return client.getShardReports();
+        return client.getShardReports(
+                ShardStatusQuery.newBuilder().setOmitsMoves(true).build());
     }
 
     @Override

@@ -13,9 +13,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.client.internal.ScriptedCluster.NodeState;
 import io.domicile.client.internal.ScriptedCluster.RecordedCall;
-import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.ShardStatusQuery;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -261,7 +261,10 @@ class RoutingTest {
     void sendsAnOperatorRequestOnlyToItsShard() {
         cluster.nodeStates[2] = NodeState.REFUSING;
         RecordedCall call = new RecordedCall(
-                createRequest(0).setGetShardStatus(Empty.getDefaultInstance()).build(), new ShardAddress(2, 0));
+                createRequest(0)
+                        .setGetShardStatus(ShardStatusQuery.getDefaultInstance())
+                        .build(),
+                new ShardAddress(2, 0));
         cluster.core.submit(call);
         cluster.advanceMillis(400);
 

@@ -213,6 +213,10 @@ public final class MoveDriver {
         return status.build();
     }
 
+    public int countMovingCustomers() {
+        return progressByCustomer.size();
+    }
+
     public List<MoveStatus> listUnfinishedMoves() {
         List<MoveStatus> moves = new ArrayList<>();
         for (Digest digest : progressByCustomer.keySet()) {

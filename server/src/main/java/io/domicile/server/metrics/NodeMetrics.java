@@ -206,7 +206,7 @@ public final class NodeMetrics {
                 status.getGroupsList()
                         .forEach(group ->
                                 groups.labelValues(shard, classifyGroup(group)).inc());
-                moves.labelValues(shard).set(status.getMovesCount());
+                moves.labelValues(shard).set(status.getMovingCustomerCount());
                 damaged.labelValues(shard).set(status.getDamagedCustomerCount());
                 status.getCountersMap()
                         .forEach(
