@@ -22,6 +22,7 @@ final class MutatedProduct extends ClassLoader {
             "io.domicile.core.",
             "io.domicile.client.",
             "io.domicile.storage.segment.",
+            "io.domicile.storage.wal.",
             "io.domicile.testing.simulation.");
 
     /** Runs a seed, and returns the violated invariant's name, another failure's description, or an empty string. */
