@@ -120,7 +120,6 @@ public final class Shard {
     private final Locator locator;
     private final BorderInbox borderInbox;
     private final OperatorCommands operatorCommands;
-    private final Router router;
     private final RequestHandler requests;
     private final PlacementFeed placementFeed;
     private final FrameValidator validator;
@@ -192,7 +191,7 @@ public final class Shard {
         catchUp = new CatchUp(
                 localShard, settings, clock, random, counters, health, store, partitions, customers, checkpointer);
         scrubber = new Scrubber(localShard, settings, clock, random, counters, store, partitions, customers);
-        router = new Router(settings, clock, counters, partitions, customers, waitList, heartbeats);
+        Router router = new Router(settings, clock, counters, partitions, customers, waitList, heartbeats);
         border = new Border(localShard, counters, network, incarnations);
         witnesses = new Witnesses(
                 localShard,
@@ -298,8 +297,7 @@ public final class Shard {
      * requests have all arrived, so their cache misses overlap and they share one check of each lease.
      */
     public void receiveBatch(List<RequestView> batch, Runnable submitter) {
-        store.prefetchRequests(batch);
-        router.runBatch(submitter);
+        requests.receiveBatch(batch, submitter);
     }
 
     /** Answers {@code request} exactly once, during this call or later. The view can be reused after the call. */

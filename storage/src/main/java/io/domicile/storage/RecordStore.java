@@ -92,6 +92,16 @@ public interface RecordStore extends AutoCloseable {
     /** Like {@link #prefetchRequests}, for the headers of the customers whose digests have these low halves. */
     default void prefetchHeaders(LongList digestLows) {}
 
+    /**
+     * Hints that {@code change} is about to be applied. {@link #prefetchChanges} follows after a few such calls.
+     *
+     * @param isServed this replica serves the customer's reads, so it has probably cached some records
+     */
+    default void announceChange(ChangeView change, boolean isServed) {}
+
+    /** Like {@link #prefetchRequests}, for the announced changes. */
+    default void prefetchChanges() {}
+
     default @Nullable CustomerHeader getHeader(Digest digest) {
         HeaderView header = new HeaderView();
         return readHeader(digest.high(), digest.low(), header) ? header.toMessage() : null;
@@ -173,7 +183,11 @@ public interface RecordStore extends AutoCloseable {
     /** Returns false while the disk is too full for more changes. It becomes true again once there is space. */
     boolean hasCapacity();
 
-    boolean isCustomerDamaged(Digest digest);
+    boolean isCustomerDamaged(long digestHigh, long digestLow);
+
+    default boolean isCustomerDamaged(Digest digest) {
+        return isCustomerDamaged(digest.high(), digest.low());
+    }
 
     /** Lists at most {@code limit} damaged customers from {@code first} to {@code last} inclusive, in digest order. */
     List<Digest> listDamagedCustomers(Digest first, Digest last, int limit);

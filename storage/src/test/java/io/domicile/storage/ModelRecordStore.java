@@ -236,7 +236,8 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
-    public boolean isCustomerDamaged(Digest digest) {
+    public boolean isCustomerDamaged(long digestHigh, long digestLow) {
+        Digest digest = new Digest(digestHigh, digestLow);
         Customer customer = customers.get(digest);
         return customer != null && customer.damaged;
     }

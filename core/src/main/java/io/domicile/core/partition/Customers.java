@@ -120,7 +120,7 @@ public final class Customers {
     }
 
     public @Nullable Damage findDamage(long digestHigh, long digestLow) {
-        return findDamage(new Digest(digestHigh, digestLow));
+        return store.isCustomerDamaged(digestHigh, digestLow) ? findDamage(new Digest(digestHigh, digestLow)) : null;
     }
 
     /** Returns the highest sequence number of a copy that this replica would not install. */

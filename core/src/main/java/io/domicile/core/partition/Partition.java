@@ -33,6 +33,8 @@ public final class Partition {
     /** How long a gap may stay open before the customer is copied from a peer. */
     static final long COPY_DELAY_MILLIS = 60;
 
+    private static final int PREFETCH_COUNT = 16;
+
     private static final int COMPACTIONS_PER_RETAINED_LOG = 16;
 
     private final LocalClock clock;
@@ -234,8 +236,12 @@ public final class Partition {
         int home = group.getHome();
         processedIndexes[home] = getProcessedIndex(group);
         long appliedBytes = 0;
+        long prefetchedIndex = 0;
         while (processedIndexes[home] < group.getCommitIndex()) {
             long entryIndex = ++processedIndexes[home];
+            if (entryIndex > prefetchedIndex) {
+                prefetchedIndex = prefetchEntries(group, entryIndex);
+            }
             PartitionEntry entry = readEntry(group, entryIndex);
             appliedBytes += entry.getSizeBytes();
             if (entry.hasChange()) {
@@ -349,6 +355,19 @@ public final class Partition {
     private HeaderView readStoredHeader(ChangeView change) {
         customers.readHeader(change.getDigestHigh(), change.getDigestLow(), storedHeader);
         return storedHeader;
+    }
+
+    /** Overlaps the cache misses of some committed entries from {@code firstIndex} on, and returns the last one's index. */
+    private long prefetchEntries(RaftGroup group, long firstIndex) {
+        long lastIndex = Math.min(group.getCommitIndex(), firstIndex + PREFETCH_COUNT - 1);
+        for (long entryIndex = firstIndex; entryIndex <= lastIndex; entryIndex++) {
+            PartitionEntry entry = readEntry(group, entryIndex);
+            if (entry.hasChange()) {
+                customers.getStore().announceChange(entry.getChange(), group.getLeader() != null);
+            }
+        }
+        customers.getStore().prefetchChanges();
+        return lastIndex;
     }
 
     private void processChange(RaftGroup group, long entryIndex, ChangeView change) {

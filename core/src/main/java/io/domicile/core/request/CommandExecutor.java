@@ -24,6 +24,7 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
 import io.domicile.storage.RecordStore;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Runs a request at the customer's accepting home. A read sees applied state. */
@@ -63,6 +64,11 @@ public final class CommandExecutor {
         placements = new PlacementCommands(localShard, clock, counters, incarnations, driver);
         reads = new ReadExecutor(localShard, store, responses);
         writes = new WriteExecutor(localShard, settings, counters, health, deduplicator, placements, responses);
+    }
+
+    void prefetchBatch(List<RequestView> batch) {
+        homeAdvisor.prefetchStreaks(batch);
+        store.prefetchRequests(batch);
     }
 
     /** Answers a probe for a resident customer. */

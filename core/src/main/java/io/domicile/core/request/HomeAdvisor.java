@@ -6,8 +6,10 @@ import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.Placement;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.List;
 
 /**
  * Notices a customer whose requests have all come from one other region for a while. A single request from elsewhere
@@ -38,10 +40,21 @@ final class HomeAdvisor {
     /** By the low half of the digest, so that a lookup reads one array. A collision can only misplace a home. */
     private final Long2ObjectLinkedOpenHashMap<Streak> streaks = new Long2ObjectLinkedOpenHashMap<>();
 
+    /** Keeps the compiler from removing the loads of {@link #prefetchStreaks}. */
+    @SuppressWarnings("UnusedVariable")
+    private boolean prefetchSink;
+
     HomeAdvisor(LocalShard localShard, ShardSettings settings, LocalClock clock) {
         this.localShard = localShard;
         this.settings = settings;
         this.clock = clock;
+    }
+
+    /** Overlaps the cache misses that {@link #observeRequest} would have for a batch. */
+    void prefetchStreaks(List<RequestView> batch) {
+        for (int index = 0; index < batch.size(); index++) {
+            prefetchSink ^= streaks.containsKey(batch.get(index).getDigestLow());
+        }
     }
 
     /** Counts a request, and returns whether the home should now move to {@code clientRegion}. */

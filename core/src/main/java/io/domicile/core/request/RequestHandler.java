@@ -32,6 +32,7 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
 import io.domicile.storage.RecordStore;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +92,12 @@ public final class RequestHandler {
         jurisdictionNames = localShard.getTopology().jurisdictions().stream()
                 .map(jurisdiction -> Slice.copyOf(ByteString.copyFromUtf8(jurisdiction.name())))
                 .toArray(Slice[]::new);
+    }
+
+    /** Runs {@code submitter}, which passes any of {@code batch} to {@link #receive}. */
+    public void receiveBatch(List<RequestView> batch, Runnable submitter) {
+        executor.prefetchBatch(batch);
+        router.runBatch(submitter);
     }
 
     /** Answers {@code request} exactly once. A request that waits is copied. */

@@ -33,6 +33,7 @@ import io.domicile.storage.segment.job.SpareAllocator;
 import io.domicile.storage.segment.job.Spiller;
 import io.domicile.storage.segment.job.Storage;
 import io.domicile.storage.segment.read.Loader;
+import io.domicile.storage.segment.read.Prefetcher;
 import io.domicile.storage.segment.read.RecordReader;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ public final class SegmentStore implements RecordStore {
     private final DamageMarker damageMarker;
     private final CustomerIndex index;
     private final RecordCache cache;
+    private final Prefetcher prefetcher;
     private final RecordReader reader;
     private final RecordWriter writer;
     private final ChangeBuffer buffer;
@@ -90,6 +92,7 @@ public final class SegmentStore implements RecordStore {
                 scheduler,
                 List.of(cleaner, spiller, checkpointer, purger, merger, verifier, new SpareAllocator(storage)));
         cache = new RecordCache(storage.settings().recordCacheBytes(), disk.openQueue("cache"));
+        prefetcher = new Prefetcher(index, cache.createPrefetch());
         reader = new RecordReader(
                 index,
                 recovered.headerCache(),
@@ -126,7 +129,7 @@ public final class SegmentStore implements RecordStore {
 
     @Override
     public void prefetchRequests(List<RequestView> requests) {
-        reader.prefetchRequests(requests);
+        prefetcher.prefetchRequests(requests);
     }
 
     @Override
@@ -137,6 +140,16 @@ public final class SegmentStore implements RecordStore {
     @Override
     public void scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
         reader.scanPrefix(digestHigh, digestLow, scan, visitor);
+    }
+
+    @Override
+    public void announceChange(ChangeView change, boolean isServed) {
+        prefetcher.announceChange(change, isServed);
+    }
+
+    @Override
+    public void prefetchChanges() {
+        prefetcher.prefetchChanges();
     }
 
     @Override
@@ -151,7 +164,7 @@ public final class SegmentStore implements RecordStore {
 
     @Override
     public void prefetchHeaders(LongList digestLows) {
-        reader.prefetchHeaders(digestLows);
+        prefetcher.prefetchHeaders(digestLows);
     }
 
     @Override
@@ -277,8 +290,8 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
-    public boolean isCustomerDamaged(Digest digest) {
-        return damage.isDamaged(digest);
+    public boolean isCustomerDamaged(long digestHigh, long digestLow) {
+        return damage.isDamaged(digestHigh, digestLow);
     }
 
     @Override

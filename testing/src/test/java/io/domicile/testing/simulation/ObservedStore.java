@@ -69,6 +69,16 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
+    public void announceChange(ChangeView change, boolean isServed) {
+        delegate.announceChange(change, isServed);
+    }
+
+    @Override
+    public void prefetchChanges() {
+        delegate.prefetchChanges();
+    }
+
+    @Override
     public boolean isCold() {
         return delegate.isCold();
     }
@@ -150,8 +160,8 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
-    public boolean isCustomerDamaged(Digest digest) {
-        return delegate.isCustomerDamaged(digest);
+    public boolean isCustomerDamaged(long digestHigh, long digestLow) {
+        return delegate.isCustomerDamaged(digestHigh, digestLow);
     }
 
     @Override

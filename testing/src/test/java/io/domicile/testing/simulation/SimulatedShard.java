@@ -50,7 +50,7 @@ final class SimulatedShard implements Network {
     private final int index;
     private final SplittableRandom random;
     private final SendQueues sendQueues;
-    private final Shard shard;
+    final Shard shard;
     private final Runnable tickEvent = this::fireTimer;
     private final Set<Integer> knownNodeIds = new HashSet<>();
     private boolean stopped;

@@ -1,8 +1,10 @@
 package io.domicile.storage.segment.cache;
 
+import io.domicile.protocol.codec.ChangeView;
+import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.segment.cache.EntryTable.Kind;
-import io.domicile.storage.segment.format.BloomFilter;
+import io.domicile.storage.segment.index.Customer;
 
 /** Collects the cache lookups of one batch, and takes each of their steps for all of them together. It is reusable. */
 public final class CachePrefetch {
@@ -21,7 +23,7 @@ public final class CachePrefetch {
     }
 
     public void addRecord(long digestLow, Slice key) {
-        addLookup(EntryTable.computeHash(digestLow, Kind.RECORD, BloomFilter.hashKey(key)));
+        addLookup(EntryTable.computeHash(digestLow, Kind.RECORD, table.hashKey(key)));
     }
 
     public void addKeyFilter(long digestLow) {
@@ -30,6 +32,27 @@ public final class CachePrefetch {
 
     public void addNewestRecords(long digestLow) {
         addLookup(EntryTable.computeHash(digestLow, Kind.NEWEST_RECORDS, 0));
+    }
+
+    /** Adds the records and the key filter that {@code change} will update, and returns a bit for each key's tag. */
+    public long addChange(ChangeView change) {
+        long keyTags = 0;
+        addKeyFilter(change.getDigestLow());
+        RecordView mutation = change.readFirstMutation();
+        for (; mutation != null && lookupCount < MAX_LOOKUPS; mutation = change.readNextMutation()) {
+            if (RecordCache.isCacheable(mutation.getKey())) {
+                addRecord(change.getDigestLow(), mutation.getKey());
+            }
+            keyTags |= 1L << NewestRecords.selectTag(mutation.getKey());
+        }
+        return keyTags;
+    }
+
+    /** Adds the customer's newest records if a key with one of {@code keyTags} will probably update them. */
+    public void addChangedPrefix(Customer customer, long keyTags) {
+        if ((keyTags & (1L << customer.scannedPrefixTag)) != 0) {
+            addNewestRecords(customer.digestLow);
+        }
     }
 
     /** Returns a value that depends on the loads. */

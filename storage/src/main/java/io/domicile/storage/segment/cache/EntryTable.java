@@ -7,6 +7,7 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.disk.WorkQueue;
 import io.domicile.storage.segment.index.Customer;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 
 /**
  * A lossy map from a customer, a kind and a key to a payload, in a {@link CacheArena}.
@@ -60,6 +61,7 @@ final class EntryTable {
     private final CacheArena arena;
     private final ByteBuffer bytes;
     private final int bucketCount;
+    private final CRC32C checksum = new CRC32C();
 
     EntryTable(int capacityBytes, WorkQueue populationQueue) {
         bucketCount = Math.max(1, capacityBytes / CAPACITY_PER_TABLE_BYTE / LINE_BYTES);
@@ -70,6 +72,14 @@ final class EntryTable {
     /** The kind changes only the tag, so a customer's entries without a key share a bucket. */
     static long computeHash(long digestLow, Kind kind, int keyHash) {
         return (digestLow + keyHash) * HASH_MULTIPLIER + ((long) kind.code << TAG_SHIFT);
+    }
+
+    /** Returns the hash that the Bloom filters of extents use too. */
+    int hashKey(Slice key) {
+        checksum.update(key.getArray(), key.getOffset(), key.getLength());
+        int keyHash = (int) checksum.getValue();
+        checksum.reset();
+        return keyHash;
     }
 
     /** Returns the limit on the sum of an entry's key and payload. */

@@ -157,7 +157,7 @@ public final class NewestRecords {
                 && (key.getLength() == prefixBytes || key.getByte(prefixBytes) != RecordStore.SYSTEM_KEY_PREFIX);
     }
 
-    private static byte selectTag(Slice key) {
+    static byte selectTag(Slice key) {
         return key.isEmpty() ? ANY_TAG : key.getByte(0);
     }
 

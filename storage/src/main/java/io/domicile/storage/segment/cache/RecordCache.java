@@ -6,7 +6,6 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.WorkQueue;
 import io.domicile.storage.segment.cache.EntryTable.Kind;
-import io.domicile.storage.segment.format.BloomFilter;
 import io.domicile.storage.segment.format.Bytes;
 import io.domicile.storage.segment.index.Customer;
 import java.util.Arrays;
@@ -44,6 +43,11 @@ public final class RecordCache implements AutoCloseable {
 
     public CachePrefetch createPrefetch() {
         return new CachePrefetch(table);
+    }
+
+    /** Returns the {@code keyHash} of the other methods. */
+    public int hashKey(Slice key) {
+        return table.hashKey(key);
     }
 
     /** Points {@code target} at the cached record or deletion until the next call, or returns false. */
@@ -88,7 +92,7 @@ public final class RecordCache implements AutoCloseable {
         boolean hasFilter = keyFilters.tryLoadFilter(customer);
         for (RecordView mutation = change.readFirstMutation(); mutation != null; mutation = change.readNextMutation()) {
             Slice key = mutation.getKey();
-            int keyHash = BloomFilter.hashKey(key);
+            int keyHash = hashKey(key);
             if (hasFilter) {
                 keyFilters.addKey(keyHash);
             }
@@ -121,7 +125,7 @@ public final class RecordCache implements AutoCloseable {
     }
 
     /** A system record is rarely read twice, and each write would have to look for its entry. */
-    private static boolean isCacheable(Slice key) {
+    static boolean isCacheable(Slice key) {
         return key.isEmpty() || key.getByte(0) != RecordStore.SYSTEM_KEY_PREFIX;
     }
 }

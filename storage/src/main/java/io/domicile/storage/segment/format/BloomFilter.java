@@ -1,7 +1,5 @@
 package io.domicile.storage.segment.format;
 
-import io.domicile.protocol.codec.Slice;
-
 /** A Bloom filter inside a byte array, with about 0.3% false positives. Key hashes are CRC32C values. */
 public final class BloomFilter {
     private static final int BITS_PER_KEY = 12;
@@ -9,10 +7,6 @@ public final class BloomFilter {
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private BloomFilter() {}
-
-    public static int hashKey(Slice key) {
-        return Bytes.computeChecksum(key.getArray(), key.getOffset(), key.getEndOffset());
-    }
 
     public static int computeSizeBytes(int keyCount) {
         return Address.alignUp(Math.ceilDiv(keyCount * BITS_PER_KEY, Byte.SIZE));

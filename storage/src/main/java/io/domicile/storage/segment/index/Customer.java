@@ -86,7 +86,7 @@ public final class Customer {
 
     /** Loads a field from each cache line of the object. The JVM orders fields by size, and references last. */
     long prefetchFields() {
-        return generation + clockReading + descriptor + (present ? 1 : 0) + (flushing == null ? 0 : 1);
+        return generation + digestHigh + clockReading + descriptor + (present ? 1 : 0) + (flushing == null ? 0 : 1);
     }
 
     boolean hasPendingChanges() {

@@ -121,6 +121,11 @@ public final class CustomerIndex {
         return customer == null ? 0 : customer.prefetchFields();
     }
 
+    /** Returns the entry that probably has the digest, for use as a hint. */
+    public @Nullable Customer guessCustomer(long digestLow) {
+        return cache.guessCustomer(digestLow);
+    }
+
     private @Nullable Customer searchTree(long digestHigh, long digestLow) {
         Node leaf = leaves[separators.countAtMost(digestHigh, digestLow)];
         int index = leaf.countAtMost(digestHigh, digestLow) - 1;

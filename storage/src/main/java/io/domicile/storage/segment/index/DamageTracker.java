@@ -32,8 +32,8 @@ public final class DamageTracker {
         this.buffer = buffer;
     }
 
-    public boolean isDamaged(Digest digest) {
-        return !damagedDigests.isEmpty() && damagedDigests.contains(digest);
+    public boolean isDamaged(long digestHigh, long digestLow) {
+        return !damagedDigests.isEmpty() && damagedDigests.contains(new Digest(digestHigh, digestLow));
     }
 
     public List<Digest> listCustomers(Digest first, Digest last, int limit) {

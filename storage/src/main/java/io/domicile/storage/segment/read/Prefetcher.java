@@ -1,9 +1,12 @@
 package io.domicile.storage.segment.read;
 
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.storage.segment.cache.CachePrefetch;
+import io.domicile.storage.segment.index.Customer;
 import io.domicile.storage.segment.index.CustomerIndex;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 
@@ -11,20 +14,44 @@ import java.util.List;
  * Loads what a batch will read into the CPU cache. One lookup is a chain of dependent cache misses. Each loop here takes
  * one step of that chain for the whole batch, so the processor overlaps the misses.
  */
-final class Prefetcher {
+public final class Prefetcher {
     private final CustomerIndex index;
     private final CachePrefetch lookups;
+    private final LongList announcedDigestLows = new LongArrayList();
+
+    /** For each announced change: the result of {@link CachePrefetch#addChange}, or 0. */
+    private final LongList announcedKeyTags = new LongArrayList();
 
     /** Keeps the compiler from removing the loads. */
     @SuppressWarnings("UnusedVariable")
     private long sink;
 
-    Prefetcher(CustomerIndex index, CachePrefetch lookups) {
+    public Prefetcher(CustomerIndex index, CachePrefetch lookups) {
         this.lookups = lookups;
         this.index = index;
     }
 
-    void prefetchHeaders(LongList digestLows) {
+    public void announceChange(ChangeView change, boolean isServed) {
+        announcedDigestLows.add(change.getDigestLow());
+        announcedKeyTags.add(isServed ? lookups.addChange(change) : 0);
+    }
+
+    public void prefetchChanges() {
+        long sum = lookups.loadBuckets();
+        prefetchHeaders(announcedDigestLows);
+        for (int position = 0; position < announcedDigestLows.size(); position++) {
+            long keyTags = announcedKeyTags.getLong(position);
+            Customer customer = keyTags == 0 ? null : index.guessCustomer(announcedDigestLows.getLong(position));
+            if (customer != null) {
+                lookups.addChangedPrefix(customer, keyTags);
+            }
+        }
+        sink += sum + lookups.loadEntries();
+        announcedDigestLows.clear();
+        announcedKeyTags.clear();
+    }
+
+    public void prefetchHeaders(LongList digestLows) {
         long sum = 0;
         for (int position = 0; position < digestLows.size(); position++) {
             sum += index.prefetchSet(digestLows.getLong(position));
@@ -35,7 +62,7 @@ final class Prefetcher {
         sink = sum;
     }
 
-    void prefetchRequests(List<RequestView> requests) {
+    public void prefetchRequests(List<RequestView> requests) {
         for (int position = 0; position < requests.size(); position++) {
             addLookups(requests.get(position));
         }

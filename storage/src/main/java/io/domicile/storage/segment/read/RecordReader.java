@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.RecordView;
-import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.ScanView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.StoredRecord;
@@ -15,7 +14,6 @@ import io.domicile.storage.segment.cache.NewestRecords;
 import io.domicile.storage.segment.cache.RecordCache;
 import io.domicile.storage.segment.file.CorruptDataException;
 import io.domicile.storage.segment.file.SalvageReader;
-import io.domicile.storage.segment.format.BloomFilter;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.index.ChangeBuffer;
 import io.domicile.storage.segment.index.Customer;
@@ -24,9 +22,7 @@ import io.domicile.storage.segment.index.DamageTracker;
 import io.domicile.storage.segment.index.HeaderCache;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.ExtentSource.MissException;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +37,6 @@ public final class RecordReader implements AutoCloseable {
     private final ExtentReader extentReader;
     private final SalvageReader salvageReader;
     private final Loader loader;
-    private final Prefetcher prefetcher;
     private final RecordView scannedRecord = new RecordView();
 
     public RecordReader(
@@ -61,15 +56,6 @@ public final class RecordReader implements AutoCloseable {
         this.extentReader = extentReader;
         this.salvageReader = salvageReader;
         this.loader = loader;
-        prefetcher = new Prefetcher(index, cache.createPrefetch());
-    }
-
-    public void prefetchRequests(List<RequestView> requests) {
-        prefetcher.prefetchRequests(requests);
-    }
-
-    public void prefetchHeaders(LongList digestLows) {
-        prefetcher.prefetchHeaders(digestLows);
     }
 
     public boolean isCold() {
@@ -94,7 +80,7 @@ public final class RecordReader implements AutoCloseable {
         if (customer == null) {
             return false;
         }
-        int keyHash = BloomFilter.hashKey(key);
+        int keyHash = cache.hashKey(key);
         if (cache.readRecord(customer, key, keyHash, target)) {
             return !target.isDeleted();
         }
