@@ -148,6 +148,12 @@ public final class HeaderView {
     /** Writes this header as field {@code fieldNumber} of an enclosing message. */
     public void writeTo(ProtoWriter writer, int fieldNumber) {
         int messageOffset = writer.beginMessage(fieldNumber);
+        writeFields(writer);
+        writer.endMessage(messageOffset);
+    }
+
+    /** Writes the fields of this header without a tag or a length. */
+    public void writeFields(ProtoWriter writer) {
         writer.writeVarint(CustomerHeader.SEQUENCE_FIELD_NUMBER, sequence);
         writer.writeVarint(CustomerHeader.VERSION_FIELD_NUMBER, version);
         writer.writeVarint(CustomerHeader.WATERMARK_MILLIS_FIELD_NUMBER, watermarkMillis);
@@ -158,7 +164,6 @@ public final class HeaderView {
             writer.writeMessage(CustomerHeader.PLACEMENT_FIELD_NUMBER, placement);
         }
         writer.writeFixed64(CustomerHeader.CLOCK_READING_FIELD_NUMBER, clockReading);
-        writer.endMessage(messageOffset);
     }
 
     public CustomerHeader toMessage() {

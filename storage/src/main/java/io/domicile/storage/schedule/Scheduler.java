@@ -34,11 +34,13 @@ public final class Scheduler {
     private final Account[] accounts;
     private long foregroundCount;
     private long idleFromNanos;
+    private long polledNanos;
 
     public Scheduler(DeviceSchedule device) {
         this.device = device;
         long nowNanos = device.getNowNanos();
         idleFromNanos = nowNanos;
+        polledNanos = nowNanos;
         accounts = Stream.of(BackgroundWork.values())
                 .map(work -> new Account(work, nowNanos))
                 .toArray(Account[]::new);
@@ -87,6 +89,7 @@ public final class Scheduler {
     /** Resumes the work whose pause has ended. The shard is busy while {@code totalForegroundCount} keeps changing. */
     public void poll(long totalForegroundCount) {
         long nowNanos = device.getNowNanos();
+        polledNanos = nowNanos;
         if (totalForegroundCount != foregroundCount) {
             foregroundCount = totalForegroundCount;
             idleFromNanos = nowNanos + IDLE_AFTER_NANOS;
@@ -98,6 +101,11 @@ public final class Scheduler {
                 onDue.run();
             }
         }
+    }
+
+    /** Returns the monotonic time of the last {@link #poll}. */
+    public long getPolledNanos() {
+        return polledNanos;
     }
 
     private boolean isPaced(Account account, long nowNanos) {

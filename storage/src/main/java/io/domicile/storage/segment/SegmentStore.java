@@ -120,7 +120,10 @@ public final class SegmentStore implements RecordStore {
         SegmentFiles files = new SegmentFiles(disk);
         try {
             return new SegmentStore(
-                    disk, damageMarker, StoreRecovery.recoverStore(disk, settings, files, damageMarker), scheduler);
+                    disk,
+                    damageMarker,
+                    StoreRecovery.recoverStore(disk, settings, files, damageMarker, scheduler::getPolledNanos),
+                    scheduler);
         } catch (RuntimeException e) {
             files.close();
             throw e;
@@ -340,6 +343,7 @@ public final class SegmentStore implements RecordStore {
             Runnable onCompleted) {
         job.startRequest(new CheckpointJob.Request(
                 customerCount,
+                buffer.getDirtyBytes(),
                 customers,
                 spiller.getQueuedCount(),
                 storage.log().getHeadId(),

@@ -35,6 +35,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 
 /** Rebuilds the index from the committed footers, and overwrites whatever was written after the last commit. */
 final class StoreRecovery {
@@ -79,7 +80,11 @@ final class StoreRecovery {
     }
 
     static Result recoverStore(
-            Disk disk, SegmentStoreSettings settings, SegmentFiles files, DamageMarker damageMarker) {
+            Disk disk,
+            SegmentStoreSettings settings,
+            SegmentFiles files,
+            DamageMarker damageMarker,
+            LongSupplier nanoClock) {
         List<String> fileNames = disk.listFiles();
         NavigableSet<Integer> slots = new TreeSet<>();
         fileNames.forEach(name -> slots.add(SegmentFiles.parseSlot(name)));
@@ -93,15 +98,15 @@ final class StoreRecovery {
             }
         }
         SegmentLog log = new SegmentLog(files, manifestFiles, manifest, settings.segmentBytes());
-        DiskSpace space = new DiskSpace(disk, files, settings.segmentBytes());
+        DiskSpace space = new DiskSpace(disk, files, settings.segmentBytes(), nanoClock);
         Storage storage = new Storage(
                 settings,
                 files,
                 new SalvageReader(files, disk.getBlockBytes()),
                 log,
                 space,
-                new ExtentReader(new ExtentSource(files), settings),
-                new ExtentSource(files),
+                new ExtentReader(new ExtentSource(files), settings, 0),
+                new ExtentReader(new ExtentSource(files), settings, settings.stepBytes()),
                 new ExtentBuilder(settings.blockBytes()));
         StoreRecovery recovery = new StoreRecovery(storage, damageMarker, manifest.purgedSegmentId());
         recovery.openSegments(disk, slots);

@@ -1,26 +1,30 @@
 package io.domicile.storage.segment.file;
 
 import io.domicile.storage.disk.Disk;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** A recent measurement of the free space, so that the shard's thread rarely makes a system call for it. */
 public final class DiskSpace {
     /** Kept free for the cleaner and for the checkpoints of erasures, which release space. */
     private static final int RESERVED_SEGMENT_COUNT = 3;
 
-    /** The store has no clock. Heartbeats alone make this many calls within about two seconds. */
-    private static final int CALLS_PER_MEASUREMENT = 128;
+    private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final Disk disk;
     private final SegmentFiles files;
     private final long segmentBytes;
+    private final LongSupplier nanoClock;
     private volatile long usableBytes;
     private volatile long spareBytes;
     /** The argument of the last {@link #hasRoomFor} that measured. */
     private long measuredByteCount;
 
-    private int callCount;
+    private long measuredNanos;
 
-    public DiskSpace(Disk disk, SegmentFiles files, int segmentBytes) {
+    public DiskSpace(Disk disk, SegmentFiles files, int segmentBytes, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        measuredNanos = nanoClock.getAsLong();
         this.disk = disk;
         this.files = files;
         this.segmentBytes = segmentBytes;
@@ -37,10 +41,11 @@ public final class DiskSpace {
         long requiredBytes = byteCount + RESERVED_SEGMENT_COUNT * segmentBytes - spareBytes;
         // Other writers may fill the disk while changes accumulate and no step runs.
         if (usableBytes < requiredBytes
-                || ++callCount % CALLS_PER_MEASUREMENT == 0
+                || nanoClock.getAsLong() - measuredNanos >= MEASUREMENT_INTERVAL_NANOS
                 || Math.abs(byteCount - measuredByteCount) > segmentBytes / 4) {
             usableBytes = disk.getUsableBytes();
             measuredByteCount = byteCount;
+            measuredNanos = nanoClock.getAsLong();
         }
         return usableBytes >= requiredBytes;
     }

@@ -208,8 +208,13 @@ public final class SegmentFiles implements AutoCloseable {
         }
     }
 
-    /** Calls {@link DiskFile#startWriteback} for each file with new writes. */
-    public void startWriteback() {
+    public void syncFile(int slot) {
+        getFile(slot).sync();
+        dirtySlots.clear(slot);
+        dirtyBytes = dirtySlots.isEmpty() ? 0 : dirtyBytes;
+    }
+
+    private void startWriteback() {
         dirtySlots.stream().forEach(slot -> getFile(slot).startWriteback());
         dirtySlots.clear();
         dirtyBytes = 0;
@@ -259,7 +264,7 @@ public final class SegmentFiles implements AutoCloseable {
      */
     public void clearRange(int slot, long fromOffset, long toOffset) {
         writeZeros(slot, fromOffset, toOffset - fromOffset);
-        getFile(slot).sync();
+        syncFile(slot);
         verifyZeros(slot, fromOffset, toOffset);
     }
 

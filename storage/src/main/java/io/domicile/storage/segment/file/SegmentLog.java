@@ -206,7 +206,7 @@ public final class SegmentLog {
     }
 
     private void syncSegments() {
-        unsyncedSlots.stream().forEach(slot -> files.getFile(slot).sync());
+        unsyncedSlots.stream().forEach(files::syncFile);
         unsyncedSlots.clear();
     }
 

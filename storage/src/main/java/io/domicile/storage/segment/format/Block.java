@@ -19,9 +19,14 @@ public final class Block {
     }
 
     public EncodedRecord getRecord(int index) {
+        return getRecord(index, new EncodedRecord());
+    }
+
+    /** Points {@code target} at a record. */
+    public EncodedRecord getRecord(int index, EncodedRecord target) {
         int fromOffset = index == 0 ? 0 : Bytes.getInt(bytes, tableOffset + Integer.BYTES * (index - 1));
         int toOffset = Bytes.getInt(bytes, tableOffset + Integer.BYTES * index);
-        return new EncodedRecord(bytes, startOffset + fromOffset, toOffset - fromOffset);
+        return target.wrap(bytes, startOffset + fromOffset, toOffset - fromOffset);
     }
 
     /** Returns the index of the first record whose key is at least {@code key}, or the record count. */

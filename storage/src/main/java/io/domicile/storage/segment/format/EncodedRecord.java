@@ -6,6 +6,7 @@ import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.StoredRecord;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -26,14 +27,25 @@ public final class EncodedRecord {
     private static final int DELETED = 1;
     private static final int EXPIRING = 2;
 
-    private final byte[] bytes;
-    private final int offset;
-    private final int lengthBytes;
+    private byte[] bytes;
+    private int offset;
+    private int lengthBytes;
+
+    /** Creates a target for {@link #wrap}. */
+    public EncodedRecord() {
+        this(ByteArrays.EMPTY_ARRAY, 0, 0);
+    }
 
     public EncodedRecord(byte[] bytes, int offset, int lengthBytes) {
+        wrap(bytes, offset, lengthBytes);
+    }
+
+    /** Points this instance at another record. */
+    public EncodedRecord wrap(byte[] bytes, int offset, int lengthBytes) {
         this.bytes = bytes;
         this.offset = offset;
         this.lengthBytes = lengthBytes;
+        return this;
     }
 
     /** Throws if the format cannot hold a mutation of {@code change}. */

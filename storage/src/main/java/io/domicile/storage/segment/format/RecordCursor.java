@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Yields records and deletions with distinct keys, in one direction. */
 public interface RecordCursor {
-    /** Returns null at the end, after which it must not be called again. */
+    /** Returns a record that is valid until the next call, or null at the end, after which no call may follow. */
     @Nullable
     EncodedRecord readNext();
 }

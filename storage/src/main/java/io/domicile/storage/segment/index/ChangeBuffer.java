@@ -164,6 +164,20 @@ public final class ChangeBuffer {
         return changes.unsorted == null ? changes.memtable : sortInto(stepMemtable, changes.unsorted, stepSorter);
     }
 
+    /** Loads, in a step, the nodes of several results of {@link #takePending} into the CPU cache. */
+    public void prefetchFrozen(List<Changes> batch) {
+        long[] positions = new long[batch.size()];
+        int[] byteCounts = new int[batch.size()];
+        for (int index = 0; index < positions.length; index++) {
+            Changes.Unsorted unsorted = batch.get(index).unsorted;
+            if (unsorted != null) {
+                positions[index] = unsorted.lastPosition();
+                byteCounts[index] = unsorted.byteCount();
+            }
+        }
+        stepSorter.prefetchLists(positions, byteCounts);
+    }
+
     /** Zeroes, in a step, the copy that {@link #sortFrozen} has made. */
     public void clearSorted() {
         stepMemtable.clear();

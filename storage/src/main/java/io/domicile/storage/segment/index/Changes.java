@@ -1,6 +1,6 @@
 package io.domicile.storage.segment.index;
 
-import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.codec.HeaderView;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.memtable.Memtable;
@@ -19,7 +19,7 @@ public final class Changes {
     public final boolean cleared;
 
     /** The customer's header when a step took these changes. Null before that, and for a removal. */
-    public @Nullable CustomerHeader header;
+    public @Nullable HeaderView header;
 
     /** {@link Customer#damaged} when a step took these changes. */
     public boolean damaged;

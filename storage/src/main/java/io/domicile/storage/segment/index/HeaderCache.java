@@ -2,7 +2,6 @@ package io.domicile.storage.segment.index;
 
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.Slice;
-import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.storage.segment.file.SalvageReader;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
@@ -35,10 +34,8 @@ public final class HeaderCache {
     }
 
     /** Returns the header of a customer that is present, or null if only its descriptor has it. */
-    public static @Nullable CustomerHeader findHeader(Customer customer) {
-        return customer.placement == null
-                ? null
-                : copyHeader(customer, new HeaderView()).toMessage();
+    public static @Nullable HeaderView findHeader(Customer customer) {
+        return customer.placement == null ? null : copyHeader(customer, new HeaderView());
     }
 
     /** Copies the header of a customer that is present, from its descriptor if the placement was evicted. */

@@ -14,6 +14,7 @@ public final class CheckpointJob implements Job {
      * One call.
      *
      * @param customerCount the number of {@code customers}
+     * @param dirtyBytes the size of the unsaved changes at the time of the call
      * @param customers those whose pending changes must become durable
      * @param spillCount the spill requests up to the call
      * @param headId {@link SegmentLog#getHeadId} at the time of the call
@@ -22,6 +23,7 @@ public final class CheckpointJob implements Job {
      */
     public record Request(
             int customerCount,
+            long dirtyBytes,
             Iterator<Customer> customers,
             long spillCount,
             long headId,
@@ -37,6 +39,7 @@ public final class CheckpointJob implements Job {
     private @Nullable Request current;
 
     private int flushedCount;
+    private long flushedBytes;
     private boolean committed;
 
     public CheckpointJob(BackgroundWork kind, Storage storage, Flusher flusher, Spiller spiller, Cleaner cleaner) {
@@ -54,11 +57,16 @@ public final class CheckpointJob implements Job {
     public void startRequest(Request request) {
         current = request;
         flushedCount = 0;
+        flushedBytes = 0;
     }
 
-    /** Returns the fraction of the customers that the current request has written, or 1 if there is none. */
+    /** Returns the fraction of the current request that is written, or 1. Its first customers have the most changes. */
     public double getProgress() {
-        return current == null ? 1 : (double) flushedCount / Math.max(1, current.customerCount);
+        if (current == null) {
+            return 1;
+        }
+        double customerFraction = (double) flushedCount / Math.max(1, current.customerCount);
+        return Math.clamp((double) flushedBytes / Math.max(1, current.dirtyBytes), customerFraction, 1);
     }
 
     /** Another job could retire extents that the last commit still needs, and the eraser would overwrite them. */
@@ -81,6 +89,8 @@ public final class CheckpointJob implements Job {
         List<Changes> batch = flusher.freezeChanges(request.customers, stepBytes);
         if (!batch.isEmpty()) {
             flushedCount += batch.size();
+            batch.forEach(changes -> flushedBytes += changes.getDirtyBytes());
+            cleaner.advanceHorizon();
             return () -> flusher.writeChanges(batch);
         }
         boolean awaitsCleaner = cleaner.hasDamagedSegments();

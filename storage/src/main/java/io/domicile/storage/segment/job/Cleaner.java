@@ -40,6 +40,9 @@ public final class Cleaner implements Job {
         final Queue<Digest> digests;
         final boolean damaged;
 
+        /** The next customers to evacuate, which the shard's thread has taken from {@link #digests}. */
+        final Queue<Customer> customers = new ArrayDeque<>();
+
         /** The evacuated customers. They track their dead extents here until those are zero or stale, so no purge waits. */
         final List<Customer> evacuatedCustomers = new ArrayList<>();
         /** The customers whose descriptors must be written from memory before the evacuation reads them. */
@@ -87,6 +90,13 @@ public final class Cleaner implements Job {
         return (current != null && current.damaged) || damage.findReclaimableSegment() != null;
     }
 
+    /** Lets cleaning keep up during a checkpoint, instead of following it in a burst. */
+    void advanceHorizon() {
+        if (policy.getHorizonId() < storage.log().getHeadId()) {
+            policy.advanceHorizon();
+        }
+    }
+
     /** Speeds up the work on the current segment, because another job waits for it. */
     void expediteSegment() {
         scheduler.setDebt(BackgroundWork.CLEANING, 1);
@@ -114,18 +124,18 @@ public final class Cleaner implements Job {
         if (!batch.isEmpty()) {
             return () -> flusher.writeChanges(batch);
         }
-        if (victim.digests.isEmpty()) {
+        if (victim.digests.isEmpty() && victim.customers.isEmpty()) {
             if (damage.isMarked(victim.segment)) {
                 // Only an overwrite repairs an unreadable block.
                 victim.staleRange = null;
             }
             return () -> reclaimSegment(victim, stepBytes);
         }
-        List<Customer> customers = victim.digests.stream()
-                .limit(storage.settings().stepCustomers())
-                .map(digest -> Objects.requireNonNull(index.find(digest)))
-                .toList();
-        return () -> evacuateCustomers(victim, customers, stepBytes);
+        while (!victim.digests.isEmpty()
+                && victim.customers.size() < storage.settings().stepCustomers()) {
+            victim.customers.add(Objects.requireNonNull(index.find(victim.digests.remove())));
+        }
+        return () -> evacuateCustomers(victim, stepBytes);
     }
 
     private Runnable listCustomers(Segment segment) {
@@ -172,10 +182,11 @@ public final class Cleaner implements Job {
         return victim;
     }
 
-    private Runnable evacuateCustomers(Victim victim, List<Customer> customers, int stepBytes) {
+    private Runnable evacuateCustomers(Victim victim, int stepBytes) {
         List<Runnable> publications = new ArrayList<>();
         long targetLiveBytes = victim.segment.liveBytes - stepBytes;
-        for (Customer customer : customers) {
+        while (!victim.customers.isEmpty()) {
+            Customer customer = victim.customers.element();
 
             if (refersToSlot(customer, victim.segment.slot)) {
                 try {
@@ -193,7 +204,7 @@ public final class Cleaner implements Job {
                 // The customer may have more extents here, so the next step visits it again.
                 break;
             }
-            victim.digests.remove();
+            victim.customers.remove();
             victim.evacuatedCustomers.add(customer);
         }
         return () -> publications.forEach(Runnable::run);

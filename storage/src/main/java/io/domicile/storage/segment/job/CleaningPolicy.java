@@ -28,6 +28,9 @@ public final class CleaningPolicy {
 
     private double debt;
 
+    /** A selection visits every segment on the shard's thread, so one that finds none holds until the horizon advances. */
+    private boolean satisfied;
+
     public CleaningPolicy(SegmentLog log, SegmentStoreSettings settings) {
         this.log = log;
         this.allowedDeadBytes = (long) ALLOWED_DEAD_SEGMENTS * settings.segmentBytes();
@@ -37,6 +40,11 @@ public final class CleaningPolicy {
     /** Makes all segments except the newest eligible. */
     public void advanceHorizon() {
         horizonId = log.getHeadId();
+        satisfied = false;
+    }
+
+    long getHorizonId() {
+        return horizonId;
     }
 
     /** Returns how far the last {@link #selectVictim} found the cleaner behind; 1 is the limit. */
@@ -46,6 +54,9 @@ public final class CleaningPolicy {
 
     @Nullable
     Segment selectVictim() {
+        if (satisfied) {
+            return null;
+        }
         double debtLimitBytes = allowedDeadBytes;
         double excessBytes = -allowedDeadBytes;
         long excessEntryCount = -allowedDeadBytes / TYPICAL_ITEM_BYTES;
@@ -57,6 +68,7 @@ public final class CleaningPolicy {
                     - (long) MAX_DEAD_ENTRIES_RATIO * segment.liveEntryCount;
         }
         debt = Math.max(excessBytes, (double) excessEntryCount * TYPICAL_ITEM_BYTES) / debtLimitBytes;
+        satisfied = excessBytes <= 0 && excessEntryCount <= 0;
         if (excessBytes > 0) {
             return findMostProfitable(Segment::getDeadBytes);
         }

@@ -12,7 +12,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -42,20 +41,28 @@ public final class ExtentEraser {
             collectExtents();
         }
         SegmentFiles files = storage.files();
-        BitSet slots = new BitSet();
+
         int firstIndex = nextIndex;
         for (long byteCount = 0;
                 nextIndex < extents.size() && byteCount < storage.settings().stepBytes();
                 nextIndex++) {
             long extent = extents.getLong(nextIndex);
+            if (nextIndex > firstIndex && getSlot(nextIndex - 1) != getSlot(nextIndex)) {
+                files.syncFile(getSlot(nextIndex - 1));
+            }
             files.writeZeros(Address.getSlot(extent), Address.getOffset(extent), Address.getLength(extent));
-            slots.set(Address.getSlot(extent));
+
             byteCount += Address.getLength(extent);
         }
-        files.startWriteback();
-        slots.stream().forEach(slot -> files.getFile(slot).sync());
+        if (nextIndex > firstIndex) {
+            files.syncFile(getSlot(nextIndex - 1));
+        }
         verifyExtents(extents.subList(firstIndex, nextIndex));
         return nextIndex == extents.size();
+    }
+
+    private int getSlot(int extentIndex) {
+        return Address.getSlot(extents.getLong(extentIndex));
     }
 
     private void collectExtents() {

@@ -1,8 +1,8 @@
 package io.domicile.storage.segment.job;
 
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.codec.Slice;
-import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.storage.segment.file.CorruptDataException;
 import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.Descriptor;
@@ -30,6 +30,8 @@ public final class Flusher {
     /** Below this many blocks, the size ratio alone bounds what overwrites leave in a customer's oldest run. */
     private static final int LARGE_RUN_BLOCKS = 32;
 
+    private static final int PREFETCH_COUNT = 16;
+
     /** A run that replaces the customer's extents from {@code firstIndex} on. */
     // Runs are never compared.
     @SuppressWarnings("ArrayRecordComponent")
@@ -39,6 +41,7 @@ public final class Flusher {
     private final ChangeBuffer buffer;
     private final Merger merger;
     private final DamageTracker damage;
+    private final ProtoWriter headerWriter = new ProtoWriter();
 
     public Flusher(Storage storage, ChangeBuffer buffer, Merger merger, DamageTracker damage) {
         this.damage = damage;
@@ -72,11 +75,16 @@ public final class Flusher {
 
     /** Writes frozen changes, in a step. */
     Runnable writeChanges(List<Changes> batch) {
-        ExtentReader reader = storage.createStepReader();
+        ExtentReader reader = storage.stepReader();
         List<Runnable> publications = new ArrayList<>(batch.size());
         long memoryBytes = 0;
-        for (Changes changes : batch) {
+        for (int index = 0; index < batch.size(); index++) {
+            if (index % PREFETCH_COUNT == 0) {
+                buffer.prefetchFrozen(batch.subList(index, Math.min(batch.size(), index + PREFETCH_COUNT)));
+            }
+            Changes changes = batch.get(index);
             publications.add(writeCustomer(changes, reader));
+            reader.releaseBlocks();
             memoryBytes += changes.getDirtyBytes();
         }
         buffer.clearSorted();
@@ -113,7 +121,7 @@ public final class Flusher {
             shadowedBytes = 0;
         }
         Digest digest = customer.getDigest();
-        CustomerHeader header = changes.header;
+        HeaderView header = changes.header;
         Memtable memtable = buffer.sortFrozen(changes);
         if (header != null && !memtable.isEmpty()) {
             NewRun run = writeRun(changes, memtable, header, extents, shadowedBytes, reader);
@@ -123,12 +131,16 @@ public final class Flusher {
             shadowedBytes = firstIndex == 0 ? 0 : run.shadowedBytes;
         }
         storage.retireExtents(customer, replaced);
+        headerWriter.clear();
+        if (header != null) {
+            header.writeFields(headerWriter);
+        }
         return storage.writeDescriptor(
                 customer,
                 new Descriptor(
                         digest,
                         header == null ? 0 : header.getGeneration(),
-                        header == null ? null : new Slice().wrap(header.toByteArray()),
+                        header == null ? null : headerWriter.getSlice(),
                         extents,
                         shadowedBytes,
                         customer.everRemoved,
@@ -140,7 +152,7 @@ public final class Flusher {
     private NewRun writeRun(
             Changes changes,
             Memtable memtable,
-            CustomerHeader header,
+            HeaderView header,
             long[] extents,
             long oldShadowedBytes,
             ExtentReader reader) {

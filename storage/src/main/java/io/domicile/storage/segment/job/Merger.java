@@ -141,7 +141,7 @@ public final class Merger implements Job {
                 header.getWatermarkMillis(),
                 merge.fromIndex == 0,
                 merge.output.length > 0));
-        MergingCursor cursor = new MergingCursor(storage.createStepReader(), merge.resumeKey, false);
+        MergingCursor cursor = new MergingCursor(storage.stepReader(), merge.resumeKey, false);
         EncodedRecord record;
         try {
             cursor.addRuns(customer.extents, merge.fromIndex, merge.toIndex);

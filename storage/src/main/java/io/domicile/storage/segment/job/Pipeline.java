@@ -6,6 +6,7 @@ import io.domicile.storage.schedule.Scheduler;
 import io.domicile.storage.segment.file.DiskSpace;
 import io.domicile.storage.segment.file.SegmentFiles;
 import io.domicile.storage.segment.file.SegmentLog;
+import io.domicile.storage.segment.run.ExtentReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ public final class Pipeline implements AutoCloseable {
     private final WorkQueue queue;
     private final SegmentFiles files;
     private final SegmentLog log;
+    private final ExtentReader stepReader;
     private final DiskSpace space;
     private final Scheduler scheduler;
     private final List<Job> jobs;
@@ -39,6 +41,7 @@ public final class Pipeline implements AutoCloseable {
         this.queue = queue;
         this.files = storage.files();
         this.log = storage.log();
+        this.stepReader = storage.stepReader();
         this.space = storage.space();
         this.stepBytes = storage.settings().stepBytes();
         this.pacedStepBytes = Math.ceilDiv(stepBytes, STEP_DIVISOR);
@@ -100,6 +103,7 @@ public final class Pipeline implements AutoCloseable {
 
     private Outcome executeStep(Job.Step step) {
         Runnable publication = step.execute();
+        stepReader.clear();
         boolean written = log.writeBatches();
         space.measureSpace();
         return new Outcome(publication, written);

@@ -10,13 +10,13 @@ import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import io.domicile.storage.segment.index.Customer;
 import io.domicile.storage.segment.run.ExtentReader;
-import io.domicile.storage.segment.run.ExtentSource;
 import io.domicile.storage.segment.run.RunWriter;
 
 /**
  * What all jobs work on.
  *
  * @param shardReader the reader of the shard's thread
+ * @param stepReader the reader of steps; it is cleared after each, so its cache needs no invalidation
  */
 public record Storage(
         SegmentStoreSettings settings,
@@ -25,16 +25,11 @@ public record Storage(
         SegmentLog log,
         DiskSpace space,
         ExtentReader shardReader,
-        ExtentSource stepSource,
+        ExtentReader stepReader,
         ExtentBuilder extentBuilder) {
     /** Starts a run, in a step. The previous one must be finished or abandoned. */
     RunWriter startRun(RunWriter.Target target) {
         return new RunWriter(log, settings, extentBuilder, target);
-    }
-
-    /** Creates a reader for one step, so that its cache never needs invalidation. */
-    ExtentReader createStepReader() {
-        return new ExtentReader(stepSource, settings);
     }
 
     /** Moves extents from the live data to the customer's dead extents. */

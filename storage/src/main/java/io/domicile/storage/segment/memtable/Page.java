@@ -44,8 +44,13 @@ final class Page {
 
     /** Returns a view that is valid until the page changes. */
     EncodedRecord getRecord(int index) {
+        return getRecord(index, new EncodedRecord());
+    }
+
+    /** Points {@code target} at a record. */
+    EncodedRecord getRecord(int index, EncodedRecord target) {
         int slotOffset = getSlotOffset(index);
-        return new EncodedRecord(
+        return target.wrap(
                 bytes, HEADER_BYTES + Bytes.getInt(bytes, slotOffset), Bytes.getInt(bytes, slotOffset + Integer.BYTES));
     }
 

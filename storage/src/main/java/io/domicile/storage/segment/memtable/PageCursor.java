@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class PageCursor implements RecordCursor {
     private final List<Page> pages;
     private final boolean reverse;
+    private final EncodedRecord record = new EncodedRecord();
     private int pageIndex;
 
     /** The position between two records of the page, as the count of records before it. */
@@ -50,6 +51,6 @@ final class PageCursor implements RecordCursor {
             }
             position = reverse ? pages.get(pageIndex).getRecordCount() : 0;
         }
-        return pages.get(pageIndex).getRecord(reverse ? --position : position++);
+        return pages.get(pageIndex).getRecord(reverse ? --position : position++, record);
     }
 }

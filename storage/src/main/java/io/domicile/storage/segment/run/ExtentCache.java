@@ -1,5 +1,6 @@
 package io.domicile.storage.segment.run;
 
+import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.segment.format.Bytes;
 import io.domicile.storage.segment.format.Extent;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ExtentCache {
     private static final int MAX_CHUNK_BYTES = 256 << 10;
     private static final int MIN_CHUNK_COUNT = 8;
+    private static final int RETAINED_ENTRY_COUNT = 1024;
 
     /** An entry's share of the map and of its chunk's list. */
     private static final int ENTRY_OVERHEAD_BYTES = 40;
@@ -57,16 +59,16 @@ final class ExtentCache {
         return new Extent(bytes, (int) location + Integer.BYTES, Bytes.getInt(bytes, (int) location));
     }
 
-    void putExtent(long address, byte[] loadedBytes) {
-        int entryBytes = Integer.BYTES + loadedBytes.length;
+    void putExtent(long address, Slice loaded) {
+        int entryBytes = Integer.BYTES + loaded.getLength();
         if (chunks.isEmpty() || chunks.getLast().usedBytes + entryBytes > chunks.getLast().bytes.length) {
             chunks.add(
                     new Chunk(Math.max(entryBytes, (int) Math.min(MAX_CHUNK_BYTES, capacityBytes / MIN_CHUNK_COUNT))));
             cachedBytes += chunks.getLast().bytes.length;
         }
         Chunk chunk = chunks.getLast();
-        Bytes.putInt(chunk.bytes, chunk.usedBytes, loadedBytes.length);
-        System.arraycopy(loadedBytes, 0, chunk.bytes, chunk.usedBytes + Integer.BYTES, loadedBytes.length);
+        Bytes.putInt(chunk.bytes, chunk.usedBytes, loaded.getLength());
+        loaded.copyTo(chunk.bytes, chunk.usedBytes + Integer.BYTES);
         locations.put(address, (long) (firstChunkNumber + chunks.size() - 1) << Integer.SIZE | chunk.usedBytes);
         chunk.addresses.add(address);
         chunk.usedBytes += entryBytes;
@@ -83,6 +85,20 @@ final class ExtentCache {
             byte[] bytes = chunks.get(getChunkIndex(location)).bytes;
             int offset = (int) location;
             Arrays.fill(bytes, offset, offset + Integer.BYTES + Bytes.getInt(bytes, offset), (byte) 0);
+        }
+    }
+
+    /** Removes all entries, and zeroes the newest array for reuse. Nobody may hold an extent. */
+    void clear() {
+        if (!locations.isEmpty()) {
+            locations.clear();
+            locations.trim(RETAINED_ENTRY_COUNT);
+            chunks.subList(0, chunks.size() - 1).clear();
+            Chunk chunk = chunks.getLast();
+            Arrays.fill(chunk.bytes, 0, chunk.usedBytes, (byte) 0);
+            chunk.usedBytes = 0;
+            chunk.addresses.clear();
+            cachedBytes = chunk.bytes.length;
         }
     }
 

@@ -1,5 +1,6 @@
 package io.domicile.storage.segment.run;
 
+import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.segment.file.CorruptDataException;
 import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.Block;
@@ -25,7 +26,13 @@ public final class ExtentReader {
     private final SegmentStoreSettings settings;
     private final ExtentCache cache;
 
-    public ExtentReader(ExtentSource source, SegmentStoreSettings settings) {
+    /** Holds small reads until {@link #releaseBlocks}. Reads that do not fit get an array of their own. */
+    private final byte[] blockBuffer;
+
+    private int blockBufferBytes;
+
+    public ExtentReader(ExtentSource source, SegmentStoreSettings settings, int blockBufferCapacityBytes) {
+        blockBuffer = new byte[blockBufferCapacityBytes];
         this.source = source;
 
         this.settings = settings;
@@ -77,9 +84,9 @@ public final class ExtentReader {
     public Extent getExtent(long address) {
         Extent extent = cache.findExtent(address);
         if (extent == null) {
-            byte[] bytes = loadExtent(address);
-            cache.putExtent(address, bytes);
-            extent = new Extent(bytes);
+            Slice loaded = loadExtent(address);
+            cache.putExtent(address, loaded);
+            extent = new Extent(loaded.getArray(), loaded.getOffset(), loaded.getLength());
         }
         return extent;
     }
@@ -91,11 +98,11 @@ public final class ExtentReader {
         }
         int startOffset = extent.getBlockStart(blockIndex);
         int endOffset = extent.getBlockEnd(blockIndex);
-        byte[] bytes = source.readBytes(address, startOffset, endOffset - startOffset);
-        if (!extent.isBlockIntact(blockIndex, bytes, 0)) {
+        Slice block = readBytes(address, startOffset, endOffset - startOffset);
+        if (!extent.isBlockIntact(blockIndex, block.getArray(), block.getOffset())) {
             throw new CorruptDataException("block", address);
         }
-        return new Block(bytes, 0, bytes.length);
+        return new Block(block.getArray(), block.getOffset(), block.getEndOffset());
     }
 
     /** Forgets extents, which must happen before their bytes are erased or their addresses reused. */
@@ -105,20 +112,45 @@ public final class ExtentReader {
         }
     }
 
-    private byte[] loadExtent(long address) {
+    /** Zeroes the block buffer. No cursor, extent or record of this reader may be used afterwards. */
+    public void releaseBlocks() {
+        Arrays.fill(blockBuffer, 0, blockBufferBytes, (byte) 0);
+        blockBufferBytes = 0;
+    }
+
+    /** Does the same as {@link #releaseBlocks}, and empties the cache. */
+    public void clear() {
+        releaseBlocks();
+        cache.clear();
+    }
+
+    private Slice readBytes(long address, int offset, int lengthBytes) {
+        Slice target = new Slice();
+        if (lengthBytes <= blockBuffer.length - blockBufferBytes) {
+            target.wrap(blockBuffer, blockBufferBytes, lengthBytes);
+            blockBufferBytes += lengthBytes;
+        } else {
+            target.wrap(new byte[lengthBytes]);
+        }
+        return source.readBytes(address, offset, target);
+    }
+
+    private Slice loadExtent(long address) {
         int lengthBytes = Address.getLength(address);
         boolean loadsBlocks = lengthBytes <= Math.min(settings.blockBytes(), settings.getPageBytes());
-        byte[] bytes = source.readBytes(
-                address, 0, loadsBlocks ? lengthBytes : Math.min(lengthBytes, METADATA_PREFETCH_BYTES));
+        Slice loaded =
+                readBytes(address, 0, loadsBlocks ? lengthBytes : Math.min(lengthBytes, METADATA_PREFETCH_BYTES));
         if (!loadsBlocks) {
-            int metadataBytes = Math.clamp(Extent.peekMetadataLength(bytes, 0), 0, lengthBytes);
-            bytes = metadataBytes <= bytes.length
-                    ? Arrays.copyOf(bytes, metadataBytes)
-                    : source.readBytes(address, 0, metadataBytes);
+            int metadataBytes =
+                    Math.clamp(Extent.peekMetadataLength(loaded.getArray(), loaded.getOffset()), 0, lengthBytes);
+            if (metadataBytes > loaded.getLength()) {
+                loaded = readBytes(address, 0, metadataBytes);
+            }
+            loaded.wrap(loaded.getArray(), loaded.getOffset(), metadataBytes);
         }
-        if (!Extent.isIntact(bytes, 0, lengthBytes, loadsBlocks)) {
+        if (!Extent.isIntact(loaded.getArray(), loaded.getOffset(), lengthBytes, loadsBlocks)) {
             throw new CorruptDataException("extent", address);
         }
-        return bytes;
+        return loaded;
     }
 }

@@ -1,5 +1,6 @@
 package io.domicile.storage.segment.run;
 
+import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.disk.DiskFile;
 import io.domicile.storage.disk.UnreadableRangeException;
 import io.domicile.storage.segment.file.CorruptDataException;
@@ -57,7 +58,9 @@ public final class ExtentSource {
         trialCount += newInTrial ? 1 : 0;
     }
 
-    byte[] readBytes(long address, int offset, int lengthBytes) {
+    /** Fills {@code target} from {@code offset} of the extent at {@code address}, and returns it. */
+    Slice readBytes(long address, int offset, Slice target) {
+        int lengthBytes = target.getLength();
         DiskFile file = files.getFile(Address.getSlot(address));
         long fileOffset = Address.getOffset(address) + (long) offset;
         if (inTrial || (hitCount < WARM_HIT_COUNT && !isCold()) || ++readCount % READS_PER_SAMPLE == 0) {
@@ -67,16 +70,16 @@ public final class ExtentSource {
                 throw new MissException(address, offset, lengthBytes);
             }
         }
-        byte[] bytes = new byte[lengthBytes];
+        ByteBuffer buffer = ByteBuffer.wrap(target.getArray(), target.getOffset(), lengthBytes);
         try {
             if (hitCount < WARM_HIT_COUNT) {
-                file.read(fileOffset, ByteBuffer.wrap(bytes));
+                file.read(fileOffset, buffer);
             } else {
-                file.readCached(fileOffset, ByteBuffer.wrap(bytes));
+                file.readCached(fileOffset, buffer);
             }
         } catch (UnreadableRangeException e) {
             throw new CorruptDataException("extent", address, e);
         }
-        return bytes;
+        return target;
     }
 }

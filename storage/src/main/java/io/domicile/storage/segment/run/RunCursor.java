@@ -13,6 +13,7 @@ final class RunCursor implements RecordCursor {
     private final int runStart;
     private final int runEnd;
     private final boolean reverse;
+    private final EncodedRecord record = new EncodedRecord();
     private int extentIndex;
     private Extent extent;
     private int blockIndex;
@@ -39,7 +40,7 @@ final class RunCursor implements RecordCursor {
         if (position == (reverse ? 0 : block.getRecordCount()) && !advanceBlock()) {
             return null;
         }
-        return block.getRecord(reverse ? --position : position++);
+        return block.getRecord(reverse ? --position : position++, record);
     }
 
     private boolean advanceBlock() {
