@@ -266,7 +266,7 @@ public final class Shard {
                 placementFeed,
                 operatorCommands::execute);
         validator = new FrameValidator(partitions, borderInbox);
-        peerFrame = new PeerFrameReader(validator);
+        peerFrame = new PeerFrameReader(partitions, validator);
         log.replay(record -> LogReplay.replay(lifecycle, session, peers, incarnations, steadyClock, record));
         lifecycle.finishReplay();
     }
@@ -391,6 +391,11 @@ public final class Shard {
         }
     }
 
+    /** Reports the share of recent time in which the shard's thread was running, by which survivors share a takeover. */
+    public void setUtilization(int percent) {
+        heartbeats.setUtilization(percent);
+    }
+
     /** Stops campaigning and hands every leadership over. */
     public void beginShutdown() {
         health.beginShutdown();
@@ -432,7 +437,6 @@ public final class Shard {
         } else if (envelope.hasHeartbeatReply()) {
             heartbeats.receiveReply(from, envelope);
         } else if (from.acceptFrame(envelope) && session.isSettled()) {
-            // Each change is compared with its customer's tombstone now, and applied a round trip later.
             store.prefetchHeaders(peerFrame.getChangedCustomers());
             while (peerFrame.tryReadMessage()) {
                 dispatchMessage(from, peerFrame.getMessage(), peerFrame.getParsedMessage());

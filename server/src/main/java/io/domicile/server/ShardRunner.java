@@ -212,6 +212,7 @@ final class ShardRunner implements ShardInput {
 
     private void tick() {
         connections.tick();
+        shard.setUtilization(meter.sampleUtilization(System.nanoTime()));
         shard.tick();
         startupGate.tick();
     }

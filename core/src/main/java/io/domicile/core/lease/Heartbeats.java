@@ -96,7 +96,9 @@ public final class Heartbeats {
     private final Peers peers;
     private final Groups groups;
     private final FailbackRamp failbackRamp;
+    private final TakeoverBalancer balancer;
     private final Map<Peer, Link> links = new LinkedHashMap<>();
+    private int utilizationPercent;
     private long round;
     private long nextRoundMillis;
 
@@ -123,6 +125,7 @@ public final class Heartbeats {
         this.groups = groups;
         this.session = session;
         this.listener = listener;
+        balancer = new TakeoverBalancer(localShard, clock, counters);
         failbackRamp = new FailbackRamp(localShard, clock, counters);
     }
 
@@ -135,6 +138,10 @@ public final class Heartbeats {
         for (Peer peer : peers.getAll()) {
             getLink(peer).sharesPartition = sharing.contains(peer);
         }
+    }
+
+    public void setUtilization(int percent) {
+        utilizationPercent = percent;
     }
 
     /** Sends a round at the next flush, and returns its number. */
@@ -188,6 +195,7 @@ public final class Heartbeats {
                 .setHighestIncarnation(incarnations.getHighest())
                 .setStartPosition(session.getStartPosition())
                 .setUntrusted(session.isUntrusted())
+                .setUtilizationPercent(utilizationPercent)
                 .setHealthy(health.isHealthy())
                 .setHasCapacity(health.hasCapacity());
         if (from.acceptFrame(frame)
@@ -233,6 +241,7 @@ public final class Heartbeats {
                 group.receiveClaimReply(claim, reply);
             }
         }
+        balancer.balanceGroups(groups.getGroups(), from, utilizationPercent, reply.getUtilizationPercent());
     }
 
     private void changeSession(Peer peer, Link link, long newSession, HeartbeatReply reply) {

@@ -45,6 +45,10 @@ final class EntryRing {
         return readField(index, TERM);
     }
 
+    long getOwnerKey(long index) {
+        return readField(index, OWNER_KEY);
+    }
+
     long getEndOffset(long index) {
         return index <= baseIndex ? baseOffset : readField(index, END_OFFSET);
     }

@@ -148,6 +148,14 @@ public final class Leader {
         listener.requestFlush();
     }
 
+    /** Starts to transfer the leadership to a voter, or returns false if either is not ready for that. */
+    public boolean tryTransferTo(int replicaId) {
+        Replicator replicator = replicators.findReplicator(replicaId);
+        boolean started = replicator != null && isServing() && transfer.tryStartTransfer(replicator);
+        requestFlushIfPending();
+        return started;
+    }
+
     /** Adds this leadership to a heartbeat for {@code nodeId}, if that node hosts one of its followers. */
     public void addClaim(int nodeId, Heartbeat.Builder heartbeat) {
         claimed = true;

@@ -65,6 +65,23 @@ final class LeadershipTransfer {
         }
     }
 
+    /** Starts a transfer that the host asks for, unless the membership is changing or the last attempt was too recent. */
+    boolean tryStartTransfer(Replicator target) {
+        Membership membership = log.getLastMembership();
+        long nowMillis = clock.getNowMillis();
+        if (transferee != null
+                || nowMillis < deadlineMillis
+                || membership.hasIncoming()
+                || !Quorums.isVoter(membership, target.getReplica().id())
+                || target.isWarmingUp()
+                || !target.isReadyFor(0)) {
+            return false;
+        }
+        transferee = target;
+        deadlineMillis = nowMillis + TIMEOUT_MILLIS;
+        return true;
+    }
+
     /** Returns the transferee if it has the whole log and all of that is committed, or else null. */
     @Nullable
     Replicator findReadyTransferee() {

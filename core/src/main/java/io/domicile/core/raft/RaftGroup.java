@@ -159,6 +159,11 @@ public final class RaftGroup implements EntryReader {
         return log.readEntry(index, target);
     }
 
+    /** Returns the {@link LogEntry#getOwnerKey} of a retained entry, without reading its bytes. */
+    public long getOwnerKey(long index) {
+        return log.getOwnerKey(index);
+    }
+
     /** Passes the retained entries that have {@code ownerKey} through {@link StateMachine#filterEntry} again. */
     public void filterEntries(long ownerKey) {
         log.forEachIndex(ownerKey, this::filterEntry);

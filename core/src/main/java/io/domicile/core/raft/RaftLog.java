@@ -165,6 +165,10 @@ final class RaftLog implements EntryReader {
         lastMembership = getMembership(getLastIndex());
     }
 
+    long getOwnerKey(long index) {
+        return entries.getOwnerKey(index);
+    }
+
     /** Visits the index of each entry whose {@link LogEntry#getOwnerKey} was {@code ownerKey}. */
     void forEachIndex(long ownerKey, LongConsumer visitor) {
         entries.forEachIndex(ownerKey, visitor);

@@ -33,8 +33,13 @@ public final class ShardMeter {
     /** Reading a thread's CPU time is a system call, so only one of this many cycles is timed. */
     static final int SAMPLE_INTERVAL = 7;
 
+    private static final long UTILIZATION_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
     private final LongSupplier cpuClock;
     private final AtomicLongArray commitCounts = new AtomicLongArray(COMMIT_BOUNDS_MICROS.length);
+    private long utilizationStartNanos = System.nanoTime();
+    private long utilizationStartCpuNanos;
+    private int utilizationPercent;
     private long cycleCount;
     private long phaseStartCpuNanos;
     private long requestCpuNanos;
@@ -68,6 +73,18 @@ public final class ShardMeter {
 
     public void endCycle() {
         cycleCount++;
+    }
+
+    /** Returns the percentage of the last complete sample period in which the shard's thread was running. */
+    public int sampleUtilization(long nowNanos) {
+        long elapsedNanos = nowNanos - utilizationStartNanos;
+        if (elapsedNanos >= UTILIZATION_SAMPLE_NANOS) {
+            long cpuNanos = cpuClock.getAsLong();
+            utilizationPercent = Math.clamp(100 * (cpuNanos - utilizationStartCpuNanos) / elapsedNanos, 0, 100);
+            utilizationStartNanos = nowNanos;
+            utilizationStartCpuNanos = cpuNanos;
+        }
+        return utilizationPercent;
     }
 
     /** The only method that another thread than the shard's may call. */

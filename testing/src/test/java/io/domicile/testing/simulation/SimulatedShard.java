@@ -107,6 +107,9 @@ final class SimulatedShard implements Network {
 
     void start(DiskListener listener) {
         execute(() -> shard.start(listener));
+        if (node.shardSettings.busyRequestRate() == 0) {
+            setUtilization(random.nextInt(30, 101));
+        }
         environment.events.scheduleNanos(random.nextLong(Shard.TICK_MILLIS * EventQueue.NANOS_PER_MILLI), tickEvent);
     }
 
@@ -121,6 +124,10 @@ final class SimulatedShard implements Network {
 
     void distrustDisk() {
         environment.events.scheduleNanos(0, () -> execute(shard::distrustDisk));
+    }
+
+    void setUtilization(int percent) {
+        execute(() -> shard.setUtilization(percent));
     }
 
     void beginShutdown() {

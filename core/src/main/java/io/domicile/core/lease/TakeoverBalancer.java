@@ -1,0 +1,83 @@
+package io.domicile.core.lease;
+
+import io.domicile.core.peer.Peer;
+import io.domicile.core.raft.Leader;
+import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Topology.Replica;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares the groups of a lost region between its two survivors. The nearer survivor has the newer logs, so it wins every
+ * election, and it is also the better leader for the lost region's clients. It therefore hands groups over only while its
+ * thread is short of time. It stops when both lead equally many, so no group moves back and forth.
+ */
+final class TakeoverBalancer {
+    private static final int MIN_UTILIZATION_PERCENT = 60;
+
+    private static final int MIN_DIFFERENCE_PERCENT = 5;
+
+    /** Longer than a handover, so that the next decision counts the group at its new leader. */
+    private static final long INTERVAL_MILLIS = 400;
+
+    private final LocalShard localShard;
+    private final LocalClock clock;
+    private final Counters counters;
+    private long nextTransferMillis;
+
+    TakeoverBalancer(LocalShard localShard, LocalClock clock, Counters counters) {
+        this.localShard = localShard;
+        this.clock = clock;
+        this.counters = counters;
+    }
+
+    /** Starts at most one transfer to {@code peer}, of a group whose home is the third region. */
+    void balanceGroups(List<RaftGroup> groups, Peer peer, int localPercent, int peerPercent) {
+        if (localPercent < Math.max(MIN_UTILIZATION_PERCENT, peerPercent + MIN_DIFFERENCE_PERCENT)
+                || peer.getRegion() == localShard.getRegion()
+                || clock.getNowMillis() < nextTransferMillis) {
+            return;
+        }
+        List<RaftGroup> ledGroups = new ArrayList<>();
+        int peerGroupCount = 0;
+        for (RaftGroup group : groups) {
+            Replica voter = isHomedElsewhere(group, peer) ? findVoter(group, peer) : null;
+            if (voter != null && group.getLeader() != null) {
+                ledGroups.add(group);
+            } else if (voter != null && voter.equals(group.getRemoteLeader())) {
+                peerGroupCount++;
+            }
+        }
+        if (ledGroups.size() > peerGroupCount + 1) {
+            // The failback takes the groups in order, so handing over every second one keeps it balanced too.
+            tryTransfer(ledGroups.get(peerGroupCount + 1), peer);
+        }
+    }
+
+    private void tryTransfer(RaftGroup group, Peer peer) {
+        Leader leader = group.getLeader();
+        Replica voter = findVoter(group, peer);
+        if (leader != null && voter != null && leader.tryTransferTo(voter.id())) {
+            counters.count(Counter.HANDOVERS_FOR_LOAD);
+            nextTransferMillis = clock.getNowMillis() + INTERVAL_MILLIS;
+        }
+    }
+
+    private boolean isHomedElsewhere(RaftGroup group, Peer peer) {
+        return group.getHome() != localShard.getRegion()
+                && group.getHome() != peer.getRegion()
+                && group.getPartition() != localShard.getTopology().getCatalogPartition();
+    }
+
+    private static @Nullable Replica findVoter(RaftGroup group, Peer peer) {
+        return group.listOtherVoters().stream()
+                .filter(voter -> voter.nodeId() == peer.getNodeId())
+                .findFirst()
+                .orElse(null);
+    }
+}

@@ -1,0 +1,44 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.FaultScript.PARTITION_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** {@code eu-1} is down, and {@code eu-2} leads all its groups. */
+class TakeoverBalanceTest {
+    @ParameterizedTest
+    @CsvSource({"50, 10, 0", "90, 88, 0", "90, 40, 3"})
+    void busySurvivorHandsHalfOfTheGroupsToLessBusyOne(int leaderPercent, int otherPercent, int expectedCount) {
+        FaultScript.run(script -> {
+            SimulatedNode leader = script.getNode(EU, 1);
+            SimulatedNode other = script.getNode(EU, 2);
+            // The elections of a restart put entries into every log, which the cut-off node lacks.
+            script.cutLinks((from, to) -> from == other.machine || to == other.machine);
+            script.getNode(EU, 0).crash(false);
+            script.runForMillis(8_000);
+            script.getNode(EU, 0).holdDown(true);
+            script.healLinks();
+            script.runForMillis(5_000);
+            assertThat(countTakenGroups(script, leader)).isEqualTo(PARTITION_COUNT);
+
+            leader.findShard(0).setUtilization(leaderPercent);
+            other.findShard(0).setUtilization(otherPercent);
+            script.runForMillis(10_000);
+
+            assertThat(countTakenGroups(script, other)).isEqualTo(expectedCount);
+            assertThat(script.getCounter(leader, "handovers_for_load")).isEqualTo(expectedCount);
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+            script.getNode(EU, 0).release();
+            script.waitUntilSettled();
+        });
+    }
+
+    private static long countTakenGroups(FaultScript script, SimulatedNode node) {
+        return script.listGroups(node).stream()
+                .filter(group -> group.getLeading() && group.getHome() == 0 && group.getPartition() < PARTITION_COUNT)
+                .count();
+    }
+}
