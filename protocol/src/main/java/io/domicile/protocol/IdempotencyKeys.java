@@ -1,7 +1,6 @@
 package io.domicile.protocol;
 
 import com.google.protobuf.ByteString;
-import io.domicile.protocol.codec.Slice;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +16,7 @@ public final class IdempotencyKeys {
     /** Returns the other spelling of {@code key}, or null if it has none. The relation is symmetric. */
     public static @Nullable ByteString findOtherSpelling(ByteString key) {
         byte[] spelling = new byte[computeMaxSpellingBytes(key.size())];
-        int length = writeOtherSpelling(Slice.copyOf(key), spelling, 0);
+        int length = writeOtherSpelling(key.toByteArray(), 0, key.size(), spelling, 0);
         return length < 0 ? null : ByteString.copyFrom(spelling, 0, length);
     }
 
@@ -26,33 +25,33 @@ public final class IdempotencyKeys {
         return 2 * keyBytes + 2;
     }
 
-    /** Writes the result of {@link #findOtherSpelling}, and returns its length or -1. */
-    public static int writeOtherSpelling(Slice key, byte[] target, int targetOffset) {
-        int length = writeUnquoted(key, target, targetOffset);
+    /** Writes the other spelling of the key in a range of {@code source}, and returns its length or -1. */
+    public static int writeOtherSpelling(byte[] source, int fromOffset, int toOffset, byte[] target, int targetOffset) {
+        int length = writeUnquoted(source, fromOffset, toOffset, target, targetOffset);
         if (length < 0) {
-            return key.isEmpty() ? -1 : writeQuoted(key, target, targetOffset);
+            return fromOffset == toOffset ? -1 : writeQuoted(source, fromOffset, toOffset, target, targetOffset);
         }
         // A key that is itself a structured-field string cannot be written bare.
-        Slice bare = new Slice().wrap(target, targetOffset, length);
-        return length == 0 || writeUnquoted(bare, target, bare.getEndOffset()) >= 0 ? -1 : length;
+        int endOffset = targetOffset + length;
+        return length == 0 || writeUnquoted(target, targetOffset, endOffset, target, endOffset) >= 0 ? -1 : length;
     }
 
     /** Returns the value of {@code key} as a structured-field string, or null if it is not one. */
     public static @Nullable ByteString unquoteKey(ByteString key) {
         byte[] bare = new byte[key.size()];
-        int length = writeUnquoted(Slice.copyOf(key), bare, 0);
+        int length = writeUnquoted(key.toByteArray(), 0, key.size(), bare, 0);
         return length < 0 ? null : ByteString.copyFrom(bare, 0, length);
     }
 
-    private static int writeUnquoted(Slice key, byte[] target, int targetOffset) {
-        int lastIndex = key.getLength() - 1;
-        if (lastIndex < 1 || key.getByte(0) != QUOTE || key.getByte(lastIndex) != QUOTE) {
+    private static int writeUnquoted(byte[] source, int fromOffset, int toOffset, byte[] target, int targetOffset) {
+        int lastIndex = toOffset - 1;
+        if (lastIndex <= fromOffset || source[fromOffset] != QUOTE || source[lastIndex] != QUOTE) {
             return -1;
         }
         int offset = targetOffset;
         boolean isEscaped = false;
-        for (int index = 1; index < lastIndex; index++) {
-            byte next = key.getByte(index);
+        for (int index = fromOffset + 1; index < lastIndex; index++) {
+            byte next = source[index];
             if (!isEscaped && next == ESCAPE) {
                 isEscaped = true;
             } else if (isPrintable(next) && isEscaped == needsEscape(next)) {
@@ -65,11 +64,11 @@ public final class IdempotencyKeys {
         return isEscaped ? -1 : offset - targetOffset;
     }
 
-    private static int writeQuoted(Slice key, byte[] target, int targetOffset) {
+    private static int writeQuoted(byte[] source, int fromOffset, int toOffset, byte[] target, int targetOffset) {
         int offset = targetOffset;
         target[offset++] = QUOTE;
-        for (int index = 0; index < key.getLength(); index++) {
-            byte next = key.getByte(index);
+        for (int index = fromOffset; index < toOffset; index++) {
+            byte next = source[index];
             if (!isPrintable(next)) {
                 return -1;
             }

@@ -37,7 +37,12 @@ public final class ResultKeys {
     public @Nullable Slice encodeOtherSpelling(Slice idempotencyKey) {
         usedBytes =
                 Math.max(usedBytes, PREFIX_BYTES + IdempotencyKeys.computeMaxSpellingBytes(idempotencyKey.getLength()));
-        int spellingBytes = IdempotencyKeys.writeOtherSpelling(idempotencyKey, bytes, PREFIX_BYTES);
+        int spellingBytes = IdempotencyKeys.writeOtherSpelling(
+                idempotencyKey.getArray(),
+                idempotencyKey.getOffset(),
+                idempotencyKey.getEndOffset(),
+                bytes,
+                PREFIX_BYTES);
         return spellingBytes < 0 ? null : finishKey('i', PREFIX_BYTES + spellingBytes);
     }
 
