@@ -28,7 +28,6 @@ import io.domicile.core.partition.ReplicaLifecycle;
 import io.domicile.core.partition.Router;
 import io.domicile.core.partition.WaitList;
 import io.domicile.core.peer.Peer;
-import io.domicile.core.peer.PeerMessageView;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.Session;
@@ -61,7 +60,6 @@ import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.PeerFrameOrBuilder;
-import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.RejectionReason;
 import io.domicile.protocol.wire.RelayedBorderMessage;
 import io.domicile.protocol.wire.ShardStatus;
@@ -84,7 +82,7 @@ public final class Shard {
     public static final long TICK_MILLIS = 10;
 
     private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
-    private static final int TICKS_PER_SWEEP = 5;
+    private static final int TICKS_PER_PERIODIC_RUN = 5;
 
     /** Under load, the rate at which this shard sends the entries that followers have missed. */
     private static final long LOG_CATCH_UP_CHUNKS_PER_SECOND = 64;
@@ -123,7 +121,7 @@ public final class Shard {
     private final RequestHandler requests;
     private final PlacementFeed placementFeed;
     private final FrameValidator validator;
-    private final PeerFrameReader peerFrame;
+    private final PeerInbox peerInbox;
     private @Nullable DiskListener diskListener;
     private long tickCount;
 
@@ -238,35 +236,9 @@ public final class Shard {
                 counters, health, incarnations, router, border, moveDriver, locator, recovery::receiveBorderMessage);
         operatorCommands =
                 new OperatorCommands(localShard, counters, store, partitions, customers, holders, recovery, moveDriver);
-        ResponseWriter responses = new ResponseWriter(incarnations);
-        CommandExecutor executor = new CommandExecutor(
-                localShard,
-                settings,
-                clock,
-                steadyClock,
-                counters,
-                health,
-                store,
-                incarnations,
-                moveDriver,
-                locator,
-                responses);
-        Relay relay = new Relay(settings, clock, counters);
-        requests = new RequestHandler(
-                localShard,
-                counters,
-                incarnations,
-                session,
-                partitions,
-                customers,
-                router,
-                executor,
-                responses,
-                relay,
-                placementFeed,
-                operatorCommands::execute);
+        requests = createRequestHandler(steadyClock, customers, router);
         validator = new FrameValidator(partitions, borderInbox);
-        peerFrame = new PeerFrameReader(partitions, validator);
+        peerInbox = createPeerInbox();
         log.replay(record -> LogReplay.replay(lifecycle, session, peers, incarnations, steadyClock, record));
         lifecycle.finishReplay();
     }
@@ -307,18 +279,7 @@ public final class Shard {
 
     /** Processes a frame. The shard keeps no reference to {@code encoded}. */
     public void receivePeerFrame(int fromNodeId, Slice encoded) {
-        Peer from = peers.get(fromNodeId);
-        if (from.getRegion() < 0) {
-            throw new MalformedFrameException("node id " + fromNodeId + " is no peer of shard " + localShard);
-        }
-        try {
-            peerFrame.openFrame(fromNodeId, encoded);
-            if (session.isOpen()) {
-                dispatchFrame(from, peerFrame.getEnvelope());
-            }
-        } finally {
-            peerFrame.closeFrame();
-        }
+        peerInbox.receiveFrame(fromNodeId, encoded);
     }
 
     public void receiveBorderFrame(int fromNodeId, ByteString encoded) {
@@ -346,8 +307,8 @@ public final class Shard {
             checkpointer.tick();
             witnesses.tick();
         }
-        if (++tickCount % TICKS_PER_SWEEP == 0) {
-            sweep();
+        if (++tickCount % TICKS_PER_PERIODIC_RUN == 0) {
+            runPeriodicTasks();
         }
     }
 
@@ -409,11 +370,58 @@ public final class Shard {
         return operatorCommands.getStatus();
     }
 
+    private RequestHandler createRequestHandler(SteadyClock steadyClock, Customers customers, Router router) {
+        ResponseWriter responses = new ResponseWriter(incarnations);
+        CommandExecutor executor = new CommandExecutor(
+                localShard,
+                settings,
+                clock,
+                steadyClock,
+                counters,
+                health,
+                store,
+                incarnations,
+                moveDriver,
+                locator,
+                responses);
+        Relay relay = new Relay(settings, clock, counters);
+        return new RequestHandler(
+                localShard,
+                counters,
+                incarnations,
+                session,
+                partitions,
+                customers,
+                router,
+                executor,
+                responses,
+                relay,
+                placementFeed,
+                operatorCommands::execute);
+    }
+
+    private PeerInbox createPeerInbox() {
+        return new PeerInbox(
+                store,
+                session,
+                peers,
+                partitions,
+                new PeerFrameReader(partitions, validator),
+                heartbeats,
+                bootstrap,
+                holders,
+                catchUp,
+                scrubber,
+                moveDriver,
+                requests,
+                borderInbox);
+    }
+
     private boolean hasReplicatedState() {
         return recovery.hasData() || !partitions.getGroups().stream().allMatch(RaftGroup::isEmpty);
     }
 
-    private void sweep() {
+    private void runPeriodicTasks() {
         waitList.wakeAll();
         heartbeats.updateLinks();
         bootstrap.tick();
@@ -429,57 +437,6 @@ public final class Shard {
             }
         }
         logRetention.compactLogs();
-    }
-
-    private void dispatchFrame(Peer from, PeerFrameOrBuilder envelope) {
-        if (envelope.hasHeartbeat()) {
-            heartbeats.receiveHeartbeat(from, envelope);
-        } else if (envelope.hasHeartbeatReply()) {
-            heartbeats.receiveReply(from, envelope);
-        } else if (from.acceptFrame(envelope) && session.isSettled()) {
-            store.prefetchHeaders(peerFrame.getChangedCustomers());
-            while (peerFrame.tryReadMessage()) {
-                dispatchMessage(from, peerFrame.getMessage(), peerFrame.getParsedMessage());
-            }
-        }
-    }
-
-    private void dispatchMessage(Peer from, PeerMessageView message, PeerMessage body) {
-        Partition partition = partitions.find(message.getPartition());
-        if (body.hasReleaseRequest()) {
-            holders.receiveReleaseRequest(from, body);
-        } else if (partition != null && body.hasReleaseReply()) {
-            holders.receiveRelease(partition, body.getFromReplicaId(), from.getDiskId(), body.getReleaseReply());
-        } else if (partition != null && partition.getReplicas().getLocalId() == message.getToReplicaId()) {
-            RaftGroup group = partition.getGroups().get(message.getHome());
-            Topology.Replica sender = partition.getReplicas().describeReplica(message.getFromReplicaId(), from);
-            switch (message.getBodyCase()) {
-                case APPEND -> {
-                    if (!bootstrap.isPending(partition)) {
-                        group.receiveAppend(sender, message.getAppendHeader(), peerFrame.getEntries());
-                    }
-                }
-                case APPEND_REPLY -> group.receiveAppendReply(sender, message.getAppendReply());
-                default -> dispatchBody(partition, sender, body);
-            }
-        }
-    }
-
-    private void dispatchBody(Partition partition, Topology.Replica sender, PeerMessage body) {
-        RemoteReplica from = partition.getReplicas().resolve(sender);
-        switch (body.getBodyCase()) {
-            case LIST_REQUEST, LIST_REPLY, COPY_REQUEST, COPY_REPLY -> catchUp.receive(partition, from, body);
-            case HASH_REQUEST, HASH_REPLY, COMPARISON_REQUEST -> scrubber.receive(partition, from, body);
-            case BOOTSTRAP_QUERY -> bootstrap.receiveQuery(partition, from, body.getBootstrapQuery());
-            case BOOTSTRAP_REPLY -> bootstrap.receiveReply(partition, from, body.getBootstrapReply());
-            case ERASURE_REQUEST -> moveDriver.receiveErasureRequest(from, body.getErasureRequest());
-            case ERASURE_REPLY ->
-                moveDriver.receiveStatement(from.id(), from.peer().getDiskId(), body.getErasureReply());
-            case RELAYED_REQUEST -> requests.receiveRelayedRequest(from, body.getRelayedRequest());
-            case RELAYED_RESPONSE -> requests.receiveRelayedResponse(body.getRelayedResponse());
-            case RELAYED_BORDER_MESSAGE -> borderInbox.receive(body.getRelayedBorderMessage());
-            default -> partition.getGroups().get(body.getHome()).receiveMessage(sender, body);
-        }
     }
 
     /** Connects the lower layers to the ones that are built on them. */

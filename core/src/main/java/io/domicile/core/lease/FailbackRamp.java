@@ -11,11 +11,18 @@ import java.util.List;
  * Lets a new process under load take its groups back one at a time. Until the JVM has compiled the request path, a request
  * costs several times more, and all groups at once would saturate the shard. The first groups drive the compiler with a
  * fraction of the traffic. A shard with little load takes every group at once.
+ *
+ * <p>The ramp pauses while this shard is busier than a node that leads one of its groups, for example because it still
+ * catches up in other groups.
  */
 final class FailbackRamp {
     /** A compiler thread is busy for 15 to 25 s after a node starts under load. */
     private static final long DURATION_MILLIS = 30_000;
 
+    /** The home region is the best leader for its clients, so a shard that stays busy gets its groups all the same. */
+    private static final long MAX_PAUSE_MILLIS = 30_000;
+
+    private static final int MIN_PAUSE_UTILIZATION_PERCENT = 50;
     private static final long SAMPLE_MILLIS = 500;
 
     /** Requests and applied entries per second, from which the shard counts as loaded. */
@@ -30,6 +37,10 @@ final class FailbackRamp {
     private long sampleMillis;
     private long sampledWorkCount;
     private boolean loaded;
+
+    private long pausedMillis;
+
+    private long lastCallMillis;
 
     FailbackRamp(LocalShard localShard, LocalClock clock, Counters counters) {
         this.localShard = localShard;
@@ -50,17 +61,27 @@ final class FailbackRamp {
     /**
      * Returns whether the shard prefers not to lead {@code group} yet. The ramp starts with the first call, so the caller
      * asks only about groups that have caught up.
+     *
+     * @param leaderPercent the utilization of the shard that leads {@code group}
      */
-    boolean isPostponed(RaftGroup group, List<RaftGroup> allGroups) {
-        startMillis = startMillis == NOT_STARTED ? clock.getNowMillis() : startMillis;
-        long elapsedMillis = clock.getNowMillis() - startMillis;
-        if (!loaded || elapsedMillis >= DURATION_MILLIS) {
+    boolean isPostponed(RaftGroup group, List<RaftGroup> allGroups, int localPercent, int leaderPercent) {
+        long nowMillis = clock.getNowMillis();
+        startMillis = startMillis == NOT_STARTED ? nowMillis : startMillis;
+        if (!loaded || nowMillis - startMillis >= DURATION_MILLIS + Math.min(pausedMillis, MAX_PAUSE_MILLIS)) {
             return false;
         }
+        if (group.getHome() != localShard.getRegion()) {
+            return true;
+        }
+        boolean isPaused = localPercent >= Math.max(MIN_PAUSE_UTILIZATION_PERCENT, leaderPercent)
+                && pausedMillis < MAX_PAUSE_MILLIS;
+        pausedMillis += isPaused ? Math.min(nowMillis - Math.max(lastCallMillis, startMillis), SAMPLE_MILLIS) : 0;
+        lastCallMillis = nowMillis;
         List<RaftGroup> homeGroups = allGroups.stream()
                 .filter(other -> other.getHome() == localShard.getRegion())
                 .toList();
-        int index = homeGroups.indexOf(group);
-        return index < 0 || elapsedMillis < DURATION_MILLIS * index / homeGroups.size();
+        return isPaused
+                || nowMillis - startMillis - pausedMillis
+                        < DURATION_MILLIS * homeGroups.indexOf(group) / homeGroups.size();
     }
 }

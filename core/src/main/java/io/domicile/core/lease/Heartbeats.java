@@ -82,6 +82,7 @@ public final class Heartbeats {
 
         long staleSession;
         long lastReceivedRound;
+        int utilizationPercent;
     }
 
     private final LocalShard localShard;
@@ -208,8 +209,9 @@ public final class Heartbeats {
                 if (group != null && group.getReplicaId() == claim.getToReplicaId()) {
                     ClaimReply.Builder answer = group.receiveClaim(
                             from.describeReplica(claim.getFromReplicaId()), claim, heartbeat.getRound());
-                    reply.addClaims(answer.setWarmingUp(
-                            answer.getReady() && failbackRamp.isPostponed(group, groups.getGroups())));
+                    reply.addClaims(answer.setWarmingUp(answer.getReady()
+                            && failbackRamp.isPostponed(
+                                    group, groups.getGroups(), utilizationPercent, link.utilizationPercent)));
                 }
             }
             groups.getGroups().forEach(group -> group.checkWithdrawal(from.getNodeId(), heartbeat.getRound()));
@@ -235,13 +237,14 @@ public final class Heartbeats {
             return;
         }
         from.recordReply(reply);
+        link.utilizationPercent = reply.getUtilizationPercent();
         for (ClaimReply claim : reply.getClaimsList()) {
             RaftGroup group = groups.findGroup(claim.getPartition(), claim.getHome());
             if (group != null) {
                 group.receiveClaimReply(claim, reply);
             }
         }
-        balancer.balanceGroups(groups.getGroups(), from, utilizationPercent, reply.getUtilizationPercent());
+        balancer.balanceGroups(groups.getGroups(), from, utilizationPercent, link.utilizationPercent);
     }
 
     private void changeSession(Peer peer, Link link, long newSession, HeartbeatReply reply) {

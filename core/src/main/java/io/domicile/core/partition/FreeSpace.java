@@ -24,7 +24,7 @@ final class FreeSpace implements DiskCapacity {
     private final ReplicaSet replicas;
 
     /** Allocated once, since every write evaluates it. */
-    private final IntToLongFunction storingVoters = replicaId -> countVoter(replicaId, true, FreeSpace::canStore);
+    private final IntToLongFunction storingVoters = this::countStoringVoter;
 
     FreeSpace(ShardHealth health, ReplicaSet replicas) {
         this.health = health;
@@ -69,6 +69,10 @@ final class FreeSpace implements DiskCapacity {
 
     private boolean hasQuorum(Membership membership, boolean countsSelf, Predicate<Peer> countsPeer) {
         return Quorums.computeQuorumValue(membership, replicaId -> countVoter(replicaId, countsSelf, countsPeer)) == 1;
+    }
+
+    private int countStoringVoter(int replicaId) {
+        return countVoter(replicaId, true, FreeSpace::canStore);
     }
 
     private int countVoter(int replicaId, boolean countsSelf, Predicate<Peer> countsPeer) {

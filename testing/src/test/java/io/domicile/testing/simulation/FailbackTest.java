@@ -34,6 +34,25 @@ class FailbackTest {
     }
 
     @Test
+    void rampPausesWhileTheNodeIsBusierThanTheLeadersButNotForEver() {
+        FaultScript.run(script -> {
+            SimulatedNode home = restartFirstRegion(script);
+            home.findShard(0).setUtilization(90);
+
+            runUnderLoad(script, home, 10_000);
+            assertThat(script.countLedGroups(home)).isZero();
+            home.findShard(0).setUtilization(30);
+            runUnderLoad(script, home, 2_000);
+            assertThat(script.countLedGroups(home)).isEqualTo(1);
+            home.findShard(0).setUtilization(90);
+            runUnderLoad(script, home, 15_000);
+            assertThat(script.countLedGroups(home)).isEqualTo(1);
+            runUnderLoad(script, home, 35_000);
+            assertThat(script.countLedGroups(home)).isEqualTo(HOME_GROUP_COUNT);
+        });
+    }
+
+    @Test
     void stoppingNodePrefersWarmSuccessorButUsesAnyReadyOne() {
         FaultScript.run(script -> {
             SimulatedNode home = restartFirstRegion(script);
