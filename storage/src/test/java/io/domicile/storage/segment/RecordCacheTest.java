@@ -71,6 +71,25 @@ class RecordCacheTest {
         }
     }
 
+    @Test
+    void findsSavedAndUnsavedKeysOfACustomerWithManyExtents() {
+        openStores(1 << 20);
+        Digest digest = DIGESTS.getFirst();
+        for (step = 1; step <= 6_000; step++) {
+            compareRecord(digest, createLedgerKey(step));
+            applyMutations(
+                    digest,
+                    List.of(StoredRecord.newBuilder()
+                            .setKey(createLedgerKey(step))
+                            .setVersion(step)
+                            .build()));
+            compareRecord(digest, createLedgerKey(random.nextInt(step + 1)));
+            if (step % 1_000 == 0) {
+                simulated.awaitCallback(store::checkpoint);
+            }
+        }
+    }
+
     /** A read of the runs or of unsaved changes allocates, so this also shows that the cache has answered. */
     @Test
     void answersAfterAWriteAndACheckpointWithoutAllocation() {

@@ -98,7 +98,8 @@ enum PlantedBug {
             "newestRecords.applyMutation(customer, mutation);",
             "",
             Invariant.HISTORY),
-    STALE_KEY_FILTER("storage.segment.cache.RecordCache", "keyFilters.addKey(keyHash);", "", Invariant.HISTORY),
+    STALE_KEY_FILTER(
+            "storage.segment.cache.RecordCache", "keyFilters.addKey(customer, keyHash);", "", Invariant.HISTORY),
     CACHE_SURVIVES_REPLACED_RECORDS(
             "storage.segment.RecordWriter", "cache.eraseCustomer(changes.customer);", "", Invariant.HISTORY),
     LEASE_CHECK_OUTLIVES_BATCH("core.partition.Router", "forgetLeases();", "", Invariant.ONE_LEADER),

@@ -51,6 +51,8 @@ final class EntryTable {
     /** By size class: how many lines of the entry a lookup loads at once. */
     private static final int[] PREFETCH_LINE_COUNTS = {1, 3, 5, 9, 14, 18, 22, 32};
 
+    private static final int MAX_PREFETCHED_FILTER_LINES = 14;
+
     /** Bounds the time of an erasure. A customer that needs more entries starts again with none. */
     private static final int MAX_ENTRIES_PER_CUSTOMER = 2048;
 
@@ -103,8 +105,14 @@ final class EntryTable {
         return payloadBytes;
     }
 
-    boolean containsEntry(Customer customer, Kind kind, Slice key, int keyHash) {
-        return findEntry(customer, kind, key, keyHash) != NOT_FOUND;
+    ByteBuffer getBytes() {
+        return bytes;
+    }
+
+    /** Returns {@link #NOT_FOUND}, or a payload's offset in {@link #getBytes} until the next entry is added or erased. */
+    int findPayload(Customer customer, Kind kind, Slice key, int keyHash) {
+        int offset = findEntry(customer, kind, key, keyHash);
+        return offset == NOT_FOUND ? NOT_FOUND : offset + HEADER_BYTES + key.getLength();
     }
 
     /** Replaces or adds an entry within {@link #getMaxContentBytes}. If there is no space, it removes the old one. */
@@ -120,7 +128,9 @@ final class EntryTable {
             offset = arena.getOffset(position);
             writeHeader(offset, customer, kind, key, lineCount);
             linkEntry(customer, position);
-            putSlot(computeHash(customer.digestLow, kind, keyHash), position, lineCount);
+            // A lookup reads only a few words of a large filter.
+            boolean isSparse = kind == Kind.KEY_FILTER && lineCount > MAX_PREFETCHED_FILTER_LINES;
+            putSlot(computeHash(customer.digestLow, kind, keyHash), position, isSparse ? 1 : lineCount);
         }
         bytes.putShort(offset + PAYLOAD_LENGTH_OFFSET, (short) payloadBytes);
         bytes.put(offset + HEADER_BYTES + key.getLength(), payload, 0, payloadBytes);

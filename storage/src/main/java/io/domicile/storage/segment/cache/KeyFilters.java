@@ -3,134 +3,142 @@ package io.domicile.storage.segment.cache;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.segment.cache.EntryTable.Kind;
 import io.domicile.storage.segment.format.BloomFilter;
-import io.domicile.storage.segment.format.Bytes;
 import io.domicile.storage.segment.format.Extent;
 import io.domicile.storage.segment.index.Customer;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One cache entry per customer that covers all its keys, so the lookup of an absent key opens no run. It has copies of the
- * Bloom filters of the extents that existed when it was built, and one filter for all other keys, to which each mutation
- * adds. Checkpoints and merges add no key, so they do not invalidate it.
+ * One cache entry per customer that covers its keys, so the lookup of an absent key opens no run and sorts no change. It
+ * has a Bloom filter of the keys that were unsaved when it was built, to which each mutation adds, and for a small
+ * customer copies of the filters of its extents. Checkpoints and merges add no key, so they do not invalidate it.
  *
- * <p>The payload is the number of keys that can still be added (4 bytes), then each filter after its length (4).
+ * <p>The payload is the number of keys that can still be added (4 bytes), the number of words of the first filter (2), the
+ * number of copies or -1 (2), the words, and each copy after its length (4). A key sets bits of only one word.
  */
 public final class KeyFilters {
     /** What a filter says about a key. */
     public enum Result {
         ABSENT,
+        /** Only the customer's runs can have the key. */
+        UNCHANGED,
         MAY_EXIST,
         NO_FILTER
     }
 
-    /** A lookup copies the payload. For a larger customer, the filters of its runs cost fewer cache misses. */
-    private static final int MAX_PAYLOAD_BYTES = 2 << 10;
+    private static final int WORD_COUNT_OFFSET = 4;
+    private static final int COPY_COUNT_OFFSET = 6;
+    private static final int WORDS_OFFSET = 8;
+    private static final int WITHOUT_COPIES = -1;
+
+    /** These two give a full filter about 0.5% false positives. */
+    private static final int KEYS_PER_WORD = 4;
+
+    private static final int BITS_PER_KEY = 5;
+    private static final int BIT_INDEX_BITS = 6;
+    private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     private static final int MIN_SPARE_KEYS = 48;
-    private static final int FIRST_LENGTH_OFFSET = Integer.BYTES;
-    private static final int FIRST_FILTER_OFFSET = 2 * Integer.BYTES;
+    private static final int MAX_COPIED_BYTES = 4 << 10;
 
     private final EntryTable table;
+    private final ByteBuffer bytes;
     private final Slice emptyKey = new Slice();
-
-    /** A copy of the payload of {@link #loadedCustomer}. A write looks up several keys. */
-    private final byte[] payload;
-
-    private int payloadBytes;
-    private @Nullable Customer loadedCustomer;
 
     KeyFilters(EntryTable table) {
         this.table = table;
-        payload = new byte[Math.min(MAX_PAYLOAD_BYTES, table.getMaxContentBytes())];
+        bytes = table.getBytes();
     }
 
     public Result testKey(Customer customer, int keyHash) {
-        if (!tryLoadFilter(customer)) {
+        int filterOffset = findFilter(customer);
+        if (filterOffset == EntryTable.NOT_FOUND) {
             return Result.NO_FILTER;
         }
-        return mayContainKey(keyHash) ? Result.MAY_EXIST : Result.ABSENT;
-    }
-
-    /** Returns whether {@link #putFilter} would accept these extents with {@code otherKeyCount} other keys. */
-    public boolean fitsFilter(List<Extent> extents, int otherKeyCount) {
-        int byteCount = FIRST_FILTER_OFFSET + BloomFilter.computeSizeBytes(computeKeyCapacity(otherKeyCount));
-        for (Extent extent : extents) {
-            byteCount += Integer.BYTES + extent.getFilterBytes();
+        if ((selectBits(keyHash) & ~bytes.getLong(selectWord(filterOffset, keyHash))) == 0) {
+            return Result.MAY_EXIST;
         }
-        return byteCount <= payload.length;
+        int copyCount = bytes.getShort(filterOffset + COPY_COUNT_OFFSET);
+        int offset = filterOffset + WORDS_OFFSET + bytes.getShort(filterOffset + WORD_COUNT_OFFSET) * Long.BYTES;
+        for (int index = 0; index < copyCount; index++) {
+            int copyBytes = bytes.getInt(offset);
+            if (BloomFilter.mayContainKey(bytes, offset + Integer.BYTES, copyBytes, keyHash)) {
+                return Result.MAY_EXIST;
+            }
+            offset += Integer.BYTES + copyBytes;
+        }
+        return copyCount == WITHOUT_COPIES ? Result.UNCHANGED : Result.ABSENT;
     }
 
-    /** Caches the filter of a customer whose keys are all in {@code extents} or {@code otherKeyHashes}, if it fits. */
-    public void putFilter(Customer customer, List<Extent> extents, IntList otherKeyHashes) {
-        if (!fitsFilter(extents, otherKeyHashes.size())) {
+    /**
+     * Caches a customer's filter.
+     *
+     * @param extents all extents of the customer, or null if the filter cannot cover them
+     */
+    public void putFilter(Customer customer, IntList unsavedKeyHashes, @Nullable List<Extent> extents) {
+        int maxBytes = table.getMaxContentBytes() - WORDS_OFFSET;
+        int copiedBytes = 0;
+        for (Extent extent : extents == null ? List.<Extent>of() : extents) {
+            copiedBytes += Integer.BYTES + extent.getFilterBytes();
+        }
+        if (copiedBytes > Math.min(MAX_COPIED_BYTES, maxBytes / 2)) {
+            putFilter(customer, unsavedKeyHashes, null);
             return;
         }
-        int keyCapacity = computeKeyCapacity(otherKeyHashes.size());
-        int filterBytes = BloomFilter.computeSizeBytes(keyCapacity);
-        payloadBytes = FIRST_FILTER_OFFSET + filterBytes;
-        Arrays.fill(payload, 0, payloadBytes, (byte) 0);
-        Bytes.putInt(payload, 0, keyCapacity);
-        Bytes.putInt(payload, FIRST_LENGTH_OFFSET, filterBytes);
-        otherKeyHashes.forEach((int keyHash) -> addKey(keyHash));
-        for (Extent extent : extents) {
-            Bytes.putInt(payload, payloadBytes, extent.getFilterBytes());
-            extent.copyFilter(payload, payloadBytes + Integer.BYTES);
-            payloadBytes += Integer.BYTES + extent.getFilterBytes();
+        int keyCapacity = 2 * unsavedKeyHashes.size() + MIN_SPARE_KEYS + copiedBytes / 2;
+        int wordCount = Math.min(keyCapacity / KEYS_PER_WORD, (maxBytes - copiedBytes) / Long.BYTES);
+        byte[] payload = new byte[WORDS_OFFSET + wordCount * Long.BYTES + copiedBytes];
+        ByteBuffer output = ByteBuffer.wrap(payload).order(bytes.order());
+        output.putInt(keyCapacity).putShort((short) wordCount).putShort((short)
+                (extents == null ? WITHOUT_COPIES : extents.size()));
+        output.position(payload.length - copiedBytes);
+        for (Extent extent : extents == null ? List.<Extent>of() : extents) {
+            extent.copyFilter(output.putInt(extent.getFilterBytes()));
         }
-        storeFilter(customer);
-    }
-
-    /** Starts an update, which {@link #storeFilter} ends, or returns false if the customer has no filter. */
-    boolean tryLoadFilter(Customer customer) {
-        if (!customer.equals(loadedCustomer)) {
-            payloadBytes = table.readPayload(customer, Kind.KEY_FILTER, emptyKey, 0, payload);
-            loadedCustomer = payloadBytes == EntryTable.NOT_FOUND ? null : customer;
-        }
-        return loadedCustomer != null;
-    }
-
-    void addKey(int keyHash) {
-        if (!mayContainKey(keyHash)) {
-            BloomFilter.addKey(payload, FIRST_FILTER_OFFSET, Bytes.getInt(payload, FIRST_LENGTH_OFFSET), keyHash);
-            Bytes.putInt(payload, 0, Bytes.getInt(payload, 0) - 1);
+        table.putEntry(customer, Kind.KEY_FILTER, emptyKey, 0, payload, payload.length);
+        int filterOffset = findFilter(customer);
+        for (int index = 0; filterOffset != EntryTable.NOT_FOUND && index < unsavedKeyHashes.size(); index++) {
+            setBits(filterOffset, unsavedKeyHashes.getInt(index));
         }
     }
 
     /** Removes a filter that has too many keys, so that the next lookup builds a more selective one. */
-    void storeFilter(Customer customer) {
-        loadedCustomer = null;
-        if (Bytes.getInt(payload, 0) < 0) {
+    void addKey(Customer customer, int keyHash) {
+        int filterOffset = findFilter(customer);
+        if (filterOffset != EntryTable.NOT_FOUND && setBits(filterOffset, keyHash) < 0) {
             table.removeEntry(customer, Kind.KEY_FILTER, 0);
-        } else {
-            table.putEntry(customer, Kind.KEY_FILTER, emptyKey, 0, payload, payloadBytes);
         }
     }
 
-    /** The copy can outlive its entry, so it must be dropped when any customer changes. */
-    void unloadFilter() {
-        loadedCustomer = null;
+    private int findFilter(Customer customer) {
+        return table.findPayload(customer, Kind.KEY_FILTER, emptyKey, 0);
     }
 
-    void zeroBuffer() {
-        unloadFilter();
-        Arrays.fill(payload, (byte) 0);
+    /** Returns the number of keys that can still be added. */
+    private int setBits(int filterOffset, int keyHash) {
+        int wordOffset = selectWord(filterOffset, keyHash);
+        long word = bytes.getLong(wordOffset);
+        long newWord = word | selectBits(keyHash);
+        int spareKeyCount = bytes.getInt(filterOffset) - (newWord == word ? 0 : 1);
+        bytes.putLong(wordOffset, newWord).putInt(filterOffset, spareKeyCount);
+        return spareKeyCount;
     }
 
-    private static int computeKeyCapacity(int keyCount) {
-        return 2 * keyCount + MIN_SPARE_KEYS;
+    private int selectWord(int filterOffset, int keyHash) {
+        long index =
+                (Integer.toUnsignedLong(keyHash) * bytes.getShort(filterOffset + WORD_COUNT_OFFSET)) >>> Integer.SIZE;
+        return filterOffset + WORDS_OFFSET + (int) index * Long.BYTES;
     }
 
-    private boolean mayContainKey(int keyHash) {
-        for (int offset = FIRST_LENGTH_OFFSET; offset < payloadBytes; ) {
-            int filterBytes = Bytes.getInt(payload, offset);
-            if (BloomFilter.mayContainKey(payload, offset + Integer.BYTES, filterBytes, keyHash)) {
-                return true;
-            }
-            offset += Integer.BYTES + filterBytes;
+    /** A shift uses the lowest six bits of its distance. */
+    private static long selectBits(int keyHash) {
+        long hash = keyHash * HASH_MULTIPLIER;
+        long bits = 0;
+        for (int count = 1; count <= BITS_PER_KEY; count++) {
+            bits |= 1L << (int) (hash >>> (Long.SIZE - count * BIT_INDEX_BITS));
         }
-        return false;
+        return bits;
     }
 }

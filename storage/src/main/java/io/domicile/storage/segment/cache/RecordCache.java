@@ -85,37 +85,28 @@ public final class RecordCache implements AutoCloseable {
     }
 
     public void applyMutations(Customer customer, ChangeView change) {
-        keyFilters.unloadFilter();
         if (!table.mayHaveEntries(customer)) {
             return;
         }
-        boolean hasFilter = keyFilters.tryLoadFilter(customer);
         for (RecordView mutation = change.readFirstMutation(); mutation != null; mutation = change.readNextMutation()) {
             Slice key = mutation.getKey();
             int keyHash = hashKey(key);
-            if (hasFilter) {
-                keyFilters.addKey(keyHash);
-            }
-            if (isCacheable(key) && table.containsEntry(customer, Kind.RECORD, key, keyHash)) {
+            keyFilters.addKey(customer, keyHash);
+            if (isCacheable(key) && table.findPayload(customer, Kind.RECORD, key, keyHash) != EntryTable.NOT_FOUND) {
                 putRecord(customer, mutation, keyHash);
             }
             newestRecords.applyMutation(customer, mutation);
-        }
-        if (hasFilter) {
-            keyFilters.storeFilter(customer);
         }
     }
 
     /** Zeroes all entries of a customer whose records are being replaced or removed. */
     public void eraseCustomer(Customer customer) {
         table.eraseEntries(customer);
-        keyFilters.unloadFilter();
     }
 
     /** Zeroes the buffers, which hold parts of the most recent entries. A purge calls it. */
     public void zeroBuffers() {
         Arrays.fill(payload, (byte) 0);
-        keyFilters.zeroBuffer();
         newestRecords.zeroBuffer();
     }
 

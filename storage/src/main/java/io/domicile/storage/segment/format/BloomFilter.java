@@ -1,6 +1,8 @@
 package io.domicile.storage.segment.format;
 
-/** A Bloom filter inside a byte array, with about 0.3% false positives. Key hashes are CRC32C values. */
+import java.nio.ByteBuffer;
+
+/** A Bloom filter inside a range of bytes, with about 0.3% false positives. Key hashes are CRC32C values. */
 public final class BloomFilter {
     private static final int BITS_PER_KEY = 12;
     private static final int PROBE_COUNT = 7;
@@ -8,11 +10,11 @@ public final class BloomFilter {
 
     private BloomFilter() {}
 
-    public static int computeSizeBytes(int keyCount) {
+    static int computeSizeBytes(int keyCount) {
         return Address.alignUp(Math.ceilDiv(keyCount * BITS_PER_KEY, Byte.SIZE));
     }
 
-    public static void addKey(byte[] bytes, int offset, int sizeBytes, int keyHash) {
+    static void addKey(byte[] bytes, int offset, int sizeBytes, int keyHash) {
         long state = keyHash;
         for (int probe = 0; probe < PROBE_COUNT; probe++) {
             state = advanceState(state);
@@ -21,12 +23,12 @@ public final class BloomFilter {
         }
     }
 
-    public static boolean mayContainKey(byte[] bytes, int offset, int sizeBytes, int keyHash) {
+    public static boolean mayContainKey(ByteBuffer bytes, int offset, int sizeBytes, int keyHash) {
         long state = keyHash;
         for (int probe = 0; probe < PROBE_COUNT; probe++) {
             state = advanceState(state);
             int bitIndex = selectBit(state, sizeBytes);
-            if ((bytes[offset + (bitIndex >>> 3)] & (1 << (bitIndex & 7))) == 0) {
+            if ((bytes.get(offset + (bitIndex >>> 3)) & (1 << (bitIndex & 7))) == 0) {
                 return false;
             }
         }

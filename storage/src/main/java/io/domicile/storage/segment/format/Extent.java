@@ -1,6 +1,7 @@
 package io.domicile.storage.segment.format;
 
 import io.domicile.protocol.Digest;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -110,12 +111,13 @@ public final class Extent {
         return Bytes.getInt(bytes, startOffset + FILTER_LENGTH_OFFSET);
     }
 
-    public void copyFilter(byte[] target, int targetOffset) {
-        System.arraycopy(bytes, startOffset + getRowOffset(getBlockCount()), target, targetOffset, getFilterBytes());
+    public void copyFilter(ByteBuffer target) {
+        target.put(bytes, startOffset + getRowOffset(getBlockCount()), getFilterBytes());
     }
 
     public boolean mayContainKey(int keyHash) {
-        return BloomFilter.mayContainKey(bytes, startOffset + getRowOffset(getBlockCount()), getFilterBytes(), keyHash);
+        return BloomFilter.mayContainKey(
+                ByteBuffer.wrap(bytes), startOffset + getRowOffset(getBlockCount()), getFilterBytes(), keyHash);
     }
 
     /** Returns whether the first key of the block is greater than {@code key}. */

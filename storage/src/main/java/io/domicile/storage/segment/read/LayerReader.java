@@ -21,7 +21,7 @@ final class LayerReader {
     /** These two bound the work of building a key filter. */
     private static final int MAX_FILTERED_EXTENTS = 8;
 
-    private static final int MAX_FILTERED_MEMTABLE_BYTES = 32 << 10;
+    private static final int MAX_FILTERED_MEMTABLE_BYTES = 512 << 10;
 
     private final ChangeBuffer buffer;
     private final ExtentReader extentReader;
@@ -31,9 +31,10 @@ final class LayerReader {
         this.extentReader = extentReader;
     }
 
+    /** Returns the record of {@code key}. Unless it {@code mayHaveChanged}, only the runs are searched. */
     @Nullable
-    EncodedRecord findRecord(Customer customer, Slice key) {
-        EncodedRecord record = buffer.prepareLookup(customer, key)
+    EncodedRecord findRecord(Customer customer, Slice key, boolean mayHaveChanged) {
+        EncodedRecord record = mayHaveChanged && buffer.prepareLookup(customer, key)
                 ? customer.findRecord(extentReader, key.toByteArray())
                 : extentReader.findRecord(customer.extents, 0, customer.extents.length, key.toByteArray());
         return record == null || record.isDeleted() ? null : record;
@@ -60,25 +61,32 @@ final class LayerReader {
         return true;
     }
 
-    /** Caches a filter of the customer's keys, if it is small. It does not wait for the disk. */
+    /** Caches a filter of the customer's keys, unless it has very many unsaved ones. It does not wait for the disk. */
     void buildKeyFilter(Customer customer, KeyFilters filters) {
-        if (customer.extents.length > MAX_FILTERED_EXTENTS || customer.flushing != null || isLarge(customer.pending)) {
-            return;
+        if (customer.flushing == null && !isLarge(customer.pending)) {
+            filters.putFilter(customer, listPendingKeyHashes(customer), listExtents(customer));
         }
-        long[] addresses = customer.pending != null && customer.pending.cleared ? new long[0] : customer.extents;
-        List<Extent> extents = new ArrayList<>(addresses.length);
-        for (long address : addresses) {
+    }
+
+    /** Returns null if the extents are too many or not in memory. */
+    private @Nullable List<Extent> listExtents(Customer customer) {
+        if (customer.pending != null && customer.pending.cleared) {
+            return List.of();
+        }
+        if (customer.extents.length > MAX_FILTERED_EXTENTS) {
+            return null;
+        }
+        List<Extent> extents = new ArrayList<>(customer.extents.length);
+        for (long address : customer.extents) {
             Extent extent = extentReader.getSource().isCold()
                     ? extentReader.findCachedExtent(address)
                     : extentReader.getExtent(address);
             if (extent == null) {
-                return;
+                return null;
             }
             extents.add(extent);
         }
-        if (filters.fitsFilter(extents, 0)) {
-            filters.putFilter(customer, extents, listPendingKeyHashes(customer));
-        }
+        return extents;
     }
 
     private IntList listPendingKeyHashes(Customer customer) {

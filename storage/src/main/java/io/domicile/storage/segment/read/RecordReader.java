@@ -109,7 +109,7 @@ public final class RecordReader implements AutoCloseable {
         Customer customer = findIntactCustomer(digest.high(), digest.low());
         EncodedRecord record = customer == null
                 ? null
-                : readLayers(customer, false, () -> layers.findRecord(customer, Slice.copyOf(key)));
+                : readLayers(customer, false, () -> layers.findRecord(customer, Slice.copyOf(key), true));
         return record == null ? null : record.decode();
     }
 
@@ -137,14 +137,14 @@ public final class RecordReader implements AutoCloseable {
     /** Reads what the cache has missed, and caches it. Returns {@code target}, or null if the key is absent. */
     private @Nullable RecordView loadRecord(
             Customer customer, Slice key, int keyHash, KeyFilters.Result filtered, RecordView target) {
-        EncodedRecord record = layers.findRecord(customer, key);
+        EncodedRecord record = layers.findRecord(customer, key, filtered != KeyFilters.Result.UNCHANGED);
         if (record != null) {
             cache.putRecord(customer, record.decode(target), keyHash);
             return target;
         }
         if (filtered == KeyFilters.Result.NO_FILTER) {
             layers.buildKeyFilter(customer, cache.getKeyFilters());
-        } else {
+        } else if (filtered == KeyFilters.Result.MAY_EXIST) {
             target.getKey().wrap(key);
             target.setMetadata(0, true, 0);
             cache.putRecord(customer, target, keyHash);
