@@ -124,6 +124,14 @@ final class Router {
                 leader.enqueueCall(call, nowNanos);
                 return;
             }
+            if (leader != null
+                    && !group.isBlocked
+                    && !leader.checkReachable(nowNanos)
+                    && leader.getUnreachableNanos(nowNanos) < RELAY_AFTER_NANOS) {
+                // The survivors are electing a leader, and would only redirect the backlog of the lost one.
+                blockGroup(group, nowNanos + TRIAL_INTERVAL_NANOS / 2);
+                call.isTrial = true;
+            }
         }
         Link nearest = links.findNearestReplica(call, nowNanos);
         if (nearest == null) {
@@ -372,9 +380,13 @@ final class Router {
         }
         group.blockedCalls.add(call);
         if (!group.isBlocked) {
-            group.isBlocked = true;
-            group.nextTrialNanos = nowNanos;
+            blockGroup(group, nowNanos);
         }
+    }
+
+    private void blockGroup(Group group, long nextTrialNanos) {
+        group.isBlocked = true;
+        group.nextTrialNanos = nextTrialNanos;
         if (!group.isScheduled) {
             group.isScheduled = true;
             blockedGroups.add(group);

@@ -76,6 +76,26 @@ class RoutingTest {
     }
 
     @Test
+    void sendsOnlyTrialsForTheBacklogOfASilentLeader() {
+        cluster.runCall(createRead(1));
+        cluster.nodeStates[0] = NodeState.SILENT;
+        cluster.answerRequests(attempt -> redirect(0, null));
+        List<RecordedCall> calls = IntStream.range(0, 5_000)
+                .mapToObj(index -> cluster.runCall(createRead(1)))
+                .toList();
+
+        cluster.advanceMillis(500);
+        assertThat(cluster.attempts.stream()
+                        .filter(attempt -> attempt.region() != 0)
+                        .count())
+                .isBetween(2L, 30L);
+
+        cluster.answerRequests(attempt -> attempt.region() == 1 ? serve(attempt, 0) : redirect(0, 1));
+        cluster.advanceMillis(20);
+        assertThat(calls).allMatch(RecordedCall::hasSucceeded);
+    }
+
+    @Test
     void leavesASilentNodeAndReturnsOnceItAnswers() {
         cluster.runCall(createRead(1));
         cluster.nodeStates[0] = NodeState.SILENT;
