@@ -19,6 +19,12 @@ public interface BenchCluster {
     /** Returns the number of cores that this process and the local nodes may use together. */
     int countCores() throws IOException;
 
+    /** Moves the committed heap of this process to huge pages, as a node does. It may take seconds per GiB. */
+    default void tuneGeneratorHeap() {}
+
+    /** Lets the calling thread preempt the compiler and the collector when it wakes up, as a node's loop does. */
+    default void tuneGeneratorThread() {}
+
     boolean canInjectFaults();
 
     /** Applies {@code action} to a node, a region or a jurisdiction, and returns once it has taken effect. */

@@ -15,7 +15,7 @@ import java.time.Duration;
  * may wait for a core until the next timer tick or longer. The slice does not change a thread's share of CPU time, and
  * needs no privilege. Older kernels ignore it.
  */
-final class TimeSlices {
+public final class TimeSlices {
     // The system call numbers of x86-64. The C library has functions for them only from version 2.41 on.
     private static final long SCHED_SETATTR = 314;
     private static final long SCHED_GETATTR = 315;
@@ -40,7 +40,7 @@ final class TimeSlices {
     private TimeSlices() {}
 
     /** Requests {@code slice}, at least 100 µs, for the calling thread. Returns whether the kernel accepted the call. */
-    static boolean requestTimeSlice(Duration slice) {
+    public static boolean requestTimeSlice(Duration slice) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
             if ((long) SYSCALL.invokeExact(SCHED_GETATTR, CALLING_THREAD, attributes, ATTRIBUTES_BYTES, 0L) != 0) {

@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -28,9 +29,6 @@ import java.util.stream.IntStream;
 public final class BenchRun implements AutoCloseable {
     /** An open loop sends and receives in batches, which are this far apart. Both waits count toward the latency. */
     private static final Duration OPEN_LOOP_CYCLE = Duration.ofNanos(300_000);
-
-    /** The rate for which the heap is sized in a closed loop, per outstanding request. */
-    private static final int CLOSED_LOOP_RATE_PER_REQUEST = 100;
 
     /** A lower bound of the model's size, by which a run that cannot fit is refused before it loads anything. */
     private static final long HEAP_BYTES_PER_CUSTOMER = 512;
@@ -104,6 +102,7 @@ public final class BenchRun implements AutoCloseable {
         Duration cycle = workload.concurrency() > 0 ? Duration.ZERO : OPEN_LOOP_CYCLE;
         EventLoops.createPacedGroup("generator", layout.getThreadCount(), cycle, 1)
                 .forEach(loop -> loops.add((EventLoop) loop));
+        loops.forEach(loop -> loop.execute(cluster::tuneGeneratorThread));
         while (pools.size() < layout.poolCount()) {
             int pool = pools.size();
             pools.add(new ClientPool(regions));
@@ -119,6 +118,10 @@ public final class BenchRun implements AutoCloseable {
 
     private RunResult measureShare(GeneratorGroup group, List<String> initialNotes)
             throws IOException, InterruptedException {
+        GeneratorHeap.prepareHeap(workload, population.getCustomers(), share.count());
+        CompletableFuture<Void> heapTuning = CompletableFuture.runAsync(
+                cluster::tuneGeneratorHeap,
+                Thread.ofPlatform().name("heap-tuning").daemon()::start);
         long loadStartNanos = System.nanoTime();
         CustomerSweep.visitCustomers(
                 population.getCustomers(),
@@ -133,8 +136,9 @@ public final class BenchRun implements AutoCloseable {
                 .mapToObj(index -> Worker.Assignment.create(
                         workload, population, customer -> layout.getHomeThread(customer) == index))
                 .toList();
-        GeneratorHeap.prepareHeap(
-                (workload.rate() + (double) workload.concurrency() * CLOSED_LOOP_RATE_PER_REQUEST) / share.count());
+        heapTuning.join();
+        // This promotes the models, which the young collections of the run would otherwise mark and copy.
+        System.gc();
         StatisticsCollector collector = new StatisticsCollector(workload, regions.getRegionNames());
         Instant origin = group.agreeOnStart().plusNanos(RunClock.toNanos(workload.warmupSeconds()));
         RunClock clock = new RunClock.SystemClock(

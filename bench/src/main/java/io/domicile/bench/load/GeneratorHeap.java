@@ -1,35 +1,48 @@
 package io.domicile.bench.load;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import io.domicile.bench.check.Customer;
+import io.domicile.bench.workload.Workload;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
+import java.util.List;
 import java.util.stream.LongStream;
 
-/** Sizes and touches the heap before the warm-up. The first touch of a page costs as much CPU time as a request. */
+/** Sizes and touches the heap before a run. The first touch of a page costs as much CPU time as a request. */
 final class GeneratorHeap {
     /** The garbage of about five seconds. Each collection slows every thread for some milliseconds. */
-    private static final long FREE_BYTES_PER_REQUEST_PER_SECOND = 12 << 10;
+    private static final long BYTES_PER_REQUEST_PER_SECOND = 12 << 10;
+
+    /** The assumed rate of a closed loop, per outstanding request. */
+    private static final double CLOSED_LOOP_RATE_PER_REQUEST = 50;
+
+    // What the models and the clients' caches add to a population that is not loaded yet.
+    private static final long BYTES_PER_CUSTOMER = 512;
+    private static final long BYTES_PER_CUSTOMER_AND_CLIENT = 256;
+    private static final long BYTES_PER_RECORD = 160;
 
     private static final long MIN_FREE_BYTES = 256 << 20;
     private static final int CHUNK_BYTES = 64 << 10;
 
     private GeneratorHeap() {}
 
-    /** Prepares the heap, which already holds the model, for {@code requestsPerSecond}. */
-    static void prepareHeap(double requestsPerSecond) {
+    /** Prepares the heap for {@code customers}, which are the share of one of {@code generatorCount} generators. */
+    static void prepareHeap(Workload workload, List<Customer> customers, int generatorCount) {
+        double rate = (workload.rate() + workload.concurrency() * CLOSED_LOOP_RATE_PER_REQUEST) / generatorCount;
+        long neededBytes = MIN_FREE_BYTES
+                + (long) (rate * BYTES_PER_REQUEST_PER_SECOND)
+                + customers.size() * (BYTES_PER_CUSTOMER + workload.clientsPerRegion() * BYTES_PER_CUSTOMER_AND_CLIENT)
+                + customers.stream().mapToLong(Customer::getSlotCount).sum() * BYTES_PER_RECORD;
         Runtime runtime = Runtime.getRuntime();
-        // This also promotes the model, which the young collections of the run would otherwise mark and copy.
         System.gc();
         long liveBytes = runtime.totalMemory() - runtime.freeMemory();
-        long freeBytes = Math.min(
-                MIN_FREE_BYTES + liveBytes / 2 + (long) (requestsPerSecond * FREE_BYTES_PER_REQUEST_PER_SECOND),
-                (runtime.maxMemory() - liveBytes) / 2);
+        long freeBytes = Math.min(neededBytes, (runtime.maxMemory() - liveBytes) * 2 / 3);
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                .setVMOption("SoftMaxHeapSize", Long.toString(liveBytes + freeBytes));
-        Reference.reachabilityFence(LongStream.range(0, freeBytes / CHUNK_BYTES)
+                .setVMOption("SoftMaxHeapSize", Long.toString(Math.min(runtime.maxMemory(), liveBytes + neededBytes)));
+        // The list keeps each chunk until the last one exists, so no page is used twice.
+        var _ = LongStream.range(0, freeBytes / CHUNK_BYTES)
                 .parallel()
                 .mapToObj(_ -> new byte[CHUNK_BYTES])
-                .toList());
+                .toList();
         System.gc();
     }
 }

@@ -9,12 +9,15 @@ import io.domicile.client.DomicileClient;
 import io.domicile.client.Move;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.server.TimeSlices;
+import io.domicile.server.memory.HugePages;
 import io.domicile.server.pki.InvalidReceiptException;
 import io.domicile.server.pki.ReceiptJson;
 import io.domicile.server.pki.Receipts;
 import io.domicile.transport.Credentials;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +35,9 @@ public record DirectoryBenchCluster(
     /** The time within which the operator applies an external fault. Clients must not learn of it earlier. */
     private static final Duration EXTERNAL_FAULT_DELAY = Duration.ofSeconds(1);
 
+    private static final Duration HUGE_PAGE_BUDGET = Duration.ofMinutes(1);
+    private static final Duration TIME_SLICE = Duration.ofNanos(500_000);
+
     @Override
     public Topology getTopology() {
         return (local == null ? directory : local.getDirectory()).topology();
@@ -48,6 +54,20 @@ public record DirectoryBenchCluster(
     @Override
     public int countCores() throws IOException {
         return local == null ? Runtime.getRuntime().availableProcessors() : local.countCoresWithCaller();
+    }
+
+    @Override
+    public void tuneGeneratorHeap() {
+        try {
+            new HugePages().collapseHeap(HUGE_PAGE_BUDGET);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void tuneGeneratorThread() {
+        TimeSlices.requestTimeSlice(TIME_SLICE);
     }
 
     @Override
