@@ -19,6 +19,7 @@ final class EntryArena {
     static final int CHUNK_BYTES = 32 << 10;
 
     private static final int MAX_SPARE_CHUNK_COUNT = 64;
+    private static final double PEAK_DECAY_FACTOR = 0.95;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private final ArrayDeque<byte[]> spareChunks = new ArrayDeque<>();
@@ -26,8 +27,11 @@ final class EntryArena {
     private long startAddress;
     private long endAddress;
 
-    /** The chunks that were started since the last {@link #removeBefore}, which predicts how many spares are useful. */
+    /** The chunks that were started since the last {@link #removeBefore}. */
     private int startedChunkCount;
+
+    /** The recent maximum of {@link #startedChunkCount}. It decays, so an idle arena keeps no spare. */
+    private double peakChunkCount;
 
     /** Returns the address of {@code sizeBytes} contiguous bytes. */
     long allocateBytes(int sizeBytes) {
@@ -67,6 +71,7 @@ final class EntryArena {
             spareChunks.removeFirst();
         }
         startedChunkCount = 0;
+        peakChunkCount = getSpareLimit() == 0 ? 0 : peakChunkCount * PEAK_DECAY_FACTOR;
     }
 
     /** Removes the allocation at {@code address} and all later ones. */
@@ -88,7 +93,7 @@ final class EntryArena {
         boolean reuses = sizeBytes <= CHUNK_BYTES && !spareChunks.isEmpty();
         chunks[getRingIndex(endAddress, chunks.length)] =
                 reuses ? spareChunks.removeLast() : new byte[Math.max(sizeBytes, CHUNK_BYTES)];
-        startedChunkCount++;
+        peakChunkCount = Math.max(peakChunkCount, ++startedChunkCount);
     }
 
     private void growRing() {
@@ -108,7 +113,7 @@ final class EntryArena {
     }
 
     private int getSpareLimit() {
-        return Math.min(2 * startedChunkCount + (startAddress < endAddress ? 1 : 0), MAX_SPARE_CHUNK_COUNT);
+        return Math.min((int) (2 * peakChunkCount), MAX_SPARE_CHUNK_COUNT);
     }
 
     private void releaseChunks(long fromAddress, long toAddress) {

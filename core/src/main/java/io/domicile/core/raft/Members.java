@@ -12,6 +12,13 @@ final class Members {
     private final PersistentState state;
     private final ReplicaDirectory directory;
 
+    /** The inputs from which the two lists below were computed. Both are immutable, and rarely replaced. */
+    private Membership cachedMembership = Membership.getDefaultInstance();
+
+    private List<Replica> cachedListed = List.of();
+    private List<Replica> otherVoters = List.of();
+    private List<Replica> remoteReplicas = List.of();
+
     Members(Replica localReplica, PersistentState state, ReplicaDirectory directory) {
         this.localReplica = localReplica;
         this.state = state;
@@ -24,14 +31,13 @@ final class Members {
 
     /** Lists the replicas on other nodes: voters, learners and those that are leaving. */
     List<Replica> listRemoteReplicas() {
-        Set<Replica> others = new LinkedHashSet<>(directory.getListed());
-        others.removeIf(replica -> replica.nodeId() == localReplica.nodeId());
-        others.addAll(listOtherVoters());
-        return List.copyOf(others);
+        refreshLists();
+        return remoteReplicas;
     }
 
     List<Replica> listOtherVoters() {
-        return listOtherVoters(state.getMembership());
+        refreshLists();
+        return otherVoters;
     }
 
     List<Replica> listOtherVoters(Membership membership) {
@@ -44,5 +50,18 @@ final class Members {
     boolean isNewestInRegion(Replica replica) {
         return directory.getListed().stream()
                 .noneMatch(other -> other.region() == replica.region() && other.id() > replica.id());
+    }
+
+    private void refreshLists() {
+        List<Replica> listed = directory.getListed();
+        if (!state.getMembership().equals(cachedMembership) || !listed.equals(cachedListed)) {
+            otherVoters = listOtherVoters(state.getMembership());
+            Set<Replica> others = new LinkedHashSet<>(listed);
+            others.removeIf(replica -> replica.nodeId() == localReplica.nodeId());
+            others.addAll(otherVoters);
+            remoteReplicas = List.copyOf(others);
+        }
+        cachedMembership = state.getMembership();
+        cachedListed = listed;
     }
 }
