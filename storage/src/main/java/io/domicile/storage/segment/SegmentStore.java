@@ -254,7 +254,7 @@ public final class SegmentStore implements RecordStore {
         if (purger.isInProgress()) {
             throw new IllegalStateException("A purge is already in progress");
         }
-        cache.zeroBuffers();
+        reader.zeroBuffers();
         List<Customer> customers = buffer.takeCustomersToErase();
         startRequest(
                 purger,

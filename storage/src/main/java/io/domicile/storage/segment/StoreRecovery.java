@@ -13,6 +13,7 @@ import io.domicile.storage.segment.file.SegmentFiles;
 import io.domicile.storage.segment.file.SegmentLog;
 import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.Descriptor;
+import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.Extent;
 import io.domicile.storage.segment.format.ExtentBuilder;
 import io.domicile.storage.segment.format.FooterEntry;
@@ -50,6 +51,9 @@ final class StoreRecovery {
             ChangeBuffer buffer,
             NavigableSet<Digest> unfinishedMoves,
             DamageTracker damage) {}
+
+    /** Below the size from which a decoded record shares its array. */
+    private static final int SHARD_BLOCK_BUFFER_BYTES = EncodedRecord.MIN_SHARED_BYTES - 1;
 
     private final Storage storage;
     private final SegmentFiles files;
@@ -105,7 +109,7 @@ final class StoreRecovery {
                 new SalvageReader(files, disk.getBlockBytes()),
                 log,
                 space,
-                new ExtentReader(new ExtentSource(files), settings, 0),
+                new ExtentReader(new ExtentSource(files), settings, SHARD_BLOCK_BUFFER_BYTES),
                 new ExtentReader(new ExtentSource(files), settings, settings.stepBytes()),
                 new ExtentBuilder(settings.blockBytes()));
         StoreRecovery recovery = new StoreRecovery(storage, damageMarker, manifest.purgedSegmentId());

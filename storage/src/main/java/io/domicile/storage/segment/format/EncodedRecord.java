@@ -20,7 +20,7 @@ public final class EncodedRecord {
     private static final int MAX_VALUE_BYTES = 15 << 20;
 
     /** A record of this size is in an array that never changes: neither a page of several records nor a cached extent. */
-    private static final int MIN_SHARED_BYTES = 16 << 10;
+    public static final int MIN_SHARED_BYTES = 16 << 10;
 
     private static final int FLAGS_OFFSET = 2;
     private static final int KEY_OFFSET = 3;

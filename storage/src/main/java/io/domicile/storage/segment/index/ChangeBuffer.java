@@ -13,12 +13,13 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds, on the shard's thread, what awaits the next checkpoint and the next purge. A small change is appended to
- * the {@link ChangeRing}. It is sorted into its customer's {@link Changes} only if a read may need it or many have
+ * the {@link ChangeRing}. It is sorted into its customer's {@link Changes} only if a scan needs it or many have
  * accumulated, and otherwise by the step that writes it.
  */
 public final class ChangeBuffer {
@@ -106,17 +107,28 @@ public final class ChangeBuffer {
         insertMutations(changes.memtable, change.getEncodedMutations());
     }
 
+    /** Returns false if only the customer's extents can have {@code key}. */
+    public boolean mayHaveChanged(Customer customer, Slice key) {
+        return customer.flushing != null
+                || (customer.changedKeyFilter != 0 && (selectFilterBits(key) & ~customer.changedKeyFilter) == 0);
+    }
+
     /**
-     * Returns false if only the customer's extents can have {@code key}. Otherwise it completes the layers that can.
-     * It never changes a memtable for which {@link #prepareScan} was called since the customer's last change.
+     * Points {@code target} at the newest mutation of {@code key} if that is unsorted. Otherwise it returns false, and the
+     * customer's layers have the newest one. It never changes a memtable for which {@link #prepareScan} was called since
+     * the customer's last change.
      */
-    public boolean prepareLookup(Customer customer, Slice key) {
-        if (customer.flushing == null
-                && (customer.changedKeyFilter == 0 || (selectFilterBits(key) & ~customer.changedKeyFilter) != 0)) {
-            return false;
+    public boolean findUnsortedMutation(Customer customer, Slice key, RecordView target) {
+        if (customer.unsortedBytes > maxPageBytes) {
+            sortPending(customer);
         }
-        prepareScan(customer);
-        return true;
+        sortFlushing(customer);
+        return sorter.findMutation(customer.lastChangePosition, customer.unsortedBytes, key, target);
+    }
+
+    /** Visits the keys that have changed since {@link Customer#pending} was last completed. */
+    public void visitUnsortedKeys(Customer customer, Consumer<Slice> visitor) {
+        sorter.visitKeys(customer.lastChangePosition, customer.unsortedBytes, visitor);
     }
 
     /** Sorts all the customer's changes into the memtables of its layers. */
@@ -124,6 +136,10 @@ public final class ChangeBuffer {
         if (customer.unsortedBytes != 0) {
             sortPending(customer);
         }
+        sortFlushing(customer);
+    }
+
+    private void sortFlushing(Customer customer) {
         Changes frozen = customer.flushing;
         if (frozen != null && frozen.unsorted != null && frozen.memtable.equals(frozen.unsorted.older())) {
             frozen.memtable = sortInto(createMemtable(), frozen.unsorted, sorter);

@@ -4,8 +4,10 @@ import io.domicile.protocol.codec.MutationCursor;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Inserts encoded mutations into memtables. Each thread has its own instance. */
+/** Searches encoded mutations, and inserts them into memtables. Each thread has its own instance. */
 public final class ChangeSorter {
     private static final int CACHE_LINE_BYTES = 64;
     private static final int MAX_PREFETCHED_NODES = 32;
@@ -58,10 +60,49 @@ public final class ChangeSorter {
         nodeMutations.clear();
     }
 
+    /** Points {@code target} at the newest mutation of {@code key} in the nodes of {@link #insertNodes}, or returns false. */
+    public boolean findMutation(long lastPosition, int byteCount, Slice key, RecordView target) {
+        boolean found = false;
+        long position = lastPosition;
+        for (int remainingBytes = byteCount;
+                remainingBytes > 0 && !found;
+                position = ring.getPreviousPosition(position)) {
+            remainingBytes -= ring.getNodeBytes(position);
+            for (RecordView each = readFirstMutation(position); each != null; each = cursor.readNextMutation()) {
+                if (each.getKey().hasSameBytes(key)) {
+                    found = true;
+                    target.getKey().wrap(key);
+                    target.getValue().wrap(each.getValue());
+                    target.setMetadata(each.getVersion(), each.isDeleted(), each.getExpiresAtMillis());
+                }
+            }
+        }
+        cursor.clear();
+        return found;
+    }
+
+    /** Visits the key of each mutation in the nodes of {@link #insertNodes}. */
+    public void visitKeys(long lastPosition, int byteCount, Consumer<Slice> visitor) {
+        long position = lastPosition;
+        for (int remainingBytes = byteCount; remainingBytes > 0; position = ring.getPreviousPosition(position)) {
+            remainingBytes -= ring.getNodeBytes(position);
+            for (RecordView each = readFirstMutation(position); each != null; each = cursor.readNextMutation()) {
+                visitor.accept(each.getKey());
+            }
+        }
+        cursor.clear();
+    }
+
     public void insertMutations(Slice mutations, Memtable target) {
         for (RecordView each = cursor.readFirstMutation(mutations); each != null; each = cursor.readNextMutation()) {
             target.putRecord(each);
         }
         cursor.clear();
+    }
+
+    private @Nullable RecordView readFirstMutation(long position) {
+        RecordView mutation = cursor.readFirstMutation(ring.readMutations(position, nodeMutations));
+        nodeMutations.clear();
+        return mutation;
     }
 }

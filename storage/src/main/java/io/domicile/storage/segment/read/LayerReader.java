@@ -1,7 +1,8 @@
 package io.domicile.storage.segment.read;
 
+import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
-import io.domicile.storage.segment.cache.KeyFilters;
+import io.domicile.storage.segment.cache.RecordCache;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.Extent;
 import io.domicile.storage.segment.index.ChangeBuffer;
@@ -31,13 +32,21 @@ final class LayerReader {
         this.extentReader = extentReader;
     }
 
-    /** Returns the record of {@code key}. Unless it {@code mayHaveChanged}, only the runs are searched. */
-    @Nullable
-    EncodedRecord findRecord(Customer customer, Slice key, boolean mayHaveChanged) {
-        EncodedRecord record = mayHaveChanged && buffer.prepareLookup(customer, key)
-                ? customer.findRecord(extentReader, key.toByteArray())
-                : extentReader.findRecord(customer.extents, 0, customer.extents.length, key.toByteArray());
-        return record == null || record.isDeleted() ? null : record;
+    /** Points {@code target} at a record, or returns false. Unless it {@code mayHaveChanged}, only runs are searched. */
+    boolean readRecord(Customer customer, Slice key, boolean mayHaveChanged, RecordView target) {
+        EncodedRecord record;
+        if (!mayHaveChanged || !buffer.mayHaveChanged(customer, key)) {
+            record = extentReader.findRecord(customer.extents, 0, customer.extents.length, key.toByteArray());
+        } else if (buffer.findUnsortedMutation(customer, key, target)) {
+            return !target.isDeleted();
+        } else {
+            record = customer.findRecord(extentReader, key.toByteArray());
+        }
+        if (record == null || record.isDeleted()) {
+            return false;
+        }
+        record.decode(target);
+        return true;
     }
 
     /** Visits the records with {@code fromKey <= key < toKey}, and returns false if {@code visitor} ended the scan. */
@@ -62,9 +71,9 @@ final class LayerReader {
     }
 
     /** Caches a filter of the customer's keys, unless it has very many unsaved ones. It does not wait for the disk. */
-    void buildKeyFilter(Customer customer, KeyFilters filters) {
+    void buildKeyFilter(Customer customer, RecordCache cache) {
         if (customer.flushing == null && !isLarge(customer.pending)) {
-            filters.putFilter(customer, listPendingKeyHashes(customer), listExtents(customer));
+            cache.getKeyFilters().putFilter(customer, listPendingKeyHashes(customer, cache), listExtents(customer));
         }
     }
 
@@ -89,9 +98,9 @@ final class LayerReader {
         return extents;
     }
 
-    private IntList listPendingKeyHashes(Customer customer) {
+    private IntList listPendingKeyHashes(Customer customer, RecordCache cache) {
         IntList keyHashes = new IntArrayList();
-        buffer.prepareScan(customer);
+        buffer.visitUnsortedKeys(customer, key -> keyHashes.add(cache.hashKey(key)));
         if (customer.pending != null) {
             MergingCursor cursor = new MergingCursor(extentReader, MergingCursor.MIN_KEY, false);
             customer.pending.addSourcesTo(cursor);

@@ -14,7 +14,6 @@ import io.domicile.storage.segment.cache.NewestRecords;
 import io.domicile.storage.segment.cache.RecordCache;
 import io.domicile.storage.segment.file.CorruptDataException;
 import io.domicile.storage.segment.file.SalvageReader;
-import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.index.ChangeBuffer;
 import io.domicile.storage.segment.index.Customer;
 import io.domicile.storage.segment.index.CustomerIndex;
@@ -23,8 +22,8 @@ import io.domicile.storage.segment.index.HeaderCache;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.ExtentSource.MissException;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads headers and records on the shard's thread. {@link RecordStore} specifies the methods. */
@@ -38,6 +37,9 @@ public final class RecordReader implements AutoCloseable {
     private final SalvageReader salvageReader;
     private final Loader loader;
     private final RecordView scannedRecord = new RecordView();
+
+    /** Above 1 while the visitor of {@link #scanRecords} reads. */
+    private int openReadCount;
 
     public RecordReader(
             CustomerIndex index,
@@ -86,7 +88,7 @@ public final class RecordReader implements AutoCloseable {
         }
         KeyFilters.Result filtered = cache.getKeyFilters().testKey(customer, keyHash);
         return filtered != KeyFilters.Result.ABSENT
-                && readLayers(customer, false, () -> loadRecord(customer, key, keyHash, filtered, target)) != null;
+                && readLayers(customer, false, () -> loadRecord(customer, key, keyHash, filtered, target));
     }
 
     public void scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
@@ -107,10 +109,10 @@ public final class RecordReader implements AutoCloseable {
 
     public @Nullable StoredRecord getRecord(Digest digest, ByteString key) {
         Customer customer = findIntactCustomer(digest.high(), digest.low());
-        EncodedRecord record = customer == null
-                ? null
-                : readLayers(customer, false, () -> layers.findRecord(customer, Slice.copyOf(key), true));
-        return record == null ? null : record.decode();
+        RecordView record = new RecordView();
+        boolean found = customer != null
+                && readLayers(customer, false, () -> layers.readRecord(customer, Slice.copyOf(key), true, record));
+        return found ? record.toMessage() : null;
     }
 
     public void scanRecords(
@@ -134,22 +136,27 @@ public final class RecordReader implements AutoCloseable {
         }
     }
 
-    /** Reads what the cache has missed, and caches it. Returns {@code target}, or null if the key is absent. */
-    private @Nullable RecordView loadRecord(
+    /** Zeroes the buffers that hold what the latest reads have returned. */
+    public void zeroBuffers() {
+        extentReader.releaseBlocks();
+        cache.zeroBuffers();
+    }
+
+    /** Reads what the cache has missed, and caches it. Returns false if the key is absent. */
+    private boolean loadRecord(
             Customer customer, Slice key, int keyHash, KeyFilters.Result filtered, RecordView target) {
-        EncodedRecord record = layers.findRecord(customer, key, filtered != KeyFilters.Result.UNCHANGED);
-        if (record != null) {
-            cache.putRecord(customer, record.decode(target), keyHash);
-            return target;
+        if (layers.readRecord(customer, key, filtered != KeyFilters.Result.UNCHANGED, target)) {
+            cache.putRecord(customer, target, keyHash);
+            return true;
         }
         if (filtered == KeyFilters.Result.NO_FILTER) {
-            layers.buildKeyFilter(customer, cache.getKeyFilters());
+            layers.buildKeyFilter(customer, cache);
         } else if (filtered == KeyFilters.Result.MAY_EXIST) {
             target.getKey().wrap(key);
             target.setMetadata(0, true, 0);
             cache.putRecord(customer, target, keyHash);
         }
-        return null;
+        return false;
     }
 
     private boolean scanPage(Customer customer, ScanView scan, Predicate<RecordView> visitor) {
@@ -191,15 +198,20 @@ public final class RecordReader implements AutoCloseable {
         return complete;
     }
 
-    /** Returns the result of {@code read}, or null if it is a trial that has missed the page cache. */
-    private <T> @Nullable T readLayers(Customer customer, boolean scans, Supplier<@Nullable T> read) {
+    /** Returns the result of {@code read}, or false if it is a trial that has missed the page cache. */
+    private boolean readLayers(Customer customer, boolean scans, BooleanSupplier read) {
+        if (openReadCount++ == 0) {
+            extentReader.releaseBlocks();
+        }
         try {
-            return read.get();
+            return read.getAsBoolean();
         } catch (MissException miss) {
             loader.addMiss(customer, miss, scans);
-            return null;
+            return false;
         } catch (CorruptDataException e) {
             throw markDamaged(customer, e);
+        } finally {
+            openReadCount--;
         }
     }
 
