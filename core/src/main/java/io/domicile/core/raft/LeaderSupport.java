@@ -20,6 +20,7 @@ final class LeaderSupport {
     private long leaderlessSinceMillis = Integer.MIN_VALUE;
 
     private long supportUntilMillis;
+    private long inheritedUntilMillis;
 
     LeaderSupport(LocalClock clock, long supportMillis) {
         this.clock = clock;
@@ -50,9 +51,15 @@ final class LeaderSupport {
         supportUntilMillis = clock.getNowMillis() + supportMillis;
     }
 
+    /** Keeps whatever promise an earlier process may have given. No withdrawal ends this one early. */
+    void supportUnknownLeader() {
+        inheritedUntilMillis = clock.getNowMillis() + supportMillis;
+        supportUntilMillis = inheritedUntilMillis;
+    }
+
     /** Ends the promise early, which is safe only once the leader has given up its lease. */
     void endSupport() {
-        supportUntilMillis = 0;
+        supportUntilMillis = inheritedUntilMillis;
     }
 
     /** Leaves the promise in force. */

@@ -261,8 +261,8 @@ public final class RaftGroup implements EntryReader {
     }
 
     /**
-     * Ends replay. The host then passes in nothing for {@link RaftSettings#supportMillis}, because the previous process
-     * may have promised support.
+     * Ends replay. The replica then neither votes nor campaigns for {@link RaftSettings#supportMillis}, because the
+     * previous process may have promised support.
      *
      * @param untrusted the log may lack votes and entries that this replica acknowledged
      * @param incomplete the state machine may lack applied entries. The log is kept: it can be the last copy.
@@ -282,6 +282,9 @@ public final class RaftGroup implements EntryReader {
         // The state machine may be ahead of the log, and would not filter the entries that it skips.
         LongStream.rangeClosed(log.getBaseIndex() + 1, log.getLastIndex()).forEach(this::filterEntry);
         log.setCommitIndex(log.getBaseIndex());
+        if (!isEmpty()) {
+            support.supportUnknownLeader();
+        }
         recovery.requireMerge(state.getTrust() == Trust.TRUST_EMPTY ? log.getBaseIndex() : 0);
     }
 

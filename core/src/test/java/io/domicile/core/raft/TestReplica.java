@@ -38,7 +38,7 @@ final class TestReplica
     private Replica mergeSource;
     private long monotonicMillis;
     private long wallMillis;
-    private long earliestStartMillis;
+
     private long session;
     private long heartbeatRound;
     private boolean running;
@@ -81,9 +81,7 @@ final class TestReplica
     }
 
     void startProcess(boolean untrusted) {
-        assertThat(wallMillis)
-                .as("a start follows the end of the support that the last process promised")
-                .isGreaterThanOrEqualTo(earliestStartMillis);
+
         session++;
         running = true;
         clock = new LocalClock(this, () -> 0);
@@ -106,7 +104,7 @@ final class TestReplica
     void crashProcess() {
         running = false;
         session++;
-        earliestStartMillis = wallMillis + SETTINGS.supportMillis();
+
         mergeSource = null;
         storage.dropUnsyncedRecords();
         appliedEntries.subList(savedEntryCount, appliedEntries.size()).clear();
