@@ -18,3 +18,6 @@ message. A byte search asserts that one marker is only in the stores and another
 
 To get records into the release's store, neither a restart nor 24 erasures worked: the marker stayed in the log for two
 minutes. Writing 64 MiB to the customer's shard does.
+
+On a slow machine, the test failed because the payer's home had changed from `eu-2` to `eu-1`. That was correct: all its
+requests had come from `eu-1` for 30 s. The test now pins the payer, and still compares every home.

@@ -38,6 +38,7 @@ final class PlantedBugSearch {
             .toList();
 
     private static final int MAX_SEED = 3_000;
+    private static final int PROGRESS_INTERVAL_SEEDS = 200;
 
     private final int threadCount;
     private final Path workDirectory;
@@ -115,6 +116,8 @@ final class PlantedBugSearch {
         if (bug.expectedInvariants.stream().map(Enum::name).anyMatch(failure::equals)
                 && violatingSeeds.putIfAbsent(bug, seed) == null) {
             System.out.printf("%s: seed %d violates %s%n", bug, seed, failure);
+        } else if (seed % PROGRESS_INTERVAL_SEEDS == 0 && !violatingSeeds.containsKey(bug)) {
+            System.out.printf("%s: still searching at seed %d%n", bug, seed);
         }
     }
 

@@ -1,0 +1,46 @@
+# The duration of the tests
+
+## Problem
+
+`bin/test` took 37 minutes on 32 cores, and used under five of them. `PlantedBugTest` alone took 670 s.
+
+Each figure below is from one run, on a 32-core machine that other builds kept at a load average of 40 to 130.
+
+## Planted bugs
+
+Each bug searched from seed 1 on all cores, in a cold class loader. But 17 of 22 bugs needed at most nine seeds, so most
+of those runs were needless.
+
+| Change | Result |
+|---|---|
+| One round-robin search over all bugs, with C1 only | 151 s with the build, and 22 CPU minutes |
+| Recorded seeds first | After 30 minutes of changes to the data path, 6 of 22 still revealed their bugs. After 92 s, 28 of 30 bugs were revealed. |
+
+A bug that no seed reveals costs 3,000 seeds, so the search names it every 200.
+
+## Parallel forks
+
+| Option | Result |
+|---|---|
+| Five forks per module | The unit tests took 295 s without the planted bugs. Maven runs a module's tests before it builds the dependent ones, so each module's slowest class adds up. |
+| Linters in the same build | They took 140 s with their downloads, all on that critical path. They now run beside the tests, in another build directory. |
+| Unit and integration tests concurrently, eight forks each | The integration tests took 356 s. In a second run under more load, four tests missed request or handshake timeouts. Removed. |
+| Unit tests, then integration tests, with six forks, each in its own session | Chosen. The clean build and the unit tests took 322 s without the planted bugs, and the integration tests 349 s on 23 of the cores. |
+
+With autogroup scheduling, Linux divides CPU time equally among sessions. Each of up to 72 nodes had its own, while Maven
+and all test JVMs shared one. That explains why the storage tests took three times as long in the second run.
+
+The first wrapper for the sessions ran `$JAVA_HOME/bin/java`. Surefire derives `JAVA_HOME` from the wrapper's path, so it
+started itself until the machine had no process ids left.
+
+## Ports
+
+A cluster chose random ports that were free at that moment, which includes the ports of another cluster's stopped node.
+
+| Option | Result |
+|---|---|
+| A range per fork number | Not built. It would not separate two builds, `demo` or the fault harness. |
+| A network namespace per fork | Not built. It needs privileges, and some tests download dependencies. |
+| A UDP socket locks each block of 64 TCP ports until the process exits | Chosen. |
+
+The server's unit tests use ephemeral ports, which they now keep bound while the node listens.
