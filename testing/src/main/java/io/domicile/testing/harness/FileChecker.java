@@ -90,16 +90,23 @@ final class FileChecker {
 
     /**
      * Exempts what the harness itself is about to put back on a node that is down: those customers of
-     * {@code backupDirectory} whose erasure the node may already have attested.
+     * {@code backupDirectory} whose erasure the node may already have attested, for a move or with a whole partition.
      */
     void exemptRestoredCustomers(LocalStatus.Node node, Path backupDirectory) throws IOException {
+        Set<Integer> storedCustomers = findCustomers(node.dataDirectory());
         restoredCustomersByNode.put(
                 node.name(),
-                MarkerScanner.scanDirectory(backupDirectory).values().stream()
-                        .flatMap(Set::stream)
-                        .map(Marker::customerIndex)
-                        .filter(index -> !allowedSets.isOnlyAllowedIn(index, node.jurisdiction()))
+                findCustomers(backupDirectory).stream()
+                        .filter(index -> !storedCustomers.contains(index)
+                                || !allowedSets.isOnlyAllowedIn(index, node.jurisdiction()))
                         .collect(Collectors.toSet()));
+    }
+
+    private static Set<Integer> findCustomers(Path directory) throws IOException {
+        return MarkerScanner.scanDirectory(directory).values().stream()
+                .flatMap(Set::stream)
+                .map(Marker::customerIndex)
+                .collect(Collectors.toSet());
     }
 
     /** Ends the exemption of a recovered node, which must erase the restored customers within {@code timeout}. */
