@@ -5,9 +5,7 @@ import static io.domicile.protocol.codec.ProtoReader.LENGTH_DELIMITED;
 import static io.domicile.protocol.codec.ProtoReader.VARINT;
 
 import io.domicile.core.partition.PartitionEntry;
-import io.domicile.core.partition.Partitions;
 import io.domicile.core.peer.PeerMessageView;
-import io.domicile.core.raft.RaftGroup;
 import io.domicile.protocol.codec.MalformedMessageException;
 import io.domicile.protocol.codec.ProtoReader;
 import io.domicile.protocol.codec.Slice;
@@ -28,9 +26,6 @@ import java.util.Iterator;
 final class PeerFrameReader {
     private static final int MESSAGE_TAG = (PeerFrame.MESSAGES_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
 
-    private static final int MAX_PREFETCHED_COMMITS = 16;
-
-    private final Partitions partitions;
     private final FrameValidator validator;
     private final ProtoReader reader = new ProtoReader();
     private final Slice field = new Slice();
@@ -42,8 +37,8 @@ final class PeerFrameReader {
     private final LongList changedCustomers = new LongArrayList();
     private PeerMessage parsedMessage = PeerMessage.getDefaultInstance();
 
-    PeerFrameReader(Partitions partitions, FrameValidator validator) {
-        this.partitions = partitions;
+    PeerFrameReader(FrameValidator validator) {
+
         this.validator = validator;
     }
 
@@ -78,7 +73,7 @@ final class PeerFrameReader {
         return envelope;
     }
 
-    /** Returns the low halves of the digests whose changes the frame appends or commits. */
+    /** Returns the low halves of the digests whose changes the frame appends. */
     LongList getChangedCustomers() {
         return changedCustomers;
     }
@@ -139,28 +134,11 @@ final class PeerFrameReader {
             throw new MalformedFrameException("invalid " + message.getBodyCase() + " message for partition "
                     + message.getPartition() + " from node id " + fromNodeId);
         }
-        if (message.isAppendOrReply()) {
-            addCommittedCustomers();
-        }
+
         while (entries.hasNext()) {
             if (entries.next().hasChange()) {
                 entry.getChange().validateMutations();
                 changedCustomers.add(entry.getChange().getDigestLow());
-            }
-        }
-    }
-
-    /** Adds the customers of the retained entries that the current message will probably commit. */
-    private void addCommittedCustomers() {
-        RaftGroup group = partitions.findGroup(message.getPartition(), message.getHome());
-        if (group != null) {
-            long lastIndex = Math.min(
-                    message.getBodyCase() == PeerMessage.BodyCase.APPEND
-                            ? message.getAppendHeader().getCommitIndex()
-                            : message.getAppendReply().getIndex(),
-                    Math.min(group.getLastIndex(), group.getCommitIndex() + MAX_PREFETCHED_COMMITS));
-            for (long index = group.getCommitIndex() + 1; index <= lastIndex; index++) {
-                changedCustomers.add(group.getOwnerKey(index));
             }
         }
     }

@@ -96,6 +96,9 @@ final class PeerInbox {
     }
 
     private void dispatchMessage(Peer from, PeerMessageView message, PeerMessage body) {
+        if (!message.isAppendOrReply()) {
+            partitions.applyDeferredEntries();
+        }
         Partition partition = partitions.find(message.getPartition());
         if (body.hasReleaseRequest()) {
             holders.receiveReleaseRequest(from, body);

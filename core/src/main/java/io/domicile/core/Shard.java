@@ -149,7 +149,7 @@ public final class Shard {
         SteadyClock steadyClock = new SteadyClock(clock, random, durability);
         Customers customers = new Customers(store, steadyClock);
         peers = new Peers(localShard, settings, clock, counters, network, log, durability, incarnations, session);
-        partitions = new Partitions(localShard);
+        partitions = new Partitions(localShard, store);
         logCatchUpBudget =
                 new CycleBudget(LOG_CATCH_UP_CHUNKS_PER_SECOND * settings.chunkBytes(), settings.busyRequestRate());
         logRetention = new LogRetention(settings, counters, store, partitions);
@@ -295,6 +295,7 @@ public final class Shard {
 
     /** Runs the timers. The host calls it every {@link #TICK_MILLIS}. */
     public void tick() {
+        partitions.applyDeferredEntries();
         durability.checkProgress(clock.getNowMillis());
         if (session.isSettled()) {
             partitions.getGroups().forEach(RaftGroup::tick);
@@ -316,12 +317,13 @@ public final class Shard {
     public void flush() {
         logCatchUpBudget.refillBudget(clock.getNowNanos(), counters.getCount(Counter.REQUESTS));
         do {
+            partitions.applyDueEntries();
             waitList.runReady();
             moveDriver.runReady();
             if (partitions.flushGroups()) {
                 heartbeats.requestRound();
             }
-        } while (durability.runDueActions() || waitList.runReady());
+        } while (durability.runDueActions() || partitions.applyDueEntries() || waitList.runReady());
         scheduler.poll(counters.getCount(Counter.REQUESTS) + counters.getCount(Counter.ENTRIES_APPLIED));
         log.flush();
         heartbeats.flush();
@@ -406,7 +408,7 @@ public final class Shard {
                 session,
                 peers,
                 partitions,
-                new PeerFrameReader(partitions, validator),
+                new PeerFrameReader(validator),
                 heartbeats,
                 bootstrap,
                 holders,

@@ -92,12 +92,11 @@ public interface RecordStore extends AutoCloseable {
     /** Like {@link #prefetchRequests}, for the headers of the customers whose digests have these low halves. */
     default void prefetchHeaders(LongList digestLows) {}
 
-    /**
-     * Hints that {@code change} is about to be applied. {@link #prefetchChanges} follows after a few such calls.
-     *
-     * @param isServed this replica serves the customer's reads, so it has probably cached some records
-     */
-    default void announceChange(ChangeView change, boolean isServed) {}
+    /** Adds a change of a customer that this replica serves, and may have cached, to the next {@link #prefetchChanges}. */
+    default void announceChange(ChangeView change) {}
+
+    /** Adds only a customer's header to the next {@link #prefetchChanges}. */
+    default void announceHeader(long digestLow) {}
 
     /** Like {@link #prefetchRequests}, for the announced changes. */
     default void prefetchChanges() {}

@@ -58,8 +58,7 @@ public final class GroupFactory {
         boolean ranksAscending =
                 replicas.getPartition() / localShard.getTopology().shardCount() % 2 == 0;
         GroupIdentity groupIdentity = new GroupIdentity(replicas.getPartition(), home, localReplica, ranksAscending);
-        GroupHost groupHost =
-                new GroupHost(localShard, counters, health, partition, home, listener, partitions.getFlushQueue());
+        GroupHost groupHost = new GroupHost(localShard, counters, health, partition, home, listener, partitions);
         return new RaftGroup(
                 groupIdentity,
                 raftSettings,

@@ -14,7 +14,6 @@ import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.codec.Slice;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,14 +22,21 @@ import org.slf4j.LoggerFactory;
 final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftListener {
     private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
 
+    private static final int MAX_DEFERRED_ENTRY_BYTES = 16 << 10;
+
     private final LocalShard localShard;
     private final Counters counters;
     private final ShardHealth health;
     private final Partition partition;
     private final int home;
     private final PartitionListener listener;
-    private final Queue<GroupHost> flushQueue;
+    private final Partitions partitions;
     private boolean isFlushQueued;
+
+    /** All entries from this index on were received from a leader, and are small changes of records only. */
+    private long firstDeferrableIndex = Long.MAX_VALUE;
+
+    private long lastDeferredIndex;
 
     GroupHost(
             LocalShard localShard,
@@ -39,14 +45,14 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
             Partition partition,
             int home,
             PartitionListener listener,
-            Queue<GroupHost> flushQueue) {
+            Partitions partitions) {
         this.localShard = localShard;
         this.counters = counters;
         this.health = health;
         this.partition = partition;
         this.home = home;
         this.listener = listener;
-        this.flushQueue = flushQueue;
+        this.partitions = partitions;
     }
 
     /** Flushes the group, which has just been taken from the queue, and returns it. */
@@ -61,13 +67,38 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     public void requestFlush() {
         if (!isFlushQueued) {
             isFlushQueued = true;
-            flushQueue.add(this);
+            partitions.queueFlush(this);
         }
     }
 
+    void announceDeferredEntries() {
+        partition.announceEntries(getGroup());
+    }
+
+    void applyDeferredEntries() {
+        partition.applyCommitted(getGroup());
+    }
+
+    /**
+     * A leader defers its own proposals until the flush: it answers them only when it applies them, so no read must see
+     * them earlier. A follower serves only placements, so it defers changes of records for up to a tick.
+     */
     @Override
     public void applyCommitted() {
-        partition.applyCommitted(getGroup());
+        RaftGroup group = getGroup();
+        long processedIndex = partition.getProcessedIndex(group);
+        boolean isLeader = group.getLeader() != null;
+        boolean mayDefer = isLeader
+                ? partition.getProposals(group).startsAt(processedIndex + 1)
+                : processedIndex + 1 >= firstDeferrableIndex;
+        if (mayDefer && group.getCommitIndex() - processedIndex <= ApplyQueue.BATCH_ENTRY_COUNT) {
+            partitions
+                    .getApplyQueue(isLeader)
+                    .addEntries(this, group.getCommitIndex() - Math.max(processedIndex, lastDeferredIndex));
+            lastDeferredIndex = group.getCommitIndex();
+        } else {
+            partition.applyCommitted(group);
+        }
     }
 
     @Override
@@ -76,8 +107,16 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     }
 
     @Override
-    public @Nullable LogEntry filterEntry(LogEntry entry) {
-        return partition.filterErased(PartitionEntry.from(entry));
+    public @Nullable LogEntry filterEntry(LogEntry logEntry) {
+        PartitionEntry entry = PartitionEntry.from(logEntry);
+        if (!entry.hasChange()
+                || entry.getChange().getHeader().hasPlacement()
+                || entry.getSizeBytes() > MAX_DEFERRED_ENTRY_BYTES) {
+            firstDeferrableIndex = Long.MAX_VALUE;
+        } else if (firstDeferrableIndex == Long.MAX_VALUE) {
+            firstDeferrableIndex = getGroup().getLastIndex() + 1;
+        }
+        return partition.filterErased(entry);
     }
 
     @Override

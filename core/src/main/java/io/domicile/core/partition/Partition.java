@@ -18,6 +18,7 @@ import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Residence;
+import io.domicile.storage.RecordStore;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -33,7 +34,8 @@ public final class Partition {
     /** How long a gap may stay open before the customer is copied from a peer. */
     static final long COPY_DELAY_MILLIS = 60;
 
-    private static final int PREFETCH_COUNT = 16;
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int MAX_PREFETCHED_ENTRY_BYTES = 1024;
 
     private static final int COMPACTIONS_PER_RETAINED_LOG = 16;
 
@@ -62,6 +64,13 @@ public final class Partition {
     private final PartitionEntry entryView = new PartitionEntry();
     private final Slice entryBytes = new Slice();
     private final HeaderView storedHeader = new HeaderView();
+
+    /** By home: the last entry that {@link #announceEntries} has passed. */
+    private final long[] announcedIndexes = new long[Topology.REGION_COUNT];
+
+    /** Keeps the compiler from removing the loads of {@link #announceEntries}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
 
     private long workCount;
 
@@ -236,12 +245,13 @@ public final class Partition {
         int home = group.getHome();
         processedIndexes[home] = getProcessedIndex(group);
         long appliedBytes = 0;
-        long prefetchedIndex = 0;
+
         while (processedIndexes[home] < group.getCommitIndex()) {
-            long entryIndex = ++processedIndexes[home];
-            if (entryIndex > prefetchedIndex) {
-                prefetchedIndex = prefetchEntries(group, entryIndex);
+            if (processedIndexes[home] >= announcedIndexes[home]) {
+                announceEntries(group);
+                customers.getStore().prefetchChanges();
             }
+            long entryIndex = ++processedIndexes[home];
             PartitionEntry entry = readEntry(group, entryIndex);
             appliedBytes += entry.getSizeBytes();
             if (entry.hasChange()) {
@@ -317,8 +327,8 @@ public final class Partition {
     }
 
     void notifyStepDown(RaftGroup group) {
+        applyCommitted(group);
         getProposals(group).abandonAll();
-        releaseEntry();
         waitList.wake(group);
     }
 
@@ -339,7 +349,7 @@ public final class Partition {
         return groups.stream().anyMatch(group -> group.getLeader() != null);
     }
 
-    private long getProcessedIndex(RaftGroup group) {
+    long getProcessedIndex(RaftGroup group) {
         return Math.max(processedIndexes[group.getHome()], group.getBaseIndex());
     }
 
@@ -357,17 +367,25 @@ public final class Partition {
         return storedHeader;
     }
 
-    /** Overlaps the cache misses of some committed entries from {@code firstIndex} on, and returns the last one's index. */
-    private long prefetchEntries(RaftGroup group, long firstIndex) {
-        long lastIndex = Math.min(group.getCommitIndex(), firstIndex + PREFETCH_COUNT - 1);
-        for (long entryIndex = firstIndex; entryIndex <= lastIndex; entryIndex++) {
-            PartitionEntry entry = readEntry(group, entryIndex);
-            if (entry.hasChange()) {
-                customers.getStore().announceChange(entry.getChange(), group.getLeader() != null);
+    /** Starts to load the next batch of committed entries into the CPU cache, and announces them to the store. */
+    void announceEntries(RaftGroup group) {
+        RecordStore store = customers.getStore();
+        long processedIndex = getProcessedIndex(group);
+        long lastIndex = Math.min(group.getCommitIndex(), processedIndex + ApplyQueue.BATCH_ENTRY_COUNT);
+        long sum = 0;
+        for (long each = Math.max(processedIndex, announcedIndexes[group.getHome()]) + 1; each <= lastIndex; each++) {
+            int byteCount = Math.min(group.readEntry(each, entryBytes).getLength(), MAX_PREFETCHED_ENTRY_BYTES);
+            for (int offset = 0; offset < byteCount; offset += CACHE_LINE_BYTES) {
+                sum += entryBytes.getByte(offset);
+            }
+            if (group.getLeader() != null && entryView.wrap(entryBytes).hasChange()) {
+                store.announceChange(entryView.getChange());
+            } else {
+                store.announceHeader(group.getOwnerKey(each));
             }
         }
-        customers.getStore().prefetchChanges();
-        return lastIndex;
+        announcedIndexes[group.getHome()] = lastIndex;
+        prefetchSink = sum;
     }
 
     private void processChange(RaftGroup group, long entryIndex, ChangeView change) {

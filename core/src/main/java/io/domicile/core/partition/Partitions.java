@@ -6,6 +6,7 @@ import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
+import io.domicile.storage.RecordStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,9 +20,13 @@ public final class Partitions implements Heartbeats.Groups {
     private final List<Partition> partitions = new ArrayList<>();
     private final List<RaftGroup> groups = new ArrayList<>();
     private final Queue<GroupHost> flushQueue = new ArrayDeque<>();
+    private final ApplyQueue leaderApplyQueue;
+    private final ApplyQueue followerApplyQueue;
 
-    public Partitions(LocalShard localShard) {
+    public Partitions(LocalShard localShard, RecordStore store) {
         this.localShard = localShard;
+        leaderApplyQueue = new ApplyQueue(store);
+        followerApplyQueue = new ApplyQueue(store);
         partitionsByIndex = new Partition[localShard.getTopology().getCatalogPartition() + 1];
     }
 
@@ -75,8 +80,24 @@ public final class Partitions implements Heartbeats.Groups {
         return hasUnclaimedLeader;
     }
 
-    Queue<GroupHost> getFlushQueue() {
-        return flushQueue;
+    /** Applies what the leaders have deferred, and a full batch of the followers. Returns false if there was nothing. */
+    public boolean applyDueEntries() {
+        return leaderApplyQueue.applyEntries()
+                || (followerApplyQueue.hasFullBatch() && followerApplyQueue.applyEntries());
+    }
+
+    /** Applies every committed entry. It precedes any work that compares applied state with the logs or with a peer. */
+    public void applyDeferredEntries() {
+        leaderApplyQueue.applyEntries();
+        followerApplyQueue.applyEntries();
+    }
+
+    ApplyQueue getApplyQueue(boolean isLeader) {
+        return isLeader ? leaderApplyQueue : followerApplyQueue;
+    }
+
+    void queueFlush(GroupHost group) {
+        flushQueue.add(group);
     }
 
     void add(Partition partition) {
@@ -86,6 +107,7 @@ public final class Partitions implements Heartbeats.Groups {
     }
 
     void remove(Partition partition) {
+        applyDeferredEntries();
         partitionsByIndex[partition.getIndex()] = null;
         partitions.remove(partition);
         groups.removeAll(partition.getGroups());

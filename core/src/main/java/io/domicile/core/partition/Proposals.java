@@ -79,6 +79,10 @@ final class Proposals {
         return queue.size();
     }
 
+    boolean startsAt(long index) {
+        return !queue.isEmpty() && queue.peek().index == index;
+    }
+
     @Nullable
     Proposal findLast(long digestHigh, long digestLow) {
         return skipOtherCustomers(lastByDigestLow.get(digestLow), digestHigh);
@@ -115,7 +119,7 @@ final class Proposals {
 
     /** Completes the proposal at {@code index}, if there is one. Its entry has just been applied. */
     void complete(long index) {
-        if (queue.isEmpty() || queue.peek().index != index) {
+        if (!startsAt(index)) {
             return;
         }
         Proposal proposal = queue.remove();

@@ -146,8 +146,13 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
-    public void announceChange(ChangeView change, boolean isServed) {
-        prefetcher.announceChange(change, isServed);
+    public void announceChange(ChangeView change) {
+        prefetcher.announceChange(change);
+    }
+
+    @Override
+    public void announceHeader(long digestLow) {
+        prefetcher.announceHeader(digestLow);
     }
 
     @Override

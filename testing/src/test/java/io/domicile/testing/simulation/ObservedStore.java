@@ -69,8 +69,13 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
-    public void announceChange(ChangeView change, boolean isServed) {
-        delegate.announceChange(change, isServed);
+    public void announceChange(ChangeView change) {
+        delegate.announceChange(change);
+    }
+
+    @Override
+    public void announceHeader(long digestLow) {
+        delegate.announceHeader(digestLow);
     }
 
     @Override

@@ -31,9 +31,14 @@ public final class Prefetcher {
         this.index = index;
     }
 
-    public void announceChange(ChangeView change, boolean isServed) {
+    public void announceChange(ChangeView change) {
         announcedDigestLows.add(change.getDigestLow());
-        announcedKeyTags.add(isServed ? lookups.addChange(change) : 0);
+        announcedKeyTags.add(lookups.addChange(change));
+    }
+
+    public void announceHeader(long digestLow) {
+        announcedDigestLows.add(digestLow);
+        announcedKeyTags.add(0);
     }
 
     public void prefetchChanges() {

@@ -1,0 +1,45 @@
+package io.domicile.core.partition;
+
+import io.domicile.storage.RecordStore;
+import java.util.ArrayDeque;
+
+/**
+ * The groups whose committed entries wait to be applied together. A message commits about one entry, so only a batch
+ * across groups can overlap the cache misses of applying.
+ */
+final class ApplyQueue {
+    /** A batch of this size overlaps as many misses as the processor allows. */
+    static final int BATCH_ENTRY_COUNT = 32;
+
+    private final RecordStore store;
+    private final ArrayDeque<GroupHost> groups = new ArrayDeque<>();
+    private long entryCount;
+
+    ApplyQueue(RecordStore store) {
+        this.store = store;
+    }
+
+    boolean hasFullBatch() {
+        return entryCount >= BATCH_ENTRY_COUNT;
+    }
+
+    /** Adds the entries that {@code group} has just committed. A group may be added several times. */
+    void addEntries(GroupHost group, long newEntryCount) {
+        groups.add(group);
+        entryCount += newEntryCount;
+    }
+
+    /** Returns false if the queue was empty. */
+    boolean applyEntries() {
+        if (groups.isEmpty()) {
+            return false;
+        }
+        groups.forEach(GroupHost::announceDeferredEntries);
+        store.prefetchChanges();
+        entryCount = 0;
+        while (!groups.isEmpty()) {
+            groups.remove().applyDeferredEntries();
+        }
+        return true;
+    }
+}
