@@ -26,6 +26,7 @@ public final class Connection {
     private final Channel channel;
     private final Identity peer;
     private final Hello hello;
+    private final TlsRecordWriter records;
     private final FrameWriter writer;
     private @Nullable DelayHandler delayHandler;
     private boolean needsFlush;
@@ -35,7 +36,8 @@ public final class Connection {
         this.channel = channel;
         this.peer = peer;
         this.hello = hello;
-        writer = new FrameWriter(channel);
+        records = new TlsRecordWriter(channel.pipeline().context(SslHandler.class));
+        writer = new FrameWriter(records::writeRecord);
     }
 
     public Channel getChannel() {
@@ -52,34 +54,31 @@ public final class Connection {
 
     /** Queues one frame until {@link #flush}. The caller bounds the queue by checking {@link #isWritable}. */
     public void send(MessageLite message) {
-        Frames.writeMessage(writer.beginFrame(message.getSerializedSize()), message);
-        finishSend();
+        send(new Slice().wrap(message.toByteArray()));
     }
 
     /** Queues one frame of opaque bytes. */
     public void send(Slice bytes) {
-        writer.beginFrame(bytes.getLength()).writeBytes(bytes.getArray(), bytes.getOffset(), bytes.getLength());
+        writer.addFrame(bytes);
         finishSend();
     }
 
     /** Queues an element of a {@code RequestFrame} or {@code ResponseFrame}. Successive small ones share a frame. */
     public void sendBatched(MessageLite message) {
-        Frames.writeMessage(writer.beginBatchedMessage(message.getSerializedSize()), message);
-        finishSend();
+        sendBatched(new Slice().wrap(message.toByteArray()));
     }
 
     /** Like {@link #sendBatched(MessageLite)}, for an encoded message. */
     public void sendBatched(Slice message) {
-        writer.beginBatchedMessage(message.getLength())
-                .writeBytes(message.getArray(), message.getOffset(), message.getLength());
+        writer.addBatchedMessage(message);
         finishSend();
     }
 
     public void flush() {
         if (needsFlush) {
             needsFlush = false;
-            writer.writeBuffer();
-            channel.flush();
+            writer.finishRecord();
+            records.flush();
         }
     }
 
@@ -135,7 +134,7 @@ public final class Connection {
             Function<Connection, ConnectionListener> listenerFactory) {
         if (roundTripMillis > 0) {
             delayHandler = new DelayHandler(roundTripMillis * 500_000L);
-            channel.pipeline().addLast(delayHandler);
+            channel.pipeline().addFirst(delayHandler);
         }
         ConnectionListener listener = listenerFactory.apply(this);
         ListenerHandler handler = new ListenerHandler(listener);
@@ -151,7 +150,6 @@ public final class Connection {
             writer.discardBuffer();
         } else {
             needsFlush = true;
-            writer.writeBufferIfFull();
         }
     }
 

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Emulates a link's one-way delay by holding each outbound frame. Like a TCP window, {@link #MAX_HELD_BYTES} in flight
+ * Emulates a link's one-way delay by holding each outbound frame, after its encryption. Like a TCP window, {@link #MAX_HELD_BYTES} in flight
  * make the channel unwritable.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Writes report to their promise, and the timer task cannot fail.

@@ -1,85 +1,105 @@
 package io.domicile.transport;
 
 import com.google.protobuf.CodedOutputStream;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
+import com.google.protobuf.WireFormat;
+import io.domicile.protocol.codec.Slice;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Packs a connection's frames into buffers of one TLS record. A larger frame gets a buffer of its own. */
+/** Packs a connection's frames into the plaintexts of TLS records. It holds a buffer only while it has unwritten bytes. */
 final class FrameWriter {
-    private static final int BUFFER_BYTES = 16 << 10;
+    private static final byte BATCH_TAG = 1 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
     private static final int NO_BATCH = -1;
+    private static final int MAX_FREE_BUFFERS = 256;
+    /** Zeroed buffers. The one that was freed last is still in the CPU cache. */
+    private static final FastThreadLocal<ArrayDeque<ByteBuffer>> FREE_BUFFERS = new FastThreadLocal<>() {
+        @Override
+        protected ArrayDeque<ByteBuffer> initialValue() {
+            return new ArrayDeque<>();
+        }
+    };
 
-    private final Channel channel;
-    private @Nullable ByteBuf buffer;
+    private final ObjIntConsumer<byte[]> recordWriter;
+    private @Nullable ByteBuffer buffer;
     /** The offset in {@link #buffer} of the header of the frame that takes further messages. */
     private int batchOffset = NO_BATCH;
 
-    FrameWriter(Channel channel) {
-        this.channel = channel;
+    /** {@code recordWriter} receives an array and the length of the plaintext at its start. */
+    FrameWriter(ObjIntConsumer<byte[]> recordWriter) {
+        this.recordWriter = recordWriter;
     }
 
-    /** Starts a frame, and returns the buffer to which the caller appends exactly {@code byteCount} bytes. */
-    ByteBuf beginFrame(int byteCount) {
-        Frames.checkLength(byteCount);
+    void addFrame(Slice frame) {
+        Frames.checkLength(frame.getLength());
         batchOffset = NO_BATCH;
-        return reserveBytes(Frames.HEADER_BYTES + byteCount).writeInt(byteCount);
+        reserveBytes(Frames.HEADER_BYTES + frame.getLength()).putInt(frame.getLength());
+        appendBytes(frame);
     }
 
-    /** Like {@link #beginFrame}, for one message of a frame that {@link Batches} describes. */
-    ByteBuf beginBatchedMessage(int byteCount) {
-        int fieldBytes = 1 + CodedOutputStream.computeUInt32SizeNoTag(byteCount) + byteCount;
+    /** Adds one message of a frame that consists of repeated field 1. Only a frame with one message spans records. */
+    void addBatchedMessage(Slice message) {
+        int fieldBytes = 1 + CodedOutputStream.computeUInt32SizeNoTag(message.getLength()) + message.getLength();
         Frames.checkLength(fieldBytes);
-        ByteBuf target = reserveBytes(Frames.HEADER_BYTES + fieldBytes);
+        ByteBuffer target = reserveBytes(Frames.HEADER_BYTES + fieldBytes);
         if (batchOffset == NO_BATCH) {
-            batchOffset = target.writerIndex();
-            target.writeInt(0);
+            batchOffset = target.position();
+            target.putInt(0);
         }
-        target.setInt(batchOffset, target.writerIndex() - batchOffset - Frames.HEADER_BYTES + fieldBytes);
-        target.writeByte(Batches.TAG);
-        int remainingBits = byteCount;
+        target.putInt(batchOffset, target.position() - batchOffset - Frames.HEADER_BYTES + fieldBytes);
+        target.put(BATCH_TAG);
+        int remainingBits = message.getLength();
         for (; remainingBits > Byte.MAX_VALUE; remainingBits >>>= 7) {
-            target.writeByte(remainingBits | 0x80);
+            target.put((byte) (remainingBits | 0x80));
         }
-        return target.writeByte(remainingBits);
+        target.put((byte) remainingBits);
+        appendBytes(message);
     }
 
     int getBufferedBytes() {
-        return buffer == null ? 0 : buffer.readableBytes();
+        return buffer == null ? 0 : buffer.position();
     }
 
-    /** Passes a full buffer to the channel, so that a large frame affects its writability at once. */
-    void writeBufferIfFull() {
-        if (buffer != null && !buffer.isWritable()) {
-            writeBuffer();
+    /** Passes the buffered bytes to the record writer. */
+    void finishRecord() {
+        ByteBuffer finished = buffer;
+        if (finished == null) {
+            return;
         }
-    }
-
-    /** Passes the buffered frames to the channel, which releases them even if it is closed. */
-    @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports failures to exceptionCaught.
-    void writeBuffer() {
-        ByteBuf finished = buffer;
-        if (finished != null) {
-            buffer = null;
-            batchOffset = NO_BATCH;
-            channel.write(finished, channel.voidPromise());
+        discardBuffer();
+        recordWriter.accept(finished.array(), finished.position());
+        Arrays.fill(finished.array(), 0, finished.position(), (byte) 0);
+        ArrayDeque<ByteBuffer> freeBuffers = FREE_BUFFERS.get();
+        if (freeBuffers.size() < MAX_FREE_BUFFERS) {
+            freeBuffers.push(finished.clear());
         }
     }
 
     void discardBuffer() {
-        if (buffer != null) {
-            buffer.release();
-            buffer = null;
-            batchOffset = NO_BATCH;
+        buffer = null;
+        batchOffset = NO_BATCH;
+    }
+
+    private void appendBytes(Slice bytes) {
+        for (int offset = bytes.getOffset(); offset < bytes.getEndOffset(); ) {
+            ByteBuffer target = reserveBytes(1);
+            int byteCount = Math.min(target.remaining(), bytes.getEndOffset() - offset);
+            target.put(bytes.getArray(), offset, byteCount);
+            offset += byteCount;
         }
     }
 
-    private ByteBuf reserveBytes(int byteCount) {
-        if (buffer != null && buffer.writableBytes() >= byteCount) {
+    /** Returns a buffer that has room for {@code byteCount} bytes, or is empty. */
+    private ByteBuffer reserveBytes(int byteCount) {
+        if (buffer != null && buffer.remaining() >= byteCount) {
             return buffer;
         }
-        writeBuffer();
-        buffer = channel.alloc().directBuffer(Math.max(byteCount, BUFFER_BYTES));
+        finishRecord();
+        ByteBuffer free = FREE_BUFFERS.get().poll();
+        buffer = free != null ? free : ByteBuffer.allocate(TlsRecordWriter.MAX_PLAINTEXT_BYTES);
         return buffer;
     }
 }

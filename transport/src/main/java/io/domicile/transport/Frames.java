@@ -1,14 +1,11 @@
 package io.domicile.transport;
 
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.domicile.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 
 /** The framing of every connection: a 32-bit big-endian length, then at most {@link Limits#MAX_FRAME_BYTES}. */
 final class Frames {
@@ -24,20 +21,7 @@ final class Frames {
     static ByteBuf encodeFrame(ByteBufAllocator allocator, MessageLite message) {
         int size = message.getSerializedSize();
         checkLength(size);
-        ByteBuf frame = allocator.directBuffer(HEADER_BYTES + size).writeInt(size);
-        writeMessage(frame, message);
-        return frame;
-    }
-
-    /** Appends {@code message} to {@code target}, which must have room for it. */
-    static void writeMessage(ByteBuf target, MessageLite message) {
-        int size = message.getSerializedSize();
-        try {
-            message.writeTo(CodedOutputStream.newInstance(target.nioBuffer(target.writerIndex(), size)));
-        } catch (IOException e) {
-            throw new UncheckedIOException("a message exceeded its computed size of " + size + " bytes", e);
-        }
-        target.writerIndex(target.writerIndex() + size);
+        return allocator.directBuffer(HEADER_BYTES + size).writeInt(size).writeBytes(message.toByteArray());
     }
 
     static void checkLength(int byteCount) {
