@@ -32,6 +32,7 @@ public final class HeapSizer {
     /** The allocation rate is averaged over this time, so that the start of an empty node does not grow its heap. */
     private static final double AVERAGING_SECONDS = 30;
 
+    /** The heap grows once it is too small by this factor, and is then too large by it, so that it grows rarely. */
     private static final double MIN_GROWTH_FACTOR = 1.2;
     /** The rest of the maximum heap absorbs bursts of allocation. */
     private static final double MAX_HEAP_FRACTION = 0.8;
@@ -87,7 +88,7 @@ public final class HeapSizer {
         sampleAllocation();
         long targetBytes = computeTargetBytes(estimateLiveBytes(), allocatedBytesPerSecond);
         if ((double) targetBytes >= (double) softLimitBytes * MIN_GROWTH_FACTOR && softLimitBytes < maxBytes) {
-            growHeap(Math.min(targetBytes, maxBytes));
+            growHeap(Math.min((long) ((double) targetBytes * MIN_GROWTH_FACTOR), maxBytes));
         }
         long committedBytes = runtime.totalMemory();
         try {

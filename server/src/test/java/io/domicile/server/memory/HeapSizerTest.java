@@ -57,7 +57,7 @@ class HeapSizerTest {
             }
             new HugePages().collapseHeap(Duration.ofSeconds(1));
             System.out.println("intact " + (Arrays.hashCode(live) == hashCode) + ", bounded "
-                    + (Runtime.getRuntime().totalMemory() < 2L * LIVE_BYTES));
+                    + (Runtime.getRuntime().totalMemory() < 1L << 30));
         }
     }
 }
