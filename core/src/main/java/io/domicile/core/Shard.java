@@ -390,7 +390,6 @@ public final class Shard {
         return new RequestHandler(
                 localShard,
                 counters,
-                incarnations,
                 session,
                 partitions,
                 customers,

@@ -12,7 +12,6 @@ import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.Session;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
-import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.Permission;
 import io.domicile.protocol.Requests;
@@ -48,7 +47,6 @@ public final class RequestHandler {
 
     private final LocalShard localShard;
     private final Counters counters;
-    private final Incarnations incarnations;
     private final Session session;
     private final Partitions partitions;
     private final Customers customers;
@@ -67,7 +65,6 @@ public final class RequestHandler {
     public RequestHandler(
             LocalShard localShard,
             Counters counters,
-            Incarnations incarnations,
             Session session,
             Partitions partitions,
             Customers customers,
@@ -79,7 +76,6 @@ public final class RequestHandler {
             Function<Request, Response.Builder> operatorCommands) {
         this.localShard = localShard;
         this.counters = counters;
-        this.incarnations = incarnations;
         this.session = session;
         this.partitions = partitions;
         this.customers = customers;

@@ -76,14 +76,14 @@ public final class ProtoReader {
 
     /** Points {@code target} at the next length-delimited value, and returns it. */
     public Slice readBytes(Slice target) {
-        int offset = consumeBytes(readVarint());
+        int offset = consumeBytes(readLength());
         return target.wrap(array, offset, position - offset);
     }
 
     /** Restricts the cursor to the next length-delimited value, and returns the argument of {@link #exitMessage}. */
     public int enterMessage() {
         int outerLimit = limit;
-        int offset = consumeBytes(readVarint());
+        int offset = consumeBytes(readLength());
         limit = position;
         position = offset;
         return outerLimit;
@@ -99,14 +99,19 @@ public final class ProtoReader {
         switch (WireFormat.getTagWireType(tag)) {
             case VARINT -> readVarint();
             case FIXED64 -> consumeBytes(Long.BYTES);
-            case LENGTH_DELIMITED -> consumeBytes(readVarint());
+            case LENGTH_DELIMITED -> consumeBytes(readLength());
             case WireFormat.WIRETYPE_FIXED32 -> consumeBytes(Integer.BYTES);
             default -> throw new MalformedMessageException("unsupported wire type " + WireFormat.getTagWireType(tag));
         }
     }
 
+    /** Like protobuf-java, it ignores the bits above the lowest 32. */
+    private int readLength() {
+        return (int) readVarint();
+    }
+
     /** Moves past {@code byteCount} bytes, and returns the offset of the first. */
-    private int consumeBytes(long byteCount) {
+    private int consumeBytes(int byteCount) {
         if (byteCount < 0 || byteCount > limit - position) {
             throw new MalformedMessageException("a field exceeds the remaining " + (limit - position) + " bytes");
         }
