@@ -100,7 +100,9 @@ final class OperatorCommands {
                 .setUnrepairableCustomerCount(customers.countUnrepairableCustomers())
                 .addAllHolders(holders.listHolders())
                 .setMovingCustomerCount(driver.countMovingCustomers())
-                .putAllCounters(counters.getCounts());
+                .putAllCounters(counters.getCounts())
+                .putCounters("record_cache_hits", store.getCacheCounts().hitCount())
+                .putCounters("record_cache_misses", store.getCacheCounts().missCount());
         for (Partition partition : partitions.getAll()) {
             partition.getGroups().forEach(group -> status.addGroups(describe(partition, group)));
             status.addReplicas(describeReplica(partition));

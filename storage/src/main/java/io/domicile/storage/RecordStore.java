@@ -38,6 +38,9 @@ public interface RecordStore extends AutoCloseable {
     /** A customer's position in its history. */
     record IndexEntry(Digest digest, long sequence) {}
 
+    /** The calls of {@link #readRecord} and {@link #scanPrefix} that a cache answered, and those that it did not. */
+    record CacheCounts(long hitCount, long missCount) {}
+
     /** The result of {@link #verifySlice}. */
     record VerifiedSlice(long byteCount, boolean endsPass) {}
 
@@ -166,6 +169,8 @@ public interface RecordStore extends AutoCloseable {
      * which may overlap a checkpoint.
      */
     void purge(Runnable onErased);
+
+    CacheCounts getCacheCounts();
 
     /** Returns the size of the changes that await a checkpoint. */
     long getDirtyBytes();

@@ -83,6 +83,11 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public CacheCounts getCacheCounts() {
+        return new CacheCounts(0, 0);
+    }
+
+    @Override
     public boolean isCold() {
         return false;
     }

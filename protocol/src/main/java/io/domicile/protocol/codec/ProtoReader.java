@@ -116,7 +116,7 @@ public final class ProtoReader {
             throw new MalformedMessageException("a field exceeds the remaining " + (limit - position) + " bytes");
         }
         int offset = position;
-        position += (int) byteCount;
+        position += byteCount;
         return offset;
     }
 

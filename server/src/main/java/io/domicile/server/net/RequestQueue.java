@@ -59,13 +59,15 @@ final class RequestQueue {
 
     /** Removes the submitted requests. The other decoded ones are decoded again in a later batch. */
     void finishBatch() {
+        if (submittedOffset == endOffset && array.length > MAX_RETAINED_BYTES) {
+            clear();
+            return;
+        }
         Arrays.fill(array, startOffset, submittedOffset, (byte) 0);
         if (submittedOffset < endOffset) {
             setRange(submittedOffset, endOffset);
-        } else if (array.length <= MAX_RETAINED_BYTES) {
-            setRange(0, 0);
         } else {
-            clear();
+            setRange(0, 0);
         }
     }
 

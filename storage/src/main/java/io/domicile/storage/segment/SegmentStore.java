@@ -161,6 +161,11 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public CacheCounts getCacheCounts() {
+        return reader.getCacheCounts();
+    }
+
+    @Override
     public boolean isCold() {
         return reader.isCold();
     }

@@ -90,7 +90,6 @@ class RecordCacheTest {
         }
     }
 
-    /** A read of the runs or of unsaved changes allocates, so this also shows that the cache has answered. */
     @Test
     void answersAfterAWriteAndACheckpointWithoutAllocation() {
         openStores(1 << 20);
@@ -130,6 +129,7 @@ class RecordCacheTest {
                     .as("bytes allocated at step %d", step)
                     .isZero();
         }
+        assertThat(store.getCacheCounts()).isEqualTo(new RecordStore.CacheCounts(19 * 3, 3));
     }
 
     private void openStores(int capacityBytes) {

@@ -84,6 +84,11 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
+    public CacheCounts getCacheCounts() {
+        return delegate.getCacheCounts();
+    }
+
+    @Override
     public boolean isCold() {
         return delegate.isCold();
     }

@@ -41,6 +41,9 @@ public final class RecordReader implements AutoCloseable {
     /** Above 1 while the visitor of {@link #scanRecords} reads. */
     private int openReadCount;
 
+    private long readCount;
+    private long missCount;
+
     public RecordReader(
             CustomerIndex index,
             HeaderCache headerCache,
@@ -58,6 +61,10 @@ public final class RecordReader implements AutoCloseable {
         this.extentReader = extentReader;
         this.salvageReader = salvageReader;
         this.loader = loader;
+    }
+
+    public RecordStore.CacheCounts getCacheCounts() {
+        return new RecordStore.CacheCounts(readCount - missCount, missCount);
     }
 
     public boolean isCold() {
@@ -82,6 +89,7 @@ public final class RecordReader implements AutoCloseable {
         if (customer == null) {
             return false;
         }
+        readCount++;
         int keyHash = cache.hashKey(key);
         if (cache.readRecord(customer, key, keyHash, target)) {
             return !target.isDeleted();
@@ -96,10 +104,13 @@ public final class RecordReader implements AutoCloseable {
         if (customer == null) {
             return;
         }
+        readCount++;
         try {
             if (!scan.startsAtGreatestKey()) {
+                missCount++;
                 readLayers(customer, true, () -> scanPage(customer, scan, visitor));
             } else if (!scanCachedRecords(customer, scan, visitor)) {
+                missCount++;
                 readLayers(customer, true, () -> scanOlderRecords(customer, scan, visitor));
             }
         } finally {
@@ -145,6 +156,7 @@ public final class RecordReader implements AutoCloseable {
     /** Reads what the cache has missed, and caches it. Returns false if the key is absent. */
     private boolean loadRecord(
             Customer customer, Slice key, int keyHash, KeyFilters.Result filtered, RecordView target) {
+        missCount++;
         if (layers.readRecord(customer, key, filtered != KeyFilters.Result.UNCHANGED, target)) {
             cache.putRecord(customer, target, keyHash);
             return true;
