@@ -297,6 +297,7 @@ public final class Shard {
     public void tick() {
         partitions.applyDeferredEntries();
         durability.checkProgress(clock.getNowMillis());
+        heartbeats.recordTick();
         if (session.isSettled()) {
             partitions.getGroups().forEach(RaftGroup::tick);
             catchUp.tick();

@@ -20,7 +20,7 @@ final class FailbackRamp {
     private static final long DURATION_MILLIS = 30_000;
 
     /** The home region is the best leader for its clients, so a shard that stays busy gets its groups all the same. */
-    private static final long MAX_PAUSE_MILLIS = 30_000;
+    private static final long MAX_PAUSE_MILLIS = 60_000;
 
     private static final int MIN_PAUSE_UTILIZATION_PERCENT = 50;
     private static final long SAMPLE_MILLIS = 500;
@@ -40,6 +40,7 @@ final class FailbackRamp {
 
     private long pausedMillis;
 
+    /** When a leader last asked about a group of this region during the ramp, or 0. */
     private long lastCallMillis;
 
     FailbackRamp(LocalShard localShard, LocalClock clock, Counters counters) {
@@ -67,7 +68,7 @@ final class FailbackRamp {
     boolean isPostponed(RaftGroup group, List<RaftGroup> allGroups, int localPercent, int leaderPercent) {
         long nowMillis = clock.getNowMillis();
         startMillis = startMillis == NOT_STARTED ? nowMillis : startMillis;
-        if (!loaded || nowMillis - startMillis >= DURATION_MILLIS + Math.min(pausedMillis, MAX_PAUSE_MILLIS)) {
+        if (!isRunning()) {
             return false;
         }
         if (group.getHome() != localShard.getRegion()) {
@@ -77,11 +78,31 @@ final class FailbackRamp {
                 && pausedMillis < MAX_PAUSE_MILLIS;
         pausedMillis += isPaused ? Math.min(nowMillis - Math.max(lastCallMillis, startMillis), SAMPLE_MILLIS) : 0;
         lastCallMillis = nowMillis;
-        List<RaftGroup> homeGroups = allGroups.stream()
-                .filter(other -> other.getHome() == localShard.getRegion())
-                .toList();
+        List<RaftGroup> homeGroups = listHomeGroups(allGroups);
         return isPaused
                 || nowMillis - startMillis - pausedMillis
                         < DURATION_MILLIS * homeGroups.indexOf(group) / homeGroups.size();
+    }
+
+    /** Returns whether the shard may still return a group that it has taken. */
+    boolean mayRewind() {
+        return lastCallMillis > 0 && isRunning() && pausedMillis < MAX_PAUSE_MILLIS;
+    }
+
+    /** Postpones the last group again, after the shard has returned it. */
+    void rewindStep(List<RaftGroup> allGroups) {
+        pausedMillis += DURATION_MILLIS / listHomeGroups(allGroups).size();
+    }
+
+    private boolean isRunning() {
+        return loaded
+                && startMillis != NOT_STARTED
+                && clock.getNowMillis() - startMillis < DURATION_MILLIS + pausedMillis;
+    }
+
+    private List<RaftGroup> listHomeGroups(List<RaftGroup> allGroups) {
+        return allGroups.stream()
+                .filter(group -> group.getHome() == localShard.getRegion())
+                .toList();
     }
 }

@@ -99,7 +99,7 @@ public final class Heartbeats {
     private final FailbackRamp failbackRamp;
     private final TakeoverBalancer balancer;
     private final Map<Peer, Link> links = new LinkedHashMap<>();
-    private int utilizationPercent;
+    private final Utilization utilization = new Utilization();
     private long round;
     private long nextRoundMillis;
 
@@ -142,7 +142,11 @@ public final class Heartbeats {
     }
 
     public void setUtilization(int percent) {
-        utilizationPercent = percent;
+        utilization.setRunningPercent(percent);
+    }
+
+    public void recordTick() {
+        utilization.recordTick(clock.getNowMillis());
     }
 
     /** Sends a round at the next flush, and returns its number. */
@@ -196,7 +200,7 @@ public final class Heartbeats {
                 .setHighestIncarnation(incarnations.getHighest())
                 .setStartPosition(session.getStartPosition())
                 .setUntrusted(session.isUntrusted())
-                .setUtilizationPercent(utilizationPercent)
+                .setUtilizationPercent(utilization.getPercent())
                 .setHealthy(health.isHealthy())
                 .setHasCapacity(health.hasCapacity());
         if (from.acceptFrame(frame)
@@ -211,7 +215,7 @@ public final class Heartbeats {
                             from.describeReplica(claim.getFromReplicaId()), claim, heartbeat.getRound());
                     reply.addClaims(answer.setWarmingUp(answer.getReady()
                             && failbackRamp.isPostponed(
-                                    group, groups.getGroups(), utilizationPercent, link.utilizationPercent)));
+                                    group, groups.getGroups(), utilization.getPercent(), link.utilizationPercent)));
                 }
             }
             groups.getGroups().forEach(group -> group.checkWithdrawal(from.getNodeId(), heartbeat.getRound()));
@@ -244,7 +248,12 @@ public final class Heartbeats {
                 group.receiveClaimReply(claim, reply);
             }
         }
-        balancer.balanceGroups(groups.getGroups(), from, utilizationPercent, link.utilizationPercent);
+        if (failbackRamp.mayRewind()
+                && balancer.tryReturnGroup(
+                        groups.getGroups(), from, utilization.getPercent(), link.utilizationPercent)) {
+            failbackRamp.rewindStep(groups.getGroups());
+        }
+        balancer.balanceGroups(groups.getGroups(), from, utilization.getPercent(), link.utilizationPercent);
     }
 
     private void changeSession(Peer peer, Link link, long newSession, HeartbeatReply reply) {

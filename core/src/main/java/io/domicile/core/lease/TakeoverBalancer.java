@@ -59,19 +59,38 @@ final class TakeoverBalancer {
         }
     }
 
-    private void tryTransfer(RaftGroup group, Peer peer) {
+    /** Starts to transfer the last of this region's own groups, if this shard is saturated and {@code peer} is not. */
+    boolean tryReturnGroup(List<RaftGroup> groups, Peer peer, int localPercent, int peerPercent) {
+        if (localPercent < Utilization.SATURATED_PERCENT
+                || peerPercent > localPercent - MIN_DIFFERENCE_PERCENT
+                || clock.getNowMillis() < nextTransferMillis) {
+            return false;
+        }
+        for (RaftGroup group : groups.reversed()) {
+            if (group.getHome() == localShard.getRegion() && !isCatalog(group) && tryTransfer(group, peer)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isCatalog(RaftGroup group) {
+        return group.getPartition() == localShard.getTopology().getCatalogPartition();
+    }
+
+    private boolean tryTransfer(RaftGroup group, Peer peer) {
         Leader leader = group.getLeader();
         Replica voter = findVoter(group, peer);
-        if (leader != null && voter != null && leader.tryTransferTo(voter.id())) {
-            counters.count(Counter.HANDOVERS_FOR_LOAD);
-            nextTransferMillis = clock.getNowMillis() + INTERVAL_MILLIS;
+        if (leader == null || voter == null || !leader.tryTransferTo(voter.id())) {
+            return false;
         }
+        counters.count(Counter.HANDOVERS_FOR_LOAD);
+        nextTransferMillis = clock.getNowMillis() + INTERVAL_MILLIS;
+        return true;
     }
 
     private boolean isHomedElsewhere(RaftGroup group, Peer peer) {
-        return group.getHome() != localShard.getRegion()
-                && group.getHome() != peer.getRegion()
-                && group.getPartition() != localShard.getTopology().getCatalogPartition();
+        return group.getHome() != localShard.getRegion() && group.getHome() != peer.getRegion() && !isCatalog(group);
     }
 
     private static @Nullable Replica findVoter(RaftGroup group, Peer peer) {

@@ -47,7 +47,25 @@ class FailbackTest {
             home.findShard(0).setUtilization(90);
             runUnderLoad(script, home, 15_000);
             assertThat(script.countLedGroups(home)).isEqualTo(1);
-            runUnderLoad(script, home, 35_000);
+            runUnderLoad(script, home, 65_000);
+            assertThat(script.countLedGroups(home)).isEqualTo(HOME_GROUP_COUNT);
+        });
+    }
+
+    @Test
+    void saturatedNodeReturnsItsGroupsAndTakesThemAgainOneByOne() {
+        FaultScript.run(script -> {
+            SimulatedNode home = restartFirstRegion(script);
+            runUnderLoad(script, home, 15_000);
+            assertThat(script.countLedGroups(home)).isEqualTo(4);
+
+            home.findShard(0).setUtilization(100);
+            runUnderLoad(script, home, 2_000);
+            assertThat(script.countLedGroups(home)).isZero();
+            home.findShard(0).setUtilization(30);
+            runUnderLoad(script, home, 6_000);
+            assertThat(script.countLedGroups(home)).isEqualTo(1);
+            runUnderLoad(script, home, 30_000);
             assertThat(script.countLedGroups(home)).isEqualTo(HOME_GROUP_COUNT);
         });
     }

@@ -174,13 +174,13 @@ class SurvivorRebuildTest {
             script.write(EU, "key", "after re-home");
             recoverWithHeldChange(script, restartsSurvivor);
 
-            assertThat(script.getCounter(script.getNode(EU, 2), "gaps_repaired"))
-                    .isOne();
-            assertThat(script.getNode(EU, 2)
-                            .findShard(0)
-                            .getStatus()
-                            .getRecovery()
-                            .getCustomersWithGapsList())
+            // A rebuilt replica can win an election before the survivor has reconciled the group.
+            List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+            assertThat(nodes)
+                    .map(node -> script.getCounter(node, "gaps_repaired"))
+                    .containsExactlyInAnyOrder(0L, 0L, 1L);
+            assertThat(nodes)
+                    .flatMap(node -> node.findShard(0).getStatus().getRecovery().getCustomersWithGapsList())
                     .containsExactly(script.customer.digest().toString());
             assertThat(script.read(EU, "key")).isEqualTo("after re-home");
             script.write(EU, "key", "new");
