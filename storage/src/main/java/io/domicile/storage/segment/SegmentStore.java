@@ -83,14 +83,23 @@ public final class SegmentStore implements RecordStore {
         verifier = new SegmentVerifier(storage, index, damage);
         Merger merger = new Merger(storage, cleaningPolicy, damage);
         Flusher flusher = new Flusher(storage, buffer, merger, damage);
-        Cleaner cleaner = new Cleaner(storage, index, cleaningPolicy, damage, flusher, scheduler);
+        Cleaner cleaner = new Cleaner(storage, index, cleaningPolicy, damage, flusher, merger, scheduler);
         checkpointer = new CheckpointJob(BackgroundWork.CHECKPOINT, storage, flusher, spiller, cleaner);
         purger = new CheckpointJob(BackgroundWork.PURGE, storage, flusher, spiller, cleaner);
         pipeline = new Pipeline(
                 disk.openQueue("store"),
                 storage,
                 scheduler,
-                List.of(cleaner, spiller, checkpointer, purger, merger, verifier, new SpareAllocator(storage)));
+                // The cleaner has two turns, because it visits its own output as well as that of checkpoints.
+                List.of(
+                        cleaner,
+                        spiller,
+                        checkpointer,
+                        cleaner,
+                        purger,
+                        merger,
+                        verifier,
+                        new SpareAllocator(storage)));
         cache = new RecordCache(storage.settings().recordCacheBytes(), disk.openQueue("cache"));
         prefetcher = new Prefetcher(index, cache.createPrefetch());
         reader = new RecordReader(

@@ -67,6 +67,7 @@ public final class Cleaner implements Job {
     private final CleaningPolicy policy;
     private final DamageTracker damage;
     private final Flusher flusher;
+    private final Merger merger;
     private final Scheduler scheduler;
     private @Nullable Victim current;
 
@@ -76,6 +77,7 @@ public final class Cleaner implements Job {
             CleaningPolicy policy,
             DamageTracker damage,
             Flusher flusher,
+            Merger merger,
             Scheduler scheduler) {
         this.scheduler = scheduler;
         this.storage = storage;
@@ -83,6 +85,7 @@ public final class Cleaner implements Job {
         this.policy = policy;
         this.damage = damage;
         this.flusher = flusher;
+        this.merger = merger;
     }
 
     /** An open cannot attribute the dead extents of a segment with a damaged footer, so they must all be overwritten. */
@@ -228,6 +231,11 @@ public final class Cleaner implements Job {
     /** Copies extents with their checksums, so corruption stays detectable. */
     private Runnable evacuateCustomer(Customer customer, Segment segment, long targetLiveBytes) {
         Descriptor descriptor = storage.salvageReader().readDescriptor(customer.descriptor);
+        Runnable mergePublication = merger.tryMergeOutOfSlot(customer, descriptor, segment.slot);
+        storage.stepReader().releaseBlocks();
+        if (mergePublication != null) {
+            return mergePublication;
+        }
         long[] extents = descriptor.extents();
         long[] moved = new long[extents.length];
         int movedCount = 0;

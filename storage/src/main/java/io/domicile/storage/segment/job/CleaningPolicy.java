@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * the memory for dead extents and the time to restart.
  */
 public final class CleaningPolicy {
-    private static final double MAX_DEAD_BYTES_RATIO = 0.4;
+    private static final double MAX_DEAD_BYTES_RATIO = 0.33;
 
     /** The further dead bytes, per live byte, at which the cleaner no longer pauses. */
     private static final double DEBT_LIMIT_RATIO = 0.3;

@@ -32,7 +32,10 @@ public final class Merger implements Job {
         final int fromIndex;
         final int toIndex;
         final long initialShadowedBytes;
-        byte[] resumeKey = MergingCursor.MIN_KEY;
+
+        /** Null once the output is complete. */
+        byte @Nullable [] resumeKey = MergingCursor.MIN_KEY;
+
         long[] output = Runs.EMPTY;
 
         Merge(Customer customer, int fromIndex, int toIndex) {
@@ -65,6 +68,29 @@ public final class Merger implements Job {
                                 > storage.settings().extentBytes())) {
             candidates.add(customer);
         }
+    }
+
+    /**
+     * Merges, in a step, the customer's oldest run in the segment at {@code slot} with all newer runs, if they are small.
+     * That saves a later merge, which would make a copy of the run dead. Returns the publication, or null if nothing has changed.
+     */
+    @Nullable
+    Runnable tryMergeOutOfSlot(Customer customer, Descriptor descriptor, int slot) {
+        long[] extents = customer.extents;
+        int extentIndex = 0;
+        while (extentIndex < extents.length && Address.getSlot(extents[extentIndex]) != slot) {
+            extentIndex++;
+        }
+        if (extentIndex >= extents.length - 1
+                || !Address.startsRun(extents[extentIndex])
+                || getLockedExtentCount(customer) > 0
+                || descriptor.damaged()
+                || Runs.sumBytes(extents, extentIndex, extents.length)
+                        > storage.settings().extentBytes()) {
+            return null;
+        }
+        Merge merge = new Merge(customer, extentIndex, extents.length);
+        return tryMergeRecords(merge, descriptor, Integer.MAX_VALUE) ? finishMerge(merge, descriptor) : null;
     }
 
     /** Returns how many of the customer's extents must keep their indexes. */
@@ -134,6 +160,25 @@ public final class Merger implements Job {
             cancelMerge(customer);
             return () -> damage.markSegment(storage.log().getSegment(e.address));
         }
+        if (!tryMergeRecords(merge, descriptor, stepBytes)) {
+            cancelMerge(customer);
+            return () -> damage.markExtents(customer);
+        }
+        if (merge.resumeKey != null) {
+            return () -> {};
+        }
+        current = null;
+        Runnable publication = finishMerge(merge, descriptor);
+        return () -> {
+            publication.run();
+            considerCustomer(customer);
+            cleaningPolicy.advanceHorizon();
+        };
+    }
+
+    /** Adds about {@code stepBytes} to the output, or returns false if the input is damaged. */
+    private boolean tryMergeRecords(Merge merge, Descriptor descriptor, int stepBytes) {
+        Customer customer = merge.customer;
         CustomerHeader header = Objects.requireNonNull(descriptor.header());
         RunWriter writer = storage.startRun(new RunWriter.Target(
                 customer.getDigest(),
@@ -148,17 +193,13 @@ public final class Merger implements Job {
             record = copyRecords(cursor, writer, stepBytes);
         } catch (CorruptDataException _) {
             storage.retireExtents(customer, writer.abandonRun());
-            cancelMerge(customer);
-            return () -> damage.markExtents(customer);
+            return false;
         }
         long[] written = writer.finishRun();
         storage.log().changePins(written, 1);
         merge.output = Runs.concatenate(merge.output, written);
-        if (record == null) {
-            return finishMerge(merge, descriptor);
-        }
-        merge.resumeKey = record.copyKey();
-        return () -> {};
+        merge.resumeKey = record == null ? null : record.copyKey();
+        return true;
     }
 
     /** Copies one step's share, and returns the first record that remains. */
@@ -181,7 +222,7 @@ public final class Merger implements Job {
         long shadowedBytes = customer.shadowedBytes - (merge.fromIndex == 0 ? merge.initialShadowedBytes : 0);
         storage.log().changePins(merge.output, -1);
         storage.retireExtents(customer, input);
-        Runnable publication = storage.writeDescriptor(
+        return storage.writeDescriptor(
                 customer,
                 new Descriptor(
                         customer.getDigest(),
@@ -192,11 +233,5 @@ public final class Merger implements Job {
                         customer.everRemoved,
                         previous.damaged()),
                 input);
-        current = null;
-        return () -> {
-            publication.run();
-            considerCustomer(customer);
-            cleaningPolicy.advanceHorizon();
-        };
     }
 }
