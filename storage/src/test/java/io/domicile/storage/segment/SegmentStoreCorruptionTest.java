@@ -136,7 +136,18 @@ class SegmentStoreCorruptionTest {
     @ValueSource(ints = {0, 2, 4, 6, 8, 10, 12})
     void checkpointAndPurgeDoNotWaitForSegmentsWithoutParity(int eventCount) {
         int customerCount = 300;
-        RecordStore store = simulation.openStore();
+        // With one customer per step, the verification finds segments faster than the cleaner rewrites them.
+        SegmentStoreSettings tiny = SimulatedStore.TINY_SETTINGS;
+        RecordStore store = SegmentStore.open(
+                simulation.openDirectory(),
+                new SegmentStoreSettings(
+                        tiny.segmentBytes(),
+                        tiny.extentBytes(),
+                        tiny.blockBytes(),
+                        tiny.stepBytes(),
+                        1,
+                        tiny.cacheBytes(),
+                        tiny.recordCacheBytes()));
         for (int index = 0; index < customerCount; index++) {
             StoredRecord record = index % 2 == 0 ? SECRET : createRecord("key", "intact");
             store.apply(createDigest(index), createHeader(1, 0), false, List.of(record));
