@@ -25,6 +25,7 @@ public final class GroupFactory {
     private final Partitions partitions;
     private final PartitionListener listener;
     private final RaftSettings raftSettings;
+    private final EntryRecordWriter entryWriter;
 
     public GroupFactory(
             LocalShard localShard,
@@ -44,6 +45,7 @@ public final class GroupFactory {
         this.catchUpBudget = catchUpBudget;
         this.partitions = partitions;
         this.listener = listener;
+        entryWriter = new EntryRecordWriter(durability);
         raftSettings = new RaftSettings(settings.supportMillis(), settings.chunkBytes(), settings.getRecentLogBytes());
     }
 
@@ -63,7 +65,7 @@ public final class GroupFactory {
                 groupIdentity,
                 raftSettings,
                 clock,
-                new GroupStorage(groupIdentity, durability),
+                new GroupStorage(groupIdentity, durability, entryWriter),
                 new GroupTransport(replicas, home, catchUpBudget),
                 replicas,
                 /* stateMachine= */ groupHost,

@@ -1,17 +1,14 @@
 package io.domicile.core.partition;
 
-import com.google.protobuf.CodedOutputStream;
 import io.domicile.core.raft.GroupIdentity;
 import io.domicile.core.raft.LogEntry;
 import io.domicile.core.raft.LogReplayer;
 import io.domicile.core.raft.LogStorage;
 import io.domicile.core.runtime.Durability;
-import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.HardState;
 import io.domicile.protocol.wire.Holder;
-import io.domicile.protocol.wire.IndexedEntry;
 import io.domicile.protocol.wire.LogBase;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.Membership;
@@ -24,10 +21,10 @@ public final class GroupStorage implements LogStorage {
 
     private final GroupIdentity identity;
     private final Durability durability;
-    private final ProtoWriter record = new ProtoWriter();
-    private final ProtoWriter contentsPrefix = new ProtoWriter();
+    private final EntryRecordWriter entryWriter;
 
-    GroupStorage(GroupIdentity identity, Durability durability) {
+    GroupStorage(GroupIdentity identity, Durability durability, EntryRecordWriter entryWriter) {
+        this.entryWriter = entryWriter;
         this.identity = identity;
         this.durability = durability;
     }
@@ -64,23 +61,9 @@ public final class GroupStorage implements LogStorage {
         durability.append(createRecord().setHardState(hardState).build());
     }
 
-    /** An entry with contents is written scrubbed, followed by an erasable field that overrides it with the whole entry. */
     @Override
-    public void appendEntry(long index, LogEntry logEntry) {
-        PartitionEntry entry = PartitionEntry.from(logEntry);
-        encodePermanentPart(index, entry);
-        if (!entry.hasContents()) {
-            durability.append(record.getSlice());
-            return;
-        }
-        int sizeBytes = entry.getSizeBytes();
-        contentsPrefix.clear();
-        contentsPrefix.writeLengthPrefix(
-                LogRecord.ENTRY_FIELD_NUMBER,
-                CodedOutputStream.computeUInt32Size(IndexedEntry.ENTRY_FIELD_NUMBER, sizeBytes) + sizeBytes);
-        contentsPrefix.writeLengthPrefix(IndexedEntry.ENTRY_FIELD_NUMBER, sizeBytes);
-        contentsPrefix.writeRawBytes(entry.getPrefix());
-        durability.append(record.getSlice(), entry.getChange(), contentsPrefix.getSlice(), entry.getBody());
+    public void appendEntry(long index, LogEntry entry) {
+        entryWriter.appendEntry(identity, index, PartitionEntry.from(entry));
     }
 
     @Override
@@ -101,25 +84,6 @@ public final class GroupStorage implements LogStorage {
     @Override
     public boolean isDamaged() {
         return durability.isLogDamaged();
-    }
-
-    private void encodePermanentPart(long index, PartitionEntry entry) {
-        record.clear();
-        record.writeVarint(LogRecord.PARTITION_FIELD_NUMBER, identity.partition());
-        record.writeVarint(LogRecord.HOME_FIELD_NUMBER, identity.home());
-        int indexedEntryOffset = record.beginMessage(LogRecord.ENTRY_FIELD_NUMBER);
-        record.writeVarint(IndexedEntry.INDEX_FIELD_NUMBER, index);
-        int entryOffset = record.beginMessage(IndexedEntry.ENTRY_FIELD_NUMBER);
-        if (entry.hasContents()) {
-            entry.writeWithoutContents(record);
-        } else {
-            record.writeRawBytes(entry.getPrefix());
-            record.writeRawBytes(entry.getBody());
-        }
-        record.endMessage(entryOffset);
-        record.endMessage(indexedEntryOffset);
-        record.writeVarint(
-                LogRecord.REPLICA_ID_FIELD_NUMBER, identity.localReplica().id());
     }
 
     private LogRecord.Builder createRecord() {

@@ -1,0 +1,56 @@
+package io.domicile.core.partition;
+
+import com.google.protobuf.CodedOutputStream;
+import io.domicile.core.raft.GroupIdentity;
+import io.domicile.core.runtime.Durability;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.wire.IndexedEntry;
+import io.domicile.protocol.wire.LogRecord;
+
+/** Encodes entries as records of the write-ahead log. A shard's groups share one, so its buffers stay in the CPU cache. */
+final class EntryRecordWriter {
+    private final Durability durability;
+    private final ProtoWriter record = new ProtoWriter();
+    private final ProtoWriter contentsPrefix = new ProtoWriter();
+
+    EntryRecordWriter(Durability durability) {
+        this.durability = durability;
+    }
+
+    /** An entry with contents is written scrubbed, followed by an erasable field that overrides it with the whole entry. */
+    void appendEntry(GroupIdentity identity, long index, PartitionEntry entry) {
+
+        encodePermanentPart(identity, index, entry);
+        if (!entry.hasContents()) {
+            durability.append(record.getSlice());
+            return;
+        }
+        int sizeBytes = entry.getSizeBytes();
+        contentsPrefix.clear();
+        contentsPrefix.writeLengthPrefix(
+                LogRecord.ENTRY_FIELD_NUMBER,
+                CodedOutputStream.computeUInt32Size(IndexedEntry.ENTRY_FIELD_NUMBER, sizeBytes) + sizeBytes);
+        contentsPrefix.writeLengthPrefix(IndexedEntry.ENTRY_FIELD_NUMBER, sizeBytes);
+        contentsPrefix.writeRawBytes(entry.getPrefix());
+        durability.append(record.getSlice(), entry.getChange(), contentsPrefix.getSlice(), entry.getBody());
+    }
+
+    private void encodePermanentPart(GroupIdentity identity, long index, PartitionEntry entry) {
+        record.clear();
+        record.writeVarint(LogRecord.PARTITION_FIELD_NUMBER, identity.partition());
+        record.writeVarint(LogRecord.HOME_FIELD_NUMBER, identity.home());
+        int indexedEntryOffset = record.beginMessage(LogRecord.ENTRY_FIELD_NUMBER);
+        record.writeVarint(IndexedEntry.INDEX_FIELD_NUMBER, index);
+        int entryOffset = record.beginMessage(IndexedEntry.ENTRY_FIELD_NUMBER);
+        if (entry.hasContents()) {
+            entry.writeWithoutContents(record);
+        } else {
+            record.writeRawBytes(entry.getPrefix());
+            record.writeRawBytes(entry.getBody());
+        }
+        record.endMessage(entryOffset);
+        record.endMessage(indexedEntryOffset);
+        record.writeVarint(
+                LogRecord.REPLICA_ID_FIELD_NUMBER, identity.localReplica().id());
+    }
+}
