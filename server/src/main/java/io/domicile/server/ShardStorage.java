@@ -13,6 +13,8 @@ import io.domicile.storage.segment.format.SegmentStoreSettings;
 import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SegmentedLog;
 import java.lang.management.ManagementFactory;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 
 /** The log, record store and signing thread of one shard. This is the only class that chooses their implementations. */
@@ -40,20 +42,24 @@ record ShardStorage(WriteAheadLog log, RecordStore store, Scheduler scheduler, W
         FileDisk storeDisk =
                 new FileDisk(directory.getStoreDirectory(shardIndex), completionExecutor, FatalErrors::haltProcess);
         Scheduler scheduler = new Scheduler(deviceSchedule);
-        WriteAheadLog log = SegmentedLog.open(logDisk, LogSettings.DEFAULT, commitPacer, scheduler);
+        SegmentStoreSettings storeSettings = SegmentStoreSettings.DEFAULT.withCacheBytes(
+                memoryBytes / CACHE_DIVISOR, computeRecordCacheBytes(memoryBytes, shardCount));
+        // The log's recovery mostly waits for the disk, while the store's mostly computes.
+        CompletableFuture<WriteAheadLog> log = CompletableFuture.supplyAsync(
+                () -> SegmentedLog.open(logDisk, LogSettings.DEFAULT, commitPacer, scheduler),
+                Thread.ofPlatform().name("log-recovery")::start);
+        RecordStore store;
         try {
-            return new ShardStorage(
-                    log,
-                    SegmentStore.open(
-                            storeDisk,
-                            SegmentStoreSettings.DEFAULT.withCacheBytes(
-                                    memoryBytes / CACHE_DIVISOR, computeRecordCacheBytes(memoryBytes, shardCount)),
-                            scheduler),
-                    scheduler,
-                    storeDisk.openQueue("signing"));
+            store = SegmentStore.open(storeDisk, storeSettings, scheduler);
         } catch (RuntimeException e) {
-            log.close();
+            log.thenAccept(WriteAheadLog::close).exceptionally(_ -> null).join();
             throw e;
+        }
+        try {
+            return new ShardStorage(log.join(), store, scheduler, storeDisk.openQueue("signing"));
+        } catch (CompletionException e) {
+            store.close();
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
     }
 
