@@ -6,13 +6,20 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Spaces a busy log's commits, since each one costs two device requests and a padded block whatever its size. After a
- * commit of few records the next starts at once, so a lone writer is not delayed.
+ * Limits the mean rate of a busy log's commits, since each one costs two device requests and a padded block whatever
+ * its size. After a commit of few records the next starts at once, so a lone writer is not delayed.
+ *
+ * <p>Records arrive in one burst per flush. So a commit that is due starts at the next flush, where most of its records
+ * have not waited at all. A timer would start it half a cycle of the shard later, on average.
  */
 final class CommitPacer implements CommitCycle {
-    static final long INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1_000);
+    /** The interval grows with a commit's size, so that a few writers that wait for their answers are delayed little. */
+    static final long INTERVAL_NANOS_PER_RECORD = TimeUnit.MICROSECONDS.toNanos(200);
+
+    static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1_000);
     static final int MIN_RECORD_COUNT = 3;
 
     /** A commit wakes its thread three times, and each time it needs a core at once, for less than this long. */
@@ -21,8 +28,10 @@ final class CommitPacer implements CommitCycle {
     private final Runnable wakeLoop;
     private final LongConsumer commitNanosRecorder;
     private final LongSupplier nanoClock;
-    private final LongConsumer sleeper;
+    private final LongConsumer parker;
     private long startNanos;
+    private volatile long dueNanos;
+    private volatile @Nullable Thread parkedThread;
 
     /**
      * Both arguments are called on the log's commit thread.
@@ -34,16 +43,33 @@ final class CommitPacer implements CommitCycle {
         this(wakeLoop, commitNanosRecorder, System::nanoTime, LockSupport::parkNanos);
     }
 
-    CommitPacer(Runnable wakeLoop, LongConsumer commitNanosRecorder, LongSupplier nanoClock, LongConsumer sleeper) {
+    CommitPacer(Runnable wakeLoop, LongConsumer commitNanosRecorder, LongSupplier nanoClock, LongConsumer parker) {
         this.wakeLoop = wakeLoop;
         this.commitNanosRecorder = commitNanosRecorder;
         this.nanoClock = nanoClock;
-        this.sleeper = sleeper;
+        this.parker = parker;
+        dueNanos = nanoClock.getAsLong();
     }
 
     @Override
     public void prepareThread() {
         TimeSlices.requestTimeSlice(TIME_SLICE);
+    }
+
+    @Override
+    public void notifyFlush() {
+        unparkIfDue();
+    }
+
+    /** Returns whether it has ended the commit thread's wait. */
+    boolean unparkIfDue() {
+        Thread thread = parkedThread;
+        if (thread == null || nanoClock.getAsLong() - dueNanos < 0) {
+            return false;
+        }
+        parkedThread = null;
+        LockSupport.unpark(thread);
+        return true;
     }
 
     @Override
@@ -60,9 +86,22 @@ final class CommitPacer implements CommitCycle {
             return false;
         }
         wakeLoop.run();
-        if (isBusy && commitNanos < INTERVAL_NANOS) {
-            sleeper.accept(INTERVAL_NANOS - commitNanos);
+        if (isBusy) {
+            long intervalNanos = Math.min(MAX_INTERVAL_NANOS, recordCount * INTERVAL_NANOS_PER_RECORD);
+            // The time by which this commit was late shortens the next interval, which keeps the mean.
+            long delayNanos = intervalNanos - Math.clamp(startNanos - dueNanos, 0, intervalNanos);
+            dueNanos = startNanos + delayNanos;
+            if (commitNanos < delayNanos || !hasPendingRecords) {
+                awaitFlush(delayNanos + intervalNanos - commitNanos);
+            }
         }
         return true;
+    }
+
+    /** A spurious return only starts a commit early. */
+    private void awaitFlush(long timeoutNanos) {
+        parkedThread = Thread.currentThread();
+        parker.accept(timeoutNanos);
+        parkedThread = null;
     }
 }

@@ -1,12 +1,15 @@
 package io.domicile.storage.wal;
 
-/** Times the commits of a log, which has no clock of its own. Only the commit thread calls it. */
+/** Times the commits of a log, which has no clock of its own. Unless noted, the commit thread calls it. */
 public interface CommitCycle {
     /** Makes each commit a task of its own, whose completion leads to the next flush. */
     CommitCycle SINGLE_COMMITS = (_, _) -> false;
 
     /** Is called once, before the first commit. */
     default void prepareThread() {}
+
+    /** Is called on the shard's thread, after each flush has passed its records to the commit thread. */
+    default void notifyFlush() {}
 
     default void beginCommit() {}
 

@@ -161,6 +161,7 @@ public final class SegmentedLog implements WriteAheadLog {
     @Override
     public void flush() {
         appendQueue.publishElements();
+        commitCycle.notifyFlush();
         if (!committerRunning && appendQueue.getPendingBytes() > 0 && blockedEndOffset != manifest.endOffset()) {
             committerRunning = true;
             commitQueue.submit(() -> committer.runCommits(commitCycle), exceededOffset -> {
