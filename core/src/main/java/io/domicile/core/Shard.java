@@ -360,6 +360,11 @@ public final class Shard {
         heartbeats.setUtilization(percent);
     }
 
+    /** While this is set, a shard under load takes a group only if no other replica can lead it. */
+    public void setWarmingUp(boolean warmingUp) {
+        heartbeats.setWarmingUp(warmingUp);
+    }
+
     /** Stops campaigning and hands every leadership over. */
     public void beginShutdown() {
         health.beginShutdown();

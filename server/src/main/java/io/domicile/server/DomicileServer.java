@@ -21,6 +21,7 @@ import io.domicile.server.net.MapGossip;
 import io.domicile.server.net.NodeTls;
 import io.domicile.server.net.RevocationFilter;
 import io.domicile.server.net.ShardConnections;
+import io.domicile.server.warmup.WarmUp;
 import io.domicile.storage.directory.DataDirectory;
 import io.domicile.transport.Acceptor;
 import io.domicile.transport.Connection;
@@ -56,6 +57,9 @@ public final class DomicileServer implements AutoCloseable {
     private static final long DRAIN_MILLIS = 200;
 
     private static final long LOOP_STOP_TIMEOUT_MILLIS = 3_000;
+    /** A node with such a log has had load, and probably returns to it. */
+    private static final long MIN_REPLAYED_ENTRIES_FOR_WARM_UP = 2_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(DomicileServer.class);
 
     private final NodeSetup setup;
@@ -228,6 +232,9 @@ public final class DomicileServer implements AutoCloseable {
         shards.forEach(shard -> shard.start(listener));
         listener.durableStarts.acquireUninterruptibly(shards.size());
         directory.markTrusted();
+        if (shards.stream().mapToLong(ShardRunner::getReplayedEntryCount).sum() >= MIN_REPLAYED_ENTRIES_FOR_WARM_UP) {
+            WarmUp.startInBackground(running -> shards.forEach(shard -> shard.setWarmingUp(running)));
+        }
     }
 
     /** Holds the lock of {@link #close}, since a peer can stop the node as soon as the first port listens. */

@@ -57,6 +57,7 @@ final class ShardRunner implements ShardInput {
     private final ShardConnections connections;
     private final ShardStorage storage;
     private final Shard shard;
+    private final long replayedEntryCount;
     private final StartupGate startupGate;
     private final Runnable flushTask = this::flushBatch;
     private boolean isFlushPending;
@@ -110,9 +111,16 @@ final class ShardRunner implements ShardInput {
             storage.close();
             throw e;
         }
+        ShardStatus status = shard.getStatus();
+        replayedEntryCount =
+                status.getCountersOrThrow("entries_applied") + status.getCountersOrThrow("entries_skipped");
         startupGate = new StartupGate(
                 System::nanoTime,
                 () -> shard.getStatus().getGroupsList().stream().allMatch(GroupStatus::getCaughtUp));
+    }
+
+    long getReplayedEntryCount() {
+        return replayedEntryCount;
     }
 
     EventLoop getLoop() {
@@ -138,6 +146,10 @@ final class ShardRunner implements ShardInput {
     /** Completes a handshake now or later. It must be called on the loop. */
     void admitConnection(Connection connection, Runnable activation) {
         startupGate.admit(connection.getHello(), connection.getPeer().role(), activation);
+    }
+
+    void setWarmingUp(boolean warmingUp) {
+        postEvent(() -> shard.setWarmingUp(warmingUp));
     }
 
     void distrustDisk() {

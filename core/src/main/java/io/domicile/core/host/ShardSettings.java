@@ -45,19 +45,25 @@ public record ShardSettings(
 
     /** Returns the default settings, with checkpoints and a retained log that fit into the memory and heap of one shard. */
     public static ShardSettings fitToMemory(long memoryBytes, long heapBytes) {
-        return new ShardSettings(
-                DEFAULT.supportMillis,
+        return DEFAULT.withBufferBytes(
                 Math.clamp(
                         Math.min(memoryBytes, heapBytes) / MEMORY_BYTES_PER_CHECKPOINT_BYTE,
                         MIN_CHECKPOINT_BYTES,
                         DEFAULT.checkpointBytes),
-                Math.max(DEFAULT.retainedLogBytes, (heapBytes - RESERVED_HEAP_BYTES) / HEAP_BYTES_PER_RETAINED_BYTE),
-                DEFAULT.chunkBytes,
-                DEFAULT.maxPendingRequests,
-                DEFAULT.maxTransfers,
-                DEFAULT.idempotencyRetentionMillis,
-                DEFAULT.homeFollowMillis,
-                DEFAULT.scrubIntervalMillis,
-                DEFAULT.busyRequestRate);
+                Math.max(DEFAULT.retainedLogBytes, (heapBytes - RESERVED_HEAP_BYTES) / HEAP_BYTES_PER_RETAINED_BYTE));
+    }
+
+    public ShardSettings withBufferBytes(long newCheckpointBytes, long newRetainedLogBytes) {
+        return new ShardSettings(
+                supportMillis,
+                newCheckpointBytes,
+                newRetainedLogBytes,
+                chunkBytes,
+                maxPendingRequests,
+                maxTransfers,
+                idempotencyRetentionMillis,
+                homeFollowMillis,
+                scrubIntervalMillis,
+                busyRequestRate);
     }
 }

@@ -37,6 +37,7 @@ final class FailbackRamp {
     private long sampleMillis;
     private long sampledWorkCount;
     private boolean loaded;
+    private boolean isHostWarmingUp;
 
     private long pausedMillis;
 
@@ -47,6 +48,10 @@ final class FailbackRamp {
         this.localShard = localShard;
         this.clock = clock;
         this.counters = counters;
+    }
+
+    void setHostWarmingUp(boolean warmingUp) {
+        isHostWarmingUp = warmingUp;
     }
 
     void sampleLoad() {
@@ -60,12 +65,15 @@ final class FailbackRamp {
     }
 
     /**
-     * Returns whether the shard prefers not to lead {@code group} yet. The ramp starts with the first call, so the caller
-     * asks only about groups that have caught up.
+     * Returns whether the shard prefers not to lead {@code group} yet. The ramp starts with the first call after the
+     * host's warm-up, so the caller asks only about groups that have caught up.
      *
      * @param leaderPercent the utilization of the shard that leads {@code group}
      */
     boolean isPostponed(RaftGroup group, List<RaftGroup> allGroups, int localPercent, int leaderPercent) {
+        if (loaded && isHostWarmingUp) {
+            return true;
+        }
         long nowMillis = clock.getNowMillis();
         startMillis = startMillis == NOT_STARTED ? nowMillis : startMillis;
         if (!isRunning()) {

@@ -149,6 +149,10 @@ public final class Heartbeats {
         utilization.recordTick(clock.getNowMillis());
     }
 
+    public void setWarmingUp(boolean warmingUp) {
+        failbackRamp.setHostWarmingUp(warmingUp);
+    }
+
     /** Sends a round at the next flush, and returns its number. */
     public long requestRound() {
         nextRoundMillis = 0;

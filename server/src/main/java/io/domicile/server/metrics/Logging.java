@@ -7,10 +7,13 @@ import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.OutputStreamAppender;
+import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.rolling.FixedWindowRollingPolicy;
 import ch.qos.logback.core.rolling.RollingFileAppender;
 import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
+import ch.qos.logback.core.spi.FilterReply;
 import ch.qos.logback.core.util.FileSize;
+import io.domicile.server.warmup.WarmUp;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +56,14 @@ public final class Logging {
         queue.setContext(context);
         queue.setQueueSize(QUEUE_CAPACITY);
         queue.setNeverBlock(true);
+        queue.addFilter(new Filter<>() {
+            @Override
+            public FilterReply decide(ILoggingEvent event) {
+                boolean isSynthetic = event.getThreadName().equals(WarmUp.THREAD_NAME)
+                        && !event.getLoggerName().equals(WarmUp.class.getName());
+                return isSynthetic ? FilterReply.DENY : FilterReply.NEUTRAL;
+            }
+        });
         queue.addAppender(output);
         queue.start();
         context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(queue);

@@ -71,6 +71,20 @@ class FailbackTest {
     }
 
     @Test
+    void loadedNodeStartsItsRampOnlyAfterTheWarmUp() {
+        FaultScript.run(script -> {
+            SimulatedNode home = restartFirstRegion(script);
+            home.findShard(0).setWarmingUp(true);
+
+            runUnderLoad(script, home, 12_000);
+            assertThat(script.countLedGroups(home)).isZero();
+            home.findShard(0).setWarmingUp(false);
+            runUnderLoad(script, home, 2_000);
+            assertThat(script.countLedGroups(home)).isEqualTo(1);
+        });
+    }
+
+    @Test
     void stoppingNodePrefersWarmSuccessorButUsesAnyReadyOne() {
         FaultScript.run(script -> {
             SimulatedNode home = restartFirstRegion(script);

@@ -130,6 +130,10 @@ final class SimulatedShard implements Network {
         execute(() -> shard.setUtilization(percent));
     }
 
+    void setWarmingUp(boolean warmingUp) {
+        execute(() -> shard.setWarmingUp(warmingUp));
+    }
+
     void beginShutdown() {
         execute(shard::beginShutdown);
     }
