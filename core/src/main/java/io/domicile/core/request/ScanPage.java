@@ -30,9 +30,9 @@ final class ScanPage {
         keysOnly = scan.getKeysOnly();
         remainingCount = scan.getLimit();
         byteCount = 0;
-        int resultOffset = output.beginMessage(Response.SCAN_FIELD_NUMBER);
+        int resultOffset = output.beginPaddedMessage(Response.SCAN_FIELD_NUMBER);
         store.scanPrefix(request.getDigestHigh(), request.getDigestLow(), scan, visitor);
-        output.endMessage(resultOffset);
+        output.endPaddedMessage(resultOffset);
     }
 
     private boolean addRecord(RecordView record) {

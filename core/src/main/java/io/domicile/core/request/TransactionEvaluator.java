@@ -46,7 +46,10 @@ final class TransactionEvaluator {
         version = resultVersion;
         resultBytes = 0;
         int initialLength = response.getLength();
-        int resultOffset = response.beginMessage(Response.TRANSACTION_FIELD_NUMBER);
+        // The result of a write is usually small, and is stored.
+        int resultOffset = request.isWrite()
+                ? response.beginMessage(Response.TRANSACTION_FIELD_NUMBER)
+                : response.beginPaddedMessage(Response.TRANSACTION_FIELD_NUMBER);
         response.writeVarint(TransactionResult.VERSION_FIELD_NUMBER, version);
         for (int index = 0; index < request.getOperationCount(); index++) {
             OperationView operation = request.getOperation(index);
@@ -60,7 +63,11 @@ final class TransactionEvaluator {
                 return createFailure(index, violation);
             }
         }
-        response.endMessage(resultOffset);
+        if (request.isWrite()) {
+            response.endMessage(resultOffset);
+        } else {
+            response.endPaddedMessage(resultOffset);
+        }
         return null;
     }
 

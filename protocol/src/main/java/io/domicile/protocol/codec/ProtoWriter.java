@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * A reusable buffer that encodes fields. Like proto3, a method omits a zero or empty value unless its name has {@code
@@ -14,6 +15,8 @@ import java.util.Arrays;
 public final class ProtoWriter {
     private static final int INITIAL_CAPACITY_BYTES = 256;
     private static final int MAX_RETAINED_BYTES = 1 << 20;
+
+    private static final int MAX_PADDED_LENGTH = (1 << 28) - 1;
 
     /** A tag and a varint. */
     private static final int MAX_SCALAR_BYTES = 15;
@@ -49,13 +52,14 @@ public final class ProtoWriter {
         return slice.wrap(array, 0, length);
     }
 
-    /** Overwrites the written bytes with zeros. The owner calls it after each use, so that no contents stay behind. */
+    /** Zeroes the written bytes, or drops a large array. The owner calls it after each use, so that no contents stay behind. */
     public void clear() {
-        truncate(0);
         if (array.length > MAX_RETAINED_BYTES) {
             array = new byte[INITIAL_CAPACITY_BYTES];
+            length = 0;
             slice.clear();
         }
+        truncate(0);
     }
 
     /** Zeroes and removes the bytes after the first {@code newLength}. */
@@ -158,6 +162,23 @@ public final class ProtoWriter {
     public int beginMessage(int fieldNumber) {
         writeLengthPrefix(fieldNumber, 0);
         return length;
+    }
+
+    /**
+     * Like {@link #beginMessage}, for a message that is too large to move. Its length always takes four bytes, which every
+     * decoder accepts, so the result differs from the encoding of protobuf-java.
+     */
+    public int beginPaddedMessage(int fieldNumber) {
+        writeLengthPrefix(fieldNumber, MAX_PADDED_LENGTH);
+        return length;
+    }
+
+    public void endPaddedMessage(int messageOffset) {
+        int byteCount = Objects.checkIndex(length - messageOffset, MAX_PADDED_LENGTH + 1);
+        array[messageOffset - 4] = (byte) (byteCount | 0x80);
+        array[messageOffset - 3] = (byte) ((byteCount >>> 7) | 0x80);
+        array[messageOffset - 2] = (byte) ((byteCount >>> 14) | 0x80);
+        array[messageOffset - 1] = (byte) (byteCount >>> 21);
     }
 
     public void endMessage(int messageOffset) {

@@ -10,9 +10,25 @@ import io.domicile.protocol.wire.StoredRecord;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CodecTest {
     private final Random random = new Random(1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 127, 128, 16_384, (1 << 21) + 1})
+    void libraryReadsAPaddedLength(int byteCount) {
+        ProtoWriter padded = new ProtoWriter();
+        int valueOffset = padded.beginPaddedMessage(StoredRecord.VALUE_FIELD_NUMBER);
+        padded.reserveBytes(byteCount);
+        padded.endPaddedMessage(valueOffset);
+        padded.writeVarint(StoredRecord.VERSION_FIELD_NUMBER, 7);
+
+        StoredRecord record = padded.getSlice().parseMessage(StoredRecord.parser());
+        assertThat(record.getValue().size()).isEqualTo(byteCount);
+        assertThat(record.getVersion()).isEqualTo(7);
+    }
 
     @Test
     void encodesAndDecodesLikeProtobufJava() {

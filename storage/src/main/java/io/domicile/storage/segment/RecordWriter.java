@@ -52,6 +52,9 @@ final class RecordWriter {
     void apply(ChangeView change) {
         EncodedRecord.checkSizes(change);
         Customer customer = index.findOrAdd(change.getDigestHigh(), change.getDigestLow());
+        if (change.isClear() || !customer.present) {
+            cache.eraseCustomer(customer);
+        }
         if (change.isClear()) {
             replacePending(buffer.createChanges(customer, change.getHeader().getGeneration(), true));
         }
@@ -66,6 +69,7 @@ final class RecordWriter {
         return new OpenImport(changes);
     }
 
+    /** The cache entries of a whole partition take long to zero, so the purge does that, in steps. No read sees them. */
     void removeCustomers(Digest first, Digest last) {
         index.visitFrom(first, customer -> {
             if (customer.getDigest().compareTo(last) > 0) {
@@ -101,7 +105,6 @@ final class RecordWriter {
             spiller.abandonChanges(replaced);
         }
         buffer.setPending(changes);
-        cache.eraseCustomer(changes.customer);
     }
 
     private void setHeader(Customer customer, HeaderView header) {
@@ -145,6 +148,7 @@ final class RecordWriter {
         @Override
         public void install(CustomerHeader header) {
             Changes installed = endImport();
+            cache.eraseCustomer(installed.customer);
             replacePending(installed);
             installed.installed = true;
             setHeader(installed.customer, new HeaderView().copyFrom(header));

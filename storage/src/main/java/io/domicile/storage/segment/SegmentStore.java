@@ -278,7 +278,7 @@ public final class SegmentStore implements RecordStore {
         startRequest(
                 purger,
                 customers.size(),
-                customers.iterator(),
+                customers.stream().map(this::eraseCacheIfRemoved).iterator(),
                 new ExtentEraser(storage, customers),
                 () -> {},
                 onErased);
@@ -351,6 +351,13 @@ public final class SegmentStore implements RecordStore {
         reader.close();
         cache.close();
         storage.files().close();
+    }
+
+    private Customer eraseCacheIfRemoved(Customer customer) {
+        if (!customer.present) {
+            cache.eraseCustomer(customer);
+        }
+        return customer;
     }
 
     private void startRequest(

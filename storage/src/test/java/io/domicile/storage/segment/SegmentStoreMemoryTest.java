@@ -25,8 +25,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches a dump of the live heap. The marker is computed on each use, so that the test itself retains no copy. */
 class SegmentStoreMemoryTest {
@@ -34,8 +35,10 @@ class SegmentStoreMemoryTest {
 
     private final ShardThread shardThread = new ShardThread();
 
-    @Test
-    void purgeLeavesNoContentsInLiveHeap(@TempDir Path storeDirectory, @TempDir Path dumpDirectory) throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void purgeLeavesNoContentsInLiveHeap(
+            boolean removesCustomer, @TempDir Path storeDirectory, @TempDir Path dumpDirectory) throws IOException {
         SegmentStoreSettings settings = new SegmentStoreSettings(16 << 10, 1024, 256, 2048, 4, 1 << 20, 1 << 20);
         try (RecordStore store = SegmentStore.open(shardThread.openDisk(storeDirectory), settings)) {
             RecordStore.Import installed = store.beginImport(CUSTOMER, 0);
@@ -54,7 +57,11 @@ class SegmentStoreMemoryTest {
             fillRecordCache(store);
             assertThat(isMarkerInHeap(dumpDirectory.resolve("before.hprof"))).isTrue();
 
-            store.apply(CUSTOMER, createHeader(100, 1), true, List.of());
+            if (removesCustomer) {
+                store.removeCustomers(CUSTOMER, CUSTOMER);
+            } else {
+                store.apply(CUSTOMER, createHeader(100, 1), true, List.of());
+            }
             awaitCallback(store::purge);
 
             assertThat(isMarkerInHeap(dumpDirectory.resolve("after.hprof"))).isFalse();

@@ -100,8 +100,8 @@ enum PlantedBug {
             Invariant.HISTORY),
     STALE_KEY_FILTER(
             "storage.segment.cache.RecordCache", "keyFilters.addKey(customer, keyHash);", "", Invariant.HISTORY),
-    CACHE_SURVIVES_REPLACED_RECORDS(
-            "storage.segment.RecordWriter", "cache.eraseCustomer(changes.customer);", "", Invariant.HISTORY),
+    CACHE_SURVIVES_IMPORT(
+            "storage.segment.RecordWriter", "cache.eraseCustomer(installed.customer);", "", Invariant.HISTORY),
     LEASE_CHECK_OUTLIVES_BATCH("core.partition.Router", "forgetLeases();", "", Invariant.ONE_LEADER),
     STORE_NOT_PURGED(
             "core.partition.Checkpointer",

@@ -238,7 +238,7 @@ public final class RecordReader implements AutoCloseable {
         if (customer != null && customer.damaged) {
             throw new DamagedCustomerException();
         }
-        return customer;
+        return customer != null && customer.present ? customer : null;
     }
 
     private DamagedCustomerException markDamaged(Customer customer, CorruptDataException cause) {

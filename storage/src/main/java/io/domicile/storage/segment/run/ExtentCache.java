@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class ExtentCache {
     private static final int MAX_CHUNK_BYTES = 256 << 10;
     private static final int MIN_CHUNK_COUNT = 8;
-    private static final int RETAINED_ENTRY_COUNT = 1024;
+    private static final int RETAINED_ENTRY_COUNT = 32;
+
+    /** A prime. A map rehashes all its entries at once, so a single large one would stall the shard. */
+    private static final int MAP_COUNT = 127;
 
     /** An entry's share of the map and of its chunk's list. */
     private static final int ENTRY_OVERHEAD_BYTES = 40;
@@ -38,7 +41,7 @@ final class ExtentCache {
     private final long capacityBytes;
 
     /** By address: the chunk's number in the high half, and the entry's offset in the low half. */
-    private final Long2LongOpenHashMap locations = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap[] locationMaps = new Long2LongOpenHashMap[MAP_COUNT];
 
     private final List<Chunk> chunks = new ArrayList<>();
     private int firstChunkNumber;
@@ -46,12 +49,15 @@ final class ExtentCache {
 
     ExtentCache(long capacityBytes) {
         this.capacityBytes = capacityBytes;
-        locations.defaultReturnValue(ABSENT);
+        for (int index = 0; index < MAP_COUNT; index++) {
+            locationMaps[index] = new Long2LongOpenHashMap(0);
+            locationMaps[index].defaultReturnValue(ABSENT);
+        }
     }
 
     @Nullable
     Extent findExtent(long address) {
-        long location = locations.get(address);
+        long location = selectMap(address).get(address);
         if (location == ABSENT) {
             return null;
         }
@@ -69,7 +75,8 @@ final class ExtentCache {
         Chunk chunk = chunks.getLast();
         Bytes.putInt(chunk.bytes, chunk.usedBytes, loaded.getLength());
         loaded.copyTo(chunk.bytes, chunk.usedBytes + Integer.BYTES);
-        locations.put(address, (long) (firstChunkNumber + chunks.size() - 1) << Integer.SIZE | chunk.usedBytes);
+        selectMap(address)
+                .put(address, (long) (firstChunkNumber + chunks.size() - 1) << Integer.SIZE | chunk.usedBytes);
         chunk.addresses.add(address);
         chunk.usedBytes += entryBytes;
         cachedBytes += ENTRY_OVERHEAD_BYTES;
@@ -80,7 +87,7 @@ final class ExtentCache {
 
     /** Overwrites an entry with zeros. Nobody may hold its extent. */
     void evictExtent(long address) {
-        long location = locations.remove(address);
+        long location = selectMap(address).remove(address);
         if (location != ABSENT) {
             byte[] bytes = chunks.get(getChunkIndex(location)).bytes;
             int offset = (int) location;
@@ -90,9 +97,11 @@ final class ExtentCache {
 
     /** Removes all entries, and zeroes the newest array for reuse. Nobody may hold an extent. */
     void clear() {
-        if (!locations.isEmpty()) {
-            locations.clear();
-            locations.trim(RETAINED_ENTRY_COUNT);
+        if (!chunks.isEmpty() && chunks.getLast().usedBytes > 0) {
+            for (Long2LongOpenHashMap map : locationMaps) {
+                map.clear();
+                map.trim(RETAINED_ENTRY_COUNT);
+            }
             chunks.subList(0, chunks.size() - 1).clear();
             Chunk chunk = chunks.getLast();
             Arrays.fill(chunk.bytes, 0, chunk.usedBytes, (byte) 0);
@@ -106,12 +115,16 @@ final class ExtentCache {
         Chunk chunk = chunks.removeFirst();
         chunk.addresses.forEach((long address) -> {
             // An address that was evicted and reused has its entry in a later chunk.
-            if (getChunkIndex(locations.get(address)) == 0) {
-                locations.remove(address);
+            if (getChunkIndex(selectMap(address).get(address)) == 0) {
+                selectMap(address).remove(address);
             }
         });
         firstChunkNumber++;
         cachedBytes -= chunk.bytes.length + (long) ENTRY_OVERHEAD_BYTES * chunk.addresses.size();
+    }
+
+    private Long2LongOpenHashMap selectMap(long address) {
+        return locationMaps[Math.floorMod(address, MAP_COUNT)];
     }
 
     private int getChunkIndex(long location) {
