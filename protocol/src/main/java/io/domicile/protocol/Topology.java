@@ -277,10 +277,20 @@ public record Topology(
     }
 
     public Node getNode(int nodeId) {
-        return locateNode(nodeId).getRegion().nodes().stream()
-                .filter(node -> node.id() == nodeId)
-                .findFirst()
-                .orElseThrow();
+        return findNode(nodeId).orElseThrow(() -> new IllegalArgumentException("no node has id " + nodeId));
+    }
+
+    public Optional<Node> findNode(int nodeId) {
+        for (Jurisdiction jurisdiction : jurisdictions) {
+            for (Region region : jurisdiction.regions()) {
+                for (Node node : region.nodes()) {
+                    if (node.id() == nodeId) {
+                        return Optional.of(node);
+                    }
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     public Location locateNode(int nodeId) {

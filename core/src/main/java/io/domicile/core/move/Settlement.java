@@ -14,6 +14,7 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.MoveId;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.CertificateState;
 import io.domicile.protocol.wire.Decision;
@@ -307,9 +308,9 @@ final class Settlement {
     private String getNodeName(Holder holder) {
         return localShard
                 .getTopology()
-                .findLocation(holder.getNodeId())
-                .map(_ -> localShard.getTopology().getNode(holder.getNodeId()).name())
-                .orElse("node id " + holder.getNodeId());
+                .findNode(holder.getNodeId())
+                .map(Topology.Node::name)
+                .orElseGet(() -> "node id " + holder.getNodeId());
     }
 
     private static List<Holder> getHolders(OwnedCustomer customer) {

@@ -109,7 +109,8 @@ final class StoreRecovery {
                 new SalvageReader(files, disk.getBlockBytes()),
                 log,
                 space,
-                new ExtentReader(new ExtentSource(files), settings, SHARD_BLOCK_BUFFER_BYTES),
+                new ExtentReader(
+                        new ExtentSource(files), settings, Math.min(settings.stepBytes(), SHARD_BLOCK_BUFFER_BYTES)),
                 new ExtentReader(new ExtentSource(files), settings, settings.stepBytes()),
                 new ExtentBuilder(settings.blockBytes()));
         StoreRecovery recovery = new StoreRecovery(storage, damageMarker, manifest.purgedSegmentId());

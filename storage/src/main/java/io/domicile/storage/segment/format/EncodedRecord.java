@@ -19,8 +19,8 @@ public final class EncodedRecord {
     /** Leaves room in an extent for its metadata. */
     private static final int MAX_VALUE_BYTES = 15 << 20;
 
-    /** A record of this size is in an array that never changes: neither a page of several records nor a cached extent. */
-    public static final int MIN_SHARED_BYTES = 16 << 10;
+    /** A record of this size is in an array that never changes: not in a page of several records, a cache or a read buffer. */
+    public static final int MIN_SHARED_BYTES = 512 << 10;
 
     private static final int FLAGS_OFFSET = 2;
     private static final int KEY_OFFSET = 3;
