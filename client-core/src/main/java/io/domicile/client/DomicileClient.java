@@ -377,7 +377,9 @@ public final class DomicileClient implements AutoCloseable {
                 }
             }
         }
-        return CompletableFuture.allOf(reports.toArray(CompletableFuture<?>[]::new))
+        // A stage that depends on a ClientFuture is one too, unlike the result of allOf.
+        return reports.get(0)
+                .thenCompose(first -> CompletableFuture.allOf(reports.toArray(CompletableFuture<?>[]::new)))
                 .thenApply(done -> reports.stream().map(CompletableFuture::join).toList());
     }
 

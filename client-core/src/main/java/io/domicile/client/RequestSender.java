@@ -46,7 +46,7 @@ final class RequestSender {
     }
 
     private final class FutureCall<T> extends Call {
-        private final CompletableFuture<T> future = new CompletableFuture<>();
+        private final CompletableFuture<T> future = new ClientFuture<>(dispatcher);
         private final BiFunction<ResponseView, RequestTrace, T> resultFactory;
 
         FutureCall(

@@ -2,6 +2,7 @@ package io.domicile.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +14,7 @@ import io.domicile.protocol.wire.ShardStatus;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -195,6 +197,36 @@ class DomicileClientTest {
         isRegistered.complete(null);
 
         assertThatThrownBy(nested::join).hasCauseInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void refusesToWaitForAFutureOnAnIoThread() throws Exception {
+        List<ThrowingCallable> waits = List.of(
+                () -> client.get("eu:1", "key").join(),
+                () -> client.get("eu:1", "key").get(),
+                () -> client.get("eu:1", "key").get(1, TimeUnit.HOURS),
+                () -> client.get("eu:1", "key").thenApply(GetResult::value).join(),
+                () -> client.getShardReports().join());
+        for (ThrowingCallable wait : waits) {
+            assertThat(catchInCallback(wait))
+                    .isInstanceOf(IllegalStateException.class)
+                    .hasMessageContaining("I/O thread");
+        }
+
+        CompletableFuture<GetResult> completed = client.get("eu:1", "key");
+        completed.join();
+        assertThat(catchInCallback(completed::join)).isNull();
+    }
+
+    private Throwable catchInCallback(ThrowingCallable callback) throws Exception {
+        CompletableFuture<Void> isRegistered = new CompletableFuture<>();
+        cluster.script = request -> {
+            isRegistered.join();
+            return echoKeys(request);
+        };
+        CompletableFuture<Throwable> thrown = client.get("eu:1", "key").thenApply(result -> catchThrowable(callback));
+        isRegistered.complete(null);
+        return thrown.get(15, TimeUnit.SECONDS);
     }
 
     @Test
