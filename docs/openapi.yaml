@@ -634,7 +634,7 @@ components:
         value_base64: {type: string, contentEncoding: base64, description: Absent with keys_only.}
     Move:
       type: object
-      required: [move_id, state, waiting_for, receipt]
+      required: [move_id, state, waiting_for]
       properties:
         move_id: {type: string}
         state: {type: string, enum: [copying, cutting_over, erasing, done, aborting, aborted]}

@@ -1,6 +1,5 @@
 package io.domicile.client;
 
-import io.domicile.protocol.wire.Signed;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -21,7 +20,7 @@ public record Move(
         Optional<String> destinationJurisdiction,
         Optional<String> destinationHome,
         List<String> waitingFor,
-        Optional<Signed> receipt,
+        Optional<SignedReceipt> receipt,
         long startedAtMillis,
         long finishedAtMillis) {
     /** The phase of a move. */

@@ -101,7 +101,7 @@ final class ResultDecoder {
                         .filter(name -> status.getStartedAtMillis() != 0)
                         .map(name -> getRegionName(name, status.getDestinationHome())),
                 List.copyOf(status.getWaitingForList()),
-                status.hasReceipt() ? Optional.of(status.getReceipt()) : Optional.empty(),
+                status.hasReceipt() ? Optional.of(SignedReceipt.of(status.getReceipt())) : Optional.empty(),
                 status.getStartedAtMillis(),
                 status.getFinishedAtMillis());
     }

@@ -9,11 +9,11 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.Move;
 import io.domicile.client.Placement;
 import io.domicile.client.ShardReport;
+import io.domicile.client.SignedReceipt;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.ShardStatus;
-import io.domicile.protocol.wire.Signed;
 import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -118,7 +118,7 @@ final class ScriptedCluster implements BenchCluster, ClusterClients {
                 Optional.empty(),
                 Optional.empty(),
                 List.of(),
-                Optional.of(Signed.getDefaultInstance()).filter(_ -> isDone),
+                Optional.of(new SignedReceipt("")).filter(_ -> isDone),
                 0,
                 0));
     }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.domicile.cli.CommandResult;
 import io.domicile.client.Move;
+import io.domicile.client.SignedReceipt;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.wire.ErasureStatement;
 import io.domicile.protocol.wire.Receipt;
@@ -23,8 +24,12 @@ import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +58,42 @@ class ReceiptCommandTest {
     }
 
     @Test
+    void acceptsTheBytesOfAReceiptThatJacksonSerialized() throws IOException {
+        JsonNode receipt = new ObjectMapper()
+                .valueToTree(createMove(createReceipt(XFS)).receipt().orElseThrow());
+
+        verifyDocument(receipt.get("base64").binaryValue(), "text").assertSuccess();
+    }
+
+    @Test
+    void acceptsTimesThatAGeneratedClientReformatted() throws IOException {
+        ObjectNode move = MAPPER.valueToTree(MoveJson.of(createMove(createReceipt(XFS))));
+        DateTimeFormatter format =
+                DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSSSSXXX").withZone(ZoneOffset.ofHours(2));
+        for (String field : List.of("started_at", "finished_at", "erased_at")) {
+            for (JsonNode parent : Stream.concat(
+                            move.findParents(field).stream(), move.get("receipt").findParents(field).stream())
+                    .toList()) {
+                ((ObjectNode) parent)
+                        .put(
+                                field,
+                                format.format(Instant.parse(parent.get(field).asText())));
+            }
+        }
+
+        verifyDocument(MAPPER.writeValueAsBytes(move), "text").assertSuccess();
+        ObjectNode receipt = move.withObject("receipt");
+        verifyDocument(MAPPER.writeValueAsBytes(receipt), "text").assertSuccess();
+        receipt.put("finished_at", receipt.get("finished_at").asText().replace('T', ' '));
+        verifyDocument(MAPPER.writeValueAsBytes(receipt), "text").assertSuccess();
+        for (String time :
+                List.of(format.format(Instant.ofEpochMilli(NOW_MILLIS).plusNanos(1_000)), "yesterday")) {
+            verifyDocument(MAPPER.writeValueAsBytes(receipt.put("finished_at", time)), "text")
+                    .assertFailure("invalid_receipt", "readable fields differ");
+        }
+    }
+
+    @Test
     void acceptsAMoveItsReceiptAndTheBytesOfTheJavaClient() throws IOException {
         Move move = createMove(createReceipt(XFS));
 
@@ -69,7 +110,7 @@ class ReceiptCommandTest {
 
     @Test
     void rejectsAlteredBytesOfTheJavaClient() throws IOException {
-        Signed altered = createMove(createReceipt(XFS)).receipt().orElseThrow().toBuilder()
+        Signed altered = createMove(createReceipt(XFS)).receipt().orElseThrow().toMessage().toBuilder()
                 .setBody(createReceipt(BTRFS).build().toByteString())
                 .build();
 
@@ -192,7 +233,8 @@ class ReceiptCommandTest {
                 Optional.of("us"),
                 Optional.of("us-1"),
                 List.of(),
-                Optional.of(issueCredential("eu-1-0").sign(receipt.build().toByteString())),
+                Optional.of(SignedReceipt.of(
+                        issueCredential("eu-1-0").sign(receipt.build().toByteString()))),
                 receipt.getStartedAtMillis(),
                 receipt.getFinishedAtMillis());
     }

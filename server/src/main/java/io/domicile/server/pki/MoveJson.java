@@ -15,6 +15,11 @@ public record MoveJson(
         @Nullable String startedAt,
         @Nullable String finishedAt,
         @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable ReceiptJson receipt) {
+    public MoveJson {
+        startedAt = Receipts.normalizeTime(startedAt);
+        finishedAt = Receipts.normalizeTime(finishedAt);
+    }
+
     public static MoveJson of(Move move) {
         ReceiptJson receipt = move.receipt().map(Receipts::convertToJson).orElse(null);
         return new MoveJson(

@@ -24,6 +24,11 @@ public record ReceiptJson(
         String signedBy,
         List<HolderJson> holders,
         SignedJson signed) {
+    public ReceiptJson {
+        startedAt = Receipts.normalizeTime(startedAt);
+        finishedAt = Receipts.normalizeTime(finishedAt);
+    }
+
     /** Returns a clause that names the holders whose file system may have kept the erased bytes, if there are any. */
     public Optional<String> describeRemainingBytes() {
         List<String> nodes = holders.stream()
@@ -49,7 +54,11 @@ public record ReceiptJson(
             boolean retired,
             @Nullable String erasedAt,
             @Nullable Boolean overwritten,
-            @Nullable String fileSystem) {}
+            @Nullable String fileSystem) {
+        public HolderJson {
+            erasedAt = Receipts.normalizeTime(erasedAt);
+        }
+    }
 
     /** The encoded receipt with all statements, its SHA256withECDSA signature and the signer's DER certificate. */
     public record SignedJson(String bodyBase64, String signatureBase64, String certificateBase64) {}

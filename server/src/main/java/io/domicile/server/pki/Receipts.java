@@ -5,6 +5,7 @@ import static io.domicile.server.pki.CertificateAuthority.getSubjectAttribute;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.domicile.client.SignedReceipt;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.CertificateState;
 import io.domicile.protocol.wire.ErasureStatement;
@@ -20,6 +21,8 @@ import io.domicile.transport.TlsContexts;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -34,6 +37,10 @@ public final class Receipts {
     private static final int FORMAT_VERSION = 2;
 
     private Receipts() {}
+
+    public static ReceiptJson convertToJson(SignedReceipt receipt) {
+        return convertToJson(receipt.toMessage());
+    }
 
     /** Returns the JSON form of a signed {@link Receipt}, without verifying it. */
     public static ReceiptJson convertToJson(Signed signed) {
@@ -58,6 +65,20 @@ public final class Receipts {
     /** Returns the time in RFC 3339 format, or null for 0. */
     public static @Nullable String formatTime(long millis) {
         return millis == 0 ? null : Instant.ofEpochMilli(millis).toString();
+    }
+
+    /**
+     * Returns {@code time} as {@link #formatTime} writes it, since clients store a time with other fraction digits,
+     * offsets and separators. Any other text is returned unchanged, and then fails the verification.
+     */
+    static @Nullable String normalizeTime(@Nullable String time) {
+        try {
+            return time == null
+                    ? null
+                    : OffsetDateTime.parse(time.replace(' ', 'T')).toInstant().toString();
+        } catch (DateTimeParseException notATime) {
+            return time;
+        }
     }
 
     /** Parses a receipt file, without verifying it. */

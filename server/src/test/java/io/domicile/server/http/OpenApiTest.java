@@ -136,7 +136,7 @@ class OpenApiTest {
                             fields.stream().map(OpenApiTest::getJsonName).toList());
             assertThat(listTexts(schemas.get(name).get("required")))
                     .containsExactlyElementsOf(fields.stream()
-                            .filter(OpenApiTest::isAlwaysPresent)
+                            .filter(OpenApiTest::isRequired)
                             .map(OpenApiTest::getJsonName)
                             .toList());
         });
@@ -152,6 +152,15 @@ class OpenApiTest {
         assertThat(document.findValues("content").stream().flatMap(JsonNode::valueStream))
                 .isNotEmpty()
                 .allMatch(mediaType -> mediaType.has("schema"));
+    }
+
+    /** The Java client of OpenAPI Generator 7.14 validates a required object without checking for null. */
+    @Test
+    void requiresNoNullableObject() {
+        document.at("/components/schemas")
+                .forEachEntry((name, schema) -> assertThat(listTexts(schema.get("required")))
+                        .as(name)
+                        .noneMatch(field -> schema.get("properties").get(field).has("oneOf")));
     }
 
     @Test
@@ -173,8 +182,9 @@ class OpenApiTest {
         return new PropertyNamingStrategies.SnakeCaseStrategy().translate(field.getName());
     }
 
-    private static boolean isAlwaysPresent(RecordComponent field) {
+    private static boolean isRequired(RecordComponent field) {
         return !field.getAnnotatedType().isAnnotationPresent(Nullable.class)
-                || field.getAccessor().isAnnotationPresent(JsonInclude.class);
+                || (field.getAccessor().isAnnotationPresent(JsonInclude.class)
+                        && !field.getType().isRecord());
     }
 }

@@ -9,6 +9,7 @@ import io.domicile.cli.bench.DirectoryBenchCluster;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.Move;
+import io.domicile.client.SignedReceipt;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.wire.Signed;
 import java.io.IOException;
@@ -68,7 +69,7 @@ class BenchIT {
                 directory.createClientBuilder("eu-1", Role.ADMIN).build()) {
             move = client.asBlocking().getMove(moveId);
         }
-        Signed receipt = move.receipt().orElseThrow();
+        Signed receipt = move.receipt().orElseThrow().toMessage();
         Signed unsigned = receipt.toBuilder().setSignature(ByteString.EMPTY).build();
 
         assertThat(cluster.findReceiptError(move, "eu")).isEmpty();
@@ -86,7 +87,7 @@ class BenchIT {
                 move.destinationJurisdiction(),
                 move.destinationHome(),
                 move.waitingFor(),
-                Optional.of(receipt),
+                Optional.of(SignedReceipt.of(receipt)),
                 move.startedAtMillis(),
                 move.finishedAtMillis());
     }

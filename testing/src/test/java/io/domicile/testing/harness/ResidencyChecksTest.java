@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.domicile.cli.local.LocalStatus;
 import io.domicile.cli.local.ProcessState;
 import io.domicile.client.Move;
+import io.domicile.client.SignedReceipt;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.wire.ErasureStatement;
 import io.domicile.protocol.wire.Receipt;
@@ -233,7 +234,15 @@ class ResidencyChecksTest {
     }
 
     private static Move createMove(Move.State state, Optional<Signed> receipt) {
-        return new Move(MOVE_ID, state, Optional.of("us"), Optional.of("us-1"), List.of(), receipt, 0, 0);
+        return new Move(
+                MOVE_ID,
+                state,
+                Optional.of("us"),
+                Optional.of("us-1"),
+                List.of(),
+                receipt.map(SignedReceipt::of),
+                0,
+                0);
     }
 
     private static Optional<Signed> signReceipt(String moveId, int holderCount) {
