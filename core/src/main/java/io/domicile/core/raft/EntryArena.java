@@ -19,7 +19,7 @@ final class EntryArena {
     static final int CHUNK_BYTES = 32 << 10;
 
     private static final int MAX_SPARE_CHUNK_COUNT = 64;
-    private static final double PEAK_DECAY_FACTOR = 0.95;
+    private static final double PEAK_DECAY_FACTOR = 0.99;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private final ArrayDeque<byte[]> spareChunks = new ArrayDeque<>();
