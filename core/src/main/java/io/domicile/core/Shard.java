@@ -43,7 +43,6 @@ import io.domicile.core.request.ResponseWriter;
 import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
-import io.domicile.core.runtime.CycleBudget;
 import io.domicile.core.runtime.Durability;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
@@ -84,9 +83,6 @@ public final class Shard {
     private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
     private static final int TICKS_PER_PERIODIC_RUN = 5;
 
-    /** Under load, the rate at which this shard sends the entries that followers have missed. */
-    private static final long LOG_CATCH_UP_CHUNKS_PER_SECOND = 64;
-
     private final LocalShard localShard;
     private final ShardSettings settings;
     private final LocalClock clock;
@@ -103,7 +99,7 @@ public final class Shard {
     private final Peers peers;
     private final Partitions partitions;
     private final LogRetention logRetention;
-    private final CycleBudget logCatchUpBudget;
+
     private final ReplicaLifecycle lifecycle;
     private final Border border;
     private final Heartbeats heartbeats;
@@ -142,7 +138,7 @@ public final class Shard {
         placementFeed = new PlacementFeed(random);
         durability = new Durability(log, () -> counters.count(Counter.LOG_SYNCS));
         incarnations = new Incarnations(durability);
-        health = new ShardHealth(log, store, durability, settings.checkpointBytes());
+        health = new ShardHealth(log, store, durability, settings.checkpointBytes(), settings.busyRequestRate());
         BackgroundSigner signer = new BackgroundSigner(host.signer(), host.signingQueue());
 
         session = new Session(settings, clock, random, log, durability);
@@ -150,8 +146,7 @@ public final class Shard {
         Customers customers = new Customers(store, steadyClock);
         peers = new Peers(localShard, settings, clock, counters, network, log, durability, incarnations, session);
         partitions = new Partitions(localShard, store);
-        logCatchUpBudget =
-                new CycleBudget(LOG_CATCH_UP_CHUNKS_PER_SECOND * settings.chunkBytes(), settings.busyRequestRate());
+
         logRetention = new LogRetention(settings, counters, store, partitions);
         heartbeats = new Heartbeats(
                 localShard,
@@ -167,8 +162,8 @@ public final class Shard {
                 wiring);
         checkpointer = new Checkpointer(
                 settings, clock, steadyClock, scheduler, counters, log, store, incarnations, partitions, peers);
-        GroupFactory groupFactory = new GroupFactory(
-                localShard, settings, clock, counters, health, durability, logCatchUpBudget, partitions, wiring);
+        GroupFactory groupFactory =
+                new GroupFactory(localShard, settings, clock, counters, health, durability, partitions, wiring);
         lifecycle = new ReplicaLifecycle(
                 localShard,
                 clock,
@@ -298,6 +293,7 @@ public final class Shard {
         partitions.applyDeferredEntries();
         durability.checkProgress(clock.getNowMillis());
         heartbeats.recordTick();
+        health.sampleLoad(clock.getNowMillis(), counters.getCount(Counter.REQUESTS));
         if (session.isSettled()) {
             partitions.getGroups().forEach(RaftGroup::tick);
             catchUp.tick();
@@ -316,7 +312,7 @@ public final class Shard {
 
     /** Finishes a batch of events: runs what they enabled, sends the frames, and starts the sync. */
     public void flush() {
-        logCatchUpBudget.refillBudget(clock.getNowNanos(), counters.getCount(Counter.REQUESTS));
+
         do {
             partitions.applyDueEntries();
             waitList.runReady();

@@ -8,7 +8,6 @@ import io.domicile.core.partition.Partitions;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
-import io.domicile.core.runtime.CycleBudget;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
@@ -79,7 +78,7 @@ public final class CatchUp {
         this.store = store;
         this.customers = customers;
         this.checkpointer = checkpointer;
-        copyBudget = new CycleBudget((long) COPY_CHUNKS_PER_SECOND * settings.chunkBytes(), settings.busyRequestRate());
+        copyBudget = new CycleBudget((long) COPY_CHUNKS_PER_SECOND * settings.chunkBytes());
         repair = new Repair(localShard, clock, counters, partitions, customers, checkpointer);
     }
 
@@ -142,9 +141,9 @@ public final class CatchUp {
 
     /** Continues the replies to copy requests, oldest first. */
     public void flush() {
-        copyBudget.refillBudget(clock.getNowNanos(), counters.getCount(Counter.REQUESTS));
+        copyBudget.refillBudget(clock.getNowNanos());
         if (!replyingSenders.isEmpty()) {
-            replyingSenders.forEach(sender -> sender.continueReply(copyBudget));
+            replyingSenders.forEach(sender -> sender.continueReply(copyBudget, health.isBusy()));
             replyingSenders.removeIf(sender -> !sender.isReplying());
         }
     }

@@ -11,7 +11,6 @@ import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
-import io.domicile.core.runtime.CycleBudget;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
@@ -38,6 +37,17 @@ final class CopySender {
     /** Changed keys are sent in larger chunks than the scan, so that the copy overtakes a busy writer. */
     private static final int DELTA_CHUNKS = 8;
 
+    /** A request for fewer customers is small: it fills gaps, or ends a merge. */
+    private static final int MIN_MERGE_CUSTOMER_COUNT = 64;
+
+    /** Under load, a small request gets this fraction of the budget. */
+    private static final int SMALL_REQUEST_DIVISOR = 4;
+
+    /** The first chunks of its customers have at most this size, so that each takes little time. */
+    private static final int SHORT_CHUNK_BYTES = 32 << 10;
+
+    private static final int SHORT_CHUNK_COUNT = 64;
+
     private final LocalShard localShard;
     private final ShardSettings settings;
     private final LocalClock clock;
@@ -58,6 +68,7 @@ final class CopySender {
     private @Nullable CopyRequest activeRequest;
 
     private int nextCustomerIndex;
+    private int continuationCount;
     private long remainingReplyBytes;
 
     /** The customer that the last reply left incomplete. */
@@ -138,6 +149,7 @@ final class CopySender {
         lastContinuation = null;
         activeRequest = request;
         nextCustomerIndex = 0;
+        continuationCount = request.getContinuedRequestId() == 0 ? 0 : continuationCount + 1;
         remainingReplyBytes = settings.chunkBytes();
     }
 
@@ -145,19 +157,25 @@ final class CopySender {
         return activeRequest != null;
     }
 
-    /** Sends the part of the reply that {@code budget} allows, or all of it if a quorum needs the peer. */
-    void continueReply(CycleBudget budget) {
+    /** Sends the part of the reply that {@code budget} allows, or all of it if the shard is not busy or a quorum needs the peer. */
+    void continueReply(CycleBudget budget, boolean isBusy) {
         CopyRequest request = activeRequest;
         if (request == null || session != peer.getSession() || !partition.isHolder(peer)) {
             activeRequest = null;
             return;
         }
-        boolean isPaced = partition.getReplicas().getListedOthers().stream()
-                .anyMatch(other -> other.id() != peer.id() && other.peer().isHealthy());
-        long partBytes = isPaced ? budget.getAvailableBytes() : remainingReplyBytes;
+        boolean isPaced = isBusy
+                && partition.getReplicas().getListedOthers().stream()
+                        .anyMatch(
+                                other -> other.id() != peer.id() && other.peer().isHealthy());
+        boolean isSmall = isPaced
+                && request.getCustomersCount() < MIN_MERGE_CUSTOMER_COUNT
+                && continuationCount < SHORT_CHUNK_COUNT;
+        int divisor = isSmall ? SMALL_REQUEST_DIVISOR : 1;
+        long partBytes = isPaced ? Math.ceilDiv(budget.getAvailableBytes(), divisor) : remainingReplyBytes;
         if (partBytes > 0) {
-            CopyReply part = readPart(request, partBytes);
-            budget.consumeBytes(isPaced ? part.getSerializedSize() : 0);
+            CopyReply part = readPart(request, partBytes, isSmall ? SHORT_CHUNK_BYTES : settings.chunkBytes());
+            budget.consumeBytes(isPaced ? (long) divisor * part.getSerializedSize() : 0);
             activeRequest = part.getHasMore() ? request : null;
             lastContinuation = openExport != null && nextCustomerIndex == 1 ? part : null;
             peer.sendBulk(PeerMessage.newBuilder().setCopyReply(part));
@@ -174,7 +192,7 @@ final class CopySender {
         }
     }
 
-    private CopyReply readPart(CopyRequest request, long partBytes) {
+    private CopyReply readPart(CopyRequest request, long partBytes, long maxChunkBytes) {
         CopyReply.Builder part = CopyReply.newBuilder()
                 .setRequestId(lastRequestId)
                 .setSlot(request.getSlot())
@@ -185,7 +203,7 @@ final class CopySender {
         while (hasMore && remainingReplyBytes > remainingBytesAfterPart) {
             boolean continues = nextCustomerIndex == 0 && request.getContinuedRequestId() != 0;
             CustomerPosition position = request.getCustomers(nextCustomerIndex++);
-            CustomerChunk chunk = readChunkOrDamage(position, continues, remainingReplyBytes);
+            CustomerChunk chunk = readChunkOrDamage(position, continues, Math.min(maxChunkBytes, remainingReplyBytes));
             if (request.getCheckExhaustion() && isExhausted(position, uncommitted)) {
                 chunk = chunk.toBuilder().setExhausted(true).build();
             }

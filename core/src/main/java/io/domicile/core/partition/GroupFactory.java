@@ -7,7 +7,6 @@ import io.domicile.core.raft.GroupIdentity;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.raft.RaftSettings;
 import io.domicile.core.runtime.Counters;
-import io.domicile.core.runtime.CycleBudget;
 import io.domicile.core.runtime.Durability;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
@@ -16,12 +15,14 @@ import io.domicile.protocol.Topology.Replica;
 
 /** Builds Raft groups on a shard's clock, write-ahead log and peers. */
 public final class GroupFactory {
+    private static final long MIN_CATCH_UP_BYTES_PER_SECOND = 128 << 10;
+
     private final LocalShard localShard;
     private final LocalClock clock;
     private final Counters counters;
     private final ShardHealth health;
     private final Durability durability;
-    private final CycleBudget catchUpBudget;
+
     private final Partitions partitions;
     private final PartitionListener listener;
     private final RaftSettings raftSettings;
@@ -34,7 +35,6 @@ public final class GroupFactory {
             Counters counters,
             ShardHealth health,
             Durability durability,
-            CycleBudget catchUpBudget,
             Partitions partitions,
             PartitionListener listener) {
         this.localShard = localShard;
@@ -42,11 +42,15 @@ public final class GroupFactory {
         this.counters = counters;
         this.health = health;
         this.durability = durability;
-        this.catchUpBudget = catchUpBudget;
+
         this.partitions = partitions;
         this.listener = listener;
         entryWriter = new EntryRecordWriter(durability);
-        raftSettings = new RaftSettings(settings.supportMillis(), settings.chunkBytes(), settings.getRecentLogBytes());
+        raftSettings = new RaftSettings(
+                settings.supportMillis(),
+                settings.chunkBytes(),
+                settings.getRecentLogBytes(),
+                MIN_CATCH_UP_BYTES_PER_SECOND);
     }
 
     long getRetainedLogBytes() {
@@ -66,7 +70,7 @@ public final class GroupFactory {
                 raftSettings,
                 clock,
                 new GroupStorage(groupIdentity, durability, entryWriter),
-                new GroupTransport(replicas, home, catchUpBudget),
+                new GroupTransport(replicas, home),
                 replicas,
                 /* stateMachine= */ groupHost,
                 /* node= */ groupHost,

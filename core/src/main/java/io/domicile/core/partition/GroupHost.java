@@ -149,6 +149,11 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     }
 
     @Override
+    public boolean isBusy() {
+        return health.isBusy();
+    }
+
+    @Override
     public boolean isShuttingDown() {
         return health.isShuttingDown();
     }

@@ -4,7 +4,6 @@ import com.google.protobuf.CodedOutputStream;
 import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.EntryReader;
 import io.domicile.core.raft.Transport;
-import io.domicile.core.runtime.CycleBudget;
 import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.Slice;
@@ -16,11 +15,11 @@ import io.domicile.protocol.wire.PeerMessage;
 final class GroupTransport implements Transport {
     private final ReplicaSet replicas;
     private final int home;
-    private final CycleBudget catchUpBudget;
+
     private final Slice entry = new Slice();
 
-    GroupTransport(ReplicaSet replicas, int home, CycleBudget catchUpBudget) {
-        this.catchUpBudget = catchUpBudget;
+    GroupTransport(ReplicaSet replicas, int home) {
+
         this.replicas = replicas;
         this.home = home;
     }
@@ -52,16 +51,6 @@ final class GroupTransport implements Transport {
     @Override
     public void acknowledgeWhenDurable(Replica to, AppendReply.Builder reply) {
         replicas.resolve(to).acknowledgeWhenDurable(home, reply);
-    }
-
-    @Override
-    public long getCatchUpBudget() {
-        return catchUpBudget.getAvailableBytes();
-    }
-
-    @Override
-    public void consumeCatchUpBudget(long byteCount) {
-        catchUpBudget.consumeBytes(byteCount);
     }
 
     @Override

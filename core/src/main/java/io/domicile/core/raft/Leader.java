@@ -31,6 +31,7 @@ public final class Leader {
     private final ReplicatorSet replicators;
     private final Lease lease;
     private final LeadershipTransfer transfer;
+    private final LocalNode node;
     private final DiskCapacity capacity;
     private final RoleTransitions transitions;
     private final RaftListener listener;
@@ -60,6 +61,7 @@ public final class Leader {
             ReplicatorSet replicators,
             Lease lease,
             LeadershipTransfer transfer,
+            LocalNode node,
             DiskCapacity capacity,
             RoleTransitions transitions,
             RaftListener listener) {
@@ -71,6 +73,7 @@ public final class Leader {
         this.replicators = replicators;
         this.lease = lease;
         this.transfer = transfer;
+        this.node = node;
         this.capacity = capacity;
         this.transitions = transitions;
         this.listener = listener;
@@ -274,7 +277,8 @@ public final class Leader {
             syncRequestedIndex = lastIndex;
             state.awaitDurability(syncListener);
         }
-        replicators.flushAll(announceCommit, replicators.hasLaggingFollower() && commitsWithoutLaggingFollowers());
+        replicators.flushAll(
+                announceCommit, replicators.hasLaggingFollower() && node.isBusy() && commitsWithoutLaggingFollowers());
         announceCommit = false;
         Replicator transferee = transfer.findReadyTransferee();
         if (transferee != null) {

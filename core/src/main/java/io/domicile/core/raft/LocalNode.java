@@ -7,6 +7,9 @@ public interface LocalNode {
 
     boolean isShuttingDown();
 
+    /** Returns whether the node serves so many requests that a burst of other work would delay them. */
+    boolean isBusy();
+
     /** Returns whether an operator has accepted the loss of whatever this replica has forgotten. */
     boolean isRecoveryCommanded();
 }

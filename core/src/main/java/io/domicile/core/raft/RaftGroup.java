@@ -476,6 +476,7 @@ public final class RaftGroup implements EntryReader {
                 replicators,
                 lease,
                 transfer,
+                node,
                 capacity,
                 transitions,
                 listener);

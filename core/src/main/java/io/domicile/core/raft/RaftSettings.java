@@ -6,5 +6,6 @@ package io.domicile.core.raft;
  * @param supportMillis how long a follower refuses other candidates after a claim; equal on all replicas
  * @param chunkBytes the size of the entries in one append
  * @param retainedLogBytes the size of the applied entries that a leader keeps for a follower that is merging
+ * @param minCatchUpBytesPerSecond the least rate at which a busy leader shrinks the backlog of a lagging follower
  */
-public record RaftSettings(long supportMillis, int chunkBytes, long retainedLogBytes) {}
+public record RaftSettings(long supportMillis, int chunkBytes, long retainedLogBytes, long minCatchUpBytesPerSecond) {}

@@ -28,6 +28,17 @@ final class Replicator {
 
     private static final long MIN_RETENTION_BYTES = 1 << 20;
 
+    /**
+     * A paced follower gets this multiple of each new entry's size. That spreads the work as evenly as the writes, and all
+     * logs of a partition replay the missed time at one speed, so few re-homed customers meet a gap.
+     */
+    private static final double CATCH_UP_SPEED = 3.5;
+
+    /** A paced follower has its backlog after this time, however few new entries there are. */
+    private static final long CATCH_UP_MILLIS = 35_000;
+
+    private static final long NOT_PACED = -1;
+
     private final Replica replica;
     private final long term;
     private final RaftSettings settings;
@@ -50,8 +61,9 @@ final class Replicator {
     /** The last index at the previous flush. */
     private long flushedLastIndex;
 
-    /** What a lagging follower must be sent so that it falls no further behind. */
-    private long unpacedBytes;
+    private double catchUpCreditBytes;
+    private long catchUpDeadlineMillis = NOT_PACED;
+    private double catchUpBytesPerMilli;
 
     private boolean probing;
 
@@ -212,7 +224,7 @@ final class Replicator {
     /**
      * Sends the entries that fit the window, or with {@code announceCommit} at least the commit index.
      *
-     * @param pacesBacklog no commit waits for a lagging follower, so it gains only the transport's catch-up budget
+     * @param pacesBacklog the node is busy and no commit waits for a lagging follower
      */
     void flush(boolean announceCommit, boolean pacesBacklog) {
         long previousLastIndex = flushedLastIndex;
@@ -230,13 +242,14 @@ final class Replicator {
         }
         long sentBytes;
         if (pacesBacklog && isLagging()) {
-            long appendedBytes = log.countBytes(previousLastIndex, flushedLastIndex);
-            unpacedBytes = Math.min(unpacedBytes + appendedBytes, getWindowBytes());
-            sentBytes = sendEntries(unpacedBytes + transport.getCatchUpBudget());
-            transport.consumeCatchUpBudget(Math.max(0, sentBytes - unpacedBytes));
-            unpacedBytes = Math.max(0, unpacedBytes - sentBytes);
+            addCatchUpCredit(log.countBytes(previousLastIndex, flushedLastIndex));
+            sentBytes = sendEntries((long) Math.ceil(catchUpCreditBytes));
+            catchUpCreditBytes -= (double) sentBytes;
         } else {
             sentBytes = sendEntries(Long.MAX_VALUE);
+        }
+        if (!isLagging()) {
+            catchUpDeadlineMillis = NOT_PACED;
         }
         if (announceCommit && sentBytes == 0) {
             sendEmptyAppend();
@@ -248,6 +261,22 @@ final class Replicator {
         transport.send(
                 replica,
                 PeerMessage.newBuilder().setTimeoutNow(TimeoutNow.newBuilder().setTerm(term)));
+    }
+
+    private void addCatchUpCredit(long appendedBytes) {
+        long nowMillis = clock.getNowMillis();
+        double backlogBytes = (double) log.countBytes(nextIndex - 1, log.getLastIndex());
+        if (catchUpDeadlineMillis == NOT_PACED) {
+            catchUpBytesPerMilli =
+                    Math.max(backlogBytes / CATCH_UP_MILLIS, (double) settings.minCatchUpBytesPerSecond() / 1_000);
+            catchUpDeadlineMillis = nowMillis + (long) (backlogBytes / catchUpBytesPerMilli);
+            catchUpCreditBytes = 0;
+        }
+        catchUpCreditBytes += CATCH_UP_SPEED * (double) appendedBytes;
+        // The schedule falls evenly from the first backlog to 0 at the deadline.
+        double scheduledBytes = catchUpBytesPerMilli * (double) Math.max(0, catchUpDeadlineMillis - nowMillis);
+        catchUpCreditBytes =
+                Math.min(Math.max(catchUpCreditBytes, backlogBytes - scheduledBytes), (double) getWindowBytes());
     }
 
     /** Sends entries until the window is full or they reach {@code limitBytes}, and returns their size. */

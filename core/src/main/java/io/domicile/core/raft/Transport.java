@@ -21,12 +21,6 @@ public interface Transport {
     /** Like {@link #sendWhenDurable}, for a {@code reply} that the caller reuses. */
     void acknowledgeWhenDurable(Replica to, AppendReply.Builder reply);
 
-    /** Returns how many bytes of entries that no commit waits for may still be sent in this batch. */
-    long getCatchUpBudget();
-
-    /** Records such bytes. The last entry may exceed the budget. */
-    void consumeCatchUpBudget(long byteCount);
-
     /** Returns the id of the established session with the node of {@code replica}, or 0. */
     long getSession(Replica replica);
 

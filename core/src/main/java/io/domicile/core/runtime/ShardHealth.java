@@ -8,13 +8,21 @@ public final class ShardHealth {
     /** Unsaved changes, as a multiple of the checkpoint size, at which the shard accepts no more. */
     private static final int BACKLOG_CHECKPOINTS = 3;
 
+    private static final long LOAD_SAMPLE_MILLIS = 100;
+
     private final WriteAheadLog log;
     private final RecordStore store;
     private final Durability durability;
     private final long checkpointBytes;
+    private final int busyRequestRate;
+    private long sampleStartMillis;
+    private long sampledRequestCount;
+    private boolean busy;
     private boolean shuttingDown;
 
-    public ShardHealth(WriteAheadLog log, RecordStore store, Durability durability, long checkpointBytes) {
+    public ShardHealth(
+            WriteAheadLog log, RecordStore store, Durability durability, long checkpointBytes, int busyRequestRate) {
+        this.busyRequestRate = busyRequestRate;
         this.log = log;
         this.store = store;
         this.durability = durability;
@@ -37,6 +45,21 @@ public final class ShardHealth {
     /** Returns whether this shard is a good choice as a leader. */
     public boolean isHealthy() {
         return !shuttingDown && !durability.isStalled() && hasCapacity();
+    }
+
+    /** Returns whether the shard serves so many requests that it spreads the catch-up of other replicas over time. */
+    public boolean isBusy() {
+        return busy;
+    }
+
+    /** Updates {@link #isBusy}. Both arguments count from the start of the shard. */
+    public void sampleLoad(long nowMillis, long requestCount) {
+        long sampleMillis = nowMillis - sampleStartMillis;
+        if (sampleMillis >= LOAD_SAMPLE_MILLIS) {
+            busy = (requestCount - sampledRequestCount) * 1_000 >= busyRequestRate * sampleMillis;
+            sampleStartMillis = nowMillis;
+            sampledRequestCount = requestCount;
+        }
     }
 
     public boolean isShuttingDown() {

@@ -35,7 +35,7 @@ import java.util.stream.Stream;
  * step-down ID...             makes a leader a follower
  * finish-reconciliation ID    proposes the end of a reconciliation
  * compact ID...               drops the applied entries from the log
- * limit-catch-up ID COUNT     sets the remaining catch-up budget to COUNT entries
+ * make-busy ID...             makes a leader pace the backlog of a lagging follower
  * finish-merge ID...          completes the merge that ID has requested
  * cut ID ID...                cuts the links from the first ID to the others; heal restores all links
  * crash ID...                 stops the process, which loses its unsynced records
@@ -89,7 +89,7 @@ final class ScriptedGroup implements ReplicaDirectory {
             case "run" -> runSteps(numbers.getFirst() / STEP_MILLIS);
             case "propose" -> getReplica(numbers.getFirst()).proposePayload(words.getLast());
             case "cut" -> numbers.stream().skip(1).forEach(id -> network.cutLink(numbers.getFirst(), id));
-            case "limit-catch-up" -> getReplica(numbers.get(0)).setCatchUpBudget(numbers.get(1));
+
             case "heal" -> network.restoreLinks();
             case "start" -> numbers.forEach(id -> startReplica(id, false));
             case "start-untrusted" -> numbers.forEach(id -> startReplica(id, true));
@@ -133,6 +133,7 @@ final class ScriptedGroup implements ReplicaDirectory {
             case "stall-disk" -> replica.getStorage().stallSyncs();
             case "fill-disk" -> replica.setDiskFull(true);
             case "free-disk" -> replica.setDiskFull(false);
+            case "make-busy" -> replica.makeBusy();
             case "shut-down" -> replica.beginShutdown();
             case "command-recovery" -> replica.commandRecovery();
             default -> throw new IllegalArgumentException("unknown command " + command);

@@ -21,7 +21,7 @@ import java.util.stream.LongStream;
 final class TestReplica
         implements Clock, Transport, StateMachine, LocalNode, DiskCapacity, HolderAdmission, RaftListener {
     /** Each append carries one entry, so that a script can deliver entries singly. */
-    private static final RaftSettings SETTINGS = new RaftSettings(400, TestEntry.SIZE_BYTES, 0);
+    private static final RaftSettings SETTINGS = new RaftSettings(400, TestEntry.SIZE_BYTES, 0, 1);
 
     private final Replica address;
     private final ReplicaDirectory directory;
@@ -45,7 +45,7 @@ final class TestReplica
     private boolean shuttingDown;
     private boolean recoveryCommanded;
     private boolean diskFull;
-    private long catchUpBudget = Integer.MAX_VALUE;
+    private boolean busy;
     private boolean flushRequested;
 
     TestReplica(
@@ -132,8 +132,13 @@ final class TestReplica
         diskFull = full;
     }
 
-    void setCatchUpBudget(int entryCount) {
-        catchUpBudget = (long) entryCount * TestEntry.SIZE_BYTES;
+    void makeBusy() {
+        busy = true;
+    }
+
+    @Override
+    public boolean isBusy() {
+        return busy;
     }
 
     void runTimers() {
@@ -236,16 +241,6 @@ final class TestReplica
     @Override
     public void acknowledgeWhenDurable(Replica to, AppendReply.Builder reply) {
         sendWhenDurable(to, PeerMessage.newBuilder().setAppendReply(reply));
-    }
-
-    @Override
-    public long getCatchUpBudget() {
-        return catchUpBudget;
-    }
-
-    @Override
-    public void consumeCatchUpBudget(long byteCount) {
-        catchUpBudget -= byteCount;
     }
 
     @Override

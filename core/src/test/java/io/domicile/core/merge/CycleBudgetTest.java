@@ -1,4 +1,4 @@
-package io.domicile.core.runtime;
+package io.domicile.core.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,35 +7,31 @@ import org.junit.jupiter.api.Test;
 class CycleBudgetTest {
     private static final int BYTES_PER_BATCH = 1_000;
 
-    private final CycleBudget budget = new CycleBudget(1_000 * BYTES_PER_BATCH, 5_000);
+    private final CycleBudget budget = new CycleBudget(1_000 * BYTES_PER_BATCH);
     private long nowNanos;
-    private long requestCount;
 
     @Test
-    void limitsOnlyWhileTheShardIsUnderLoad() {
-        runBatches(200, 50);
+    void unusedBytesExpire() {
+        runBatches(200);
         assertThat(budget.getAvailableBytes()).isEqualTo(BYTES_PER_BATCH);
-
-        runBatches(200, 1);
-        assertThat(budget.getAvailableBytes()).isGreaterThan(Integer.MAX_VALUE);
     }
 
     @Test
     void laterBatchesPayForAnExcess() {
-        runBatches(200, 50);
+        runBatches(200);
         budget.consumeBytes(10 * BYTES_PER_BATCH);
 
-        runBatches(9, 50);
+        runBatches(9);
         assertThat(budget.getAvailableBytes()).isZero();
-        runBatches(1, 50);
+        runBatches(1);
         assertThat(budget.getAvailableBytes()).isEqualTo(BYTES_PER_BATCH);
     }
 
-    private void runBatches(int batchCount, int requestsPerBatch) {
+    private void runBatches(int batchCount) {
         for (int batch = 0; batch < batchCount; batch++) {
             nowNanos += 1_000_000;
-            requestCount += requestsPerBatch;
-            budget.refillBudget(nowNanos, requestCount);
+
+            budget.refillBudget(nowNanos);
         }
     }
 }
