@@ -92,6 +92,7 @@ public final class DomicileServer implements AutoCloseable {
                 "shard",
                 setup.topology.shardCount(),
                 ShardRunner.POLL_INTERVAL,
+                ShardRunner.MAX_POLL_INTERVAL,
                 ShardRunner.MIN_READY_COUNT_FOR_POLL_INTERVAL);
         this.httpLoops = EventLoops.createGroup("http", Math.ceilDiv(setup.topology.shardCount(), 2));
         this.gossip = new MapGossip(handshakeLoops.next(), holder, setup::applyDialOverrides, tls);

@@ -41,6 +41,8 @@ import org.slf4j.LoggerFactory;
 final class ShardRunner implements ShardInput {
     /** Under load, the time over which a shard collects one batch of events. */
     static final Duration POLL_INTERVAL = Duration.ofNanos(300_000);
+    /** The same with four or more active connections. */
+    static final Duration MAX_POLL_INTERVAL = Duration.ofNanos(500_000);
 
     /** With fewer ready sockets per poll there is nothing to batch, and the shard polls again at once. */
     static final double MIN_READY_COUNT_FOR_POLL_INTERVAL = 1.15;

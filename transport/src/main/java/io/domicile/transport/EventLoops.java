@@ -32,12 +32,19 @@ public final class EventLoops {
      */
     public static EventLoopGroup createPacedGroup(
             String name, int threadCount, Duration pollInterval, double minMeanReadyCount) {
+        return createPacedGroup(name, threadCount, pollInterval, pollInterval, minMeanReadyCount);
+    }
+
+    /** Returns paced loops whose interval grows with the number of ready sockets, up to {@code maxPollInterval}. */
+    public static EventLoopGroup createPacedGroup(
+            String name, int threadCount, Duration pollInterval, Duration maxPollInterval, double minMeanReadyCount) {
         IoHandlerFactory handlerFactory = createHandlerFactory();
         return createGroup(
                 name,
                 threadCount,
                 executor -> new PacedIoHandler(
-                        handlerFactory.newHandler(executor), new PollPacer(pollInterval.toNanos(), minMeanReadyCount)));
+                        handlerFactory.newHandler(executor),
+                        new PollPacer(pollInterval.toNanos(), maxPollInterval.toNanos(), minMeanReadyCount)));
     }
 
     /** Returns the type of socket that can be registered with {@code loop}, which may be the application's. */

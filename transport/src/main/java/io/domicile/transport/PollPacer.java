@@ -7,7 +7,11 @@ package io.domicile.transport;
 final class PollPacer {
     private static final double SMOOTHING_FACTOR = 1.0 / 32;
 
-    private final long intervalNanos;
+    /** Each ready socket costs a read, and usually a write in return. This many fit the shortest interval. */
+    private static final double SOCKETS_PER_MIN_INTERVAL = 2;
+
+    private final long minIntervalNanos;
+    private final long maxIntervalNanos;
     private final double minMeanReadyCount;
 
     /** The exponential moving average of ready sockets, over the polls that found any. */
@@ -15,18 +19,23 @@ final class PollPacer {
 
     private long nextPollNanos;
 
-    PollPacer(long intervalNanos, double minMeanReadyCount) {
-        this.intervalNanos = intervalNanos;
+    PollPacer(long minIntervalNanos, long maxIntervalNanos, double minMeanReadyCount) {
+        this.minIntervalNanos = minIntervalNanos;
+        this.maxIntervalNanos = maxIntervalNanos;
         this.minMeanReadyCount = minMeanReadyCount;
     }
 
-    /** Returns how long the next poll must wait. It is never more than the interval. */
+    /** Returns how long the next poll must wait. It is never more than the longest interval. */
     long getDelayNanos(long nowNanos) {
-        return meanReadyCount < minMeanReadyCount ? 0 : Math.max(0, Math.min(intervalNanos, nextPollNanos - nowNanos));
+        return meanReadyCount < minMeanReadyCount
+                ? 0
+                : Math.max(0, Math.min(maxIntervalNanos, nextPollNanos - nowNanos));
     }
 
     void recordPoll(long startNanos, int readyCount) {
-        nextPollNanos = startNanos + intervalNanos;
+        nextPollNanos = startNanos
+                + Math.min(maxIntervalNanos, (long)
+                        ((double) minIntervalNanos * Math.max(1, meanReadyCount / SOCKETS_PER_MIN_INTERVAL)));
         if (readyCount > 0) {
             meanReadyCount += (readyCount - meanReadyCount) * SMOOTHING_FACTOR;
         }

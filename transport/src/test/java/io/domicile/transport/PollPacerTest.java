@@ -8,7 +8,7 @@ class PollPacerTest {
     private static final long INTERVAL_NANOS = 500;
     private static final long START_NANOS = 10_000;
 
-    private final PollPacer pacer = new PollPacer(INTERVAL_NANOS, 1.15);
+    private final PollPacer pacer = new PollPacer(INTERVAL_NANOS, 2 * INTERVAL_NANOS, 1.15);
 
     @Test
     void neverDelaysSingleConnection() {
@@ -23,6 +23,13 @@ class PollPacerTest {
 
         assertThat(pacer.getDelayNanos(START_NANOS + 100)).isEqualTo(INTERVAL_NANOS - 100);
         assertThat(pacer.getDelayNanos(START_NANOS + INTERVAL_NANOS + 1)).isZero();
+    }
+
+    @Test
+    void lengthensTheIntervalForManySocketsUpToItsMaximum() {
+        recordPolls(20);
+
+        assertThat(pacer.getDelayNanos(START_NANOS)).isEqualTo(2 * INTERVAL_NANOS);
     }
 
     @Test
