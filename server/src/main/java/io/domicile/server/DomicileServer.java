@@ -58,7 +58,7 @@ public final class DomicileServer implements AutoCloseable {
 
     private static final long LOOP_STOP_TIMEOUT_MILLIS = 3_000;
     /** A node with such a log has had load, and probably returns to it. */
-    private static final long MIN_REPLAYED_ENTRIES_FOR_WARM_UP = 2_000;
+    private static final long MIN_LOGGED_RECORDS_FOR_WARM_UP = 50_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(DomicileServer.class);
 
@@ -233,7 +233,7 @@ public final class DomicileServer implements AutoCloseable {
         shards.forEach(shard -> shard.start(listener));
         listener.durableStarts.acquireUninterruptibly(shards.size());
         directory.markTrusted();
-        if (shards.stream().mapToLong(ShardRunner::getReplayedEntryCount).sum() >= MIN_REPLAYED_ENTRIES_FOR_WARM_UP) {
+        if (shards.stream().mapToLong(ShardRunner::getInitialLogPosition).sum() >= MIN_LOGGED_RECORDS_FOR_WARM_UP) {
             WarmUp.startInBackground(running -> shards.forEach(shard -> shard.setWarmingUp(running)));
         }
     }

@@ -59,7 +59,7 @@ final class ShardRunner implements ShardInput {
     private final ShardConnections connections;
     private final ShardStorage storage;
     private final Shard shard;
-    private final long replayedEntryCount;
+    private final long initialLogPosition;
     private final StartupGate startupGate;
     private final Runnable flushTask = this::flushBatch;
     private boolean isFlushPending;
@@ -113,16 +113,15 @@ final class ShardRunner implements ShardInput {
             storage.close();
             throw e;
         }
-        ShardStatus status = shard.getStatus();
-        replayedEntryCount =
-                status.getCountersOrThrow("entries_applied") + status.getCountersOrThrow("entries_skipped");
+        initialLogPosition = storage.log().getLastPosition();
         startupGate = new StartupGate(
                 System::nanoTime,
                 () -> shard.getStatus().getGroupsList().stream().allMatch(GroupStatus::getCaughtUp));
     }
 
-    long getReplayedEntryCount() {
-        return replayedEntryCount;
+    /** Returns the number of records that earlier processes have logged. */
+    long getInitialLogPosition() {
+        return initialLogPosition;
     }
 
     EventLoop getLoop() {
