@@ -12,6 +12,7 @@ import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.cli.health.JurisdictionHealth;
 import io.domicile.client.DomicileClient;
+import io.domicile.client.DomicileException;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -125,8 +127,7 @@ public final class LocalCluster {
     public void waitUntilSettled() {
         List<NodeProcess> nodes = listMembers(listProcesses());
         for (Topology.Jurisdiction jurisdiction : getDirectory().topology().jurisdictions()) {
-            try (DomicileClient client =
-                    openClient(jurisdiction.regions().getFirst().name(), Role.ADMIN)) {
+            try (DomicileClient client = waitForClient(jurisdiction, nodes)) {
                 waitForPending("jurisdiction " + jurisdiction.name(), START_TIMEOUT, () -> {
                     requireAlive(nodes);
                     JurisdictionHealth health = JurisdictionHealth.fetch(client).join();
@@ -145,6 +146,24 @@ public final class LocalCluster {
                 });
             }
         }
+    }
+
+    /** Nodes that share few cores can listen long before they finish a handshake within the client's timeout. */
+    private DomicileClient waitForClient(Topology.Jurisdiction jurisdiction, List<NodeProcess> nodes) {
+        CompletableFuture<DomicileClient> client = new CompletableFuture<>();
+        waitForPending("jurisdiction " + jurisdiction.name(), START_TIMEOUT, () -> {
+            requireAlive(nodes);
+            try {
+                client.complete(openClient(jurisdiction.regions().getFirst().name(), Role.ADMIN));
+                return List.of();
+            } catch (DomicileException e) {
+                if (!e.isRetryable()) {
+                    throw e;
+                }
+                return List.of(String.valueOf(e.getMessage()));
+            }
+        });
+        return client.join();
     }
 
     /** Adds a node to {@code region}, and returns its name once it listens. The balancer then gives it replicas. */
