@@ -162,3 +162,37 @@ Most were reported against `e201a4f`; the others are gaps in the first fixes. Th
 | With one node's wall clock wrong by 10 s, a move that had waited in a paused node took a customer abroad after a later pin. | Two leaders compared their own wall clocks. | A leader whose clock differs from both peers' by over 1 s uses the median. | `WrongClockTest` |
 | `region recover` said that all given erasures hold, although a node had found one undone in another restored jurisdiction. | The node only logged it. | The command lists those, and says to locate the others. | `RegionRecoveryTest` |
 | A customer whose creation a recovery had lost got its old versions, epochs and move ids again when it was created anew. | Only existing customers were raised to the floors, and the checker exempted this case. | A creation starts at the floors of the incarnation. | `RegionRecoveryTest`, simulator `RECOVERY` |
+
+## Losses and wrong answers of `02d99eb`
+
+Each test was seen to fail without its fix.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| Two failed reads at a start zeroed a shard's log or store. So did a file system with blocks of 128 KiB. | Every read error counted as a lost block, and two lost manifests as an empty shard. | Reads are retried, only a repeatable media error on a responsive device is damage, an unreadable manifest stops the node, and large blocks are refused (`device-errors.md`). | `SystemCallFailureTest`; simulator fault `TRANSIENT_READ_ERRORS` |
+| One failed `access` call zeroed a log segment, or made a data directory untrusted. | `Files.exists` returns false after any error. | Only ENOENT means that a file is missing. | `SystemCallFailureTest` |
+| A payment was applied twice after `region recover`. | A reconciled departure kept the header's clock reading, so the time abroad advanced the returning watermark again. | Every change sets the watermark and its reading together, and only a resident's watermark advances. | `ResultExpiryTest` |
+| Stored results never expired if a restart, a re-home or a move lay between a customer's writes. Without another write, a key replayed after any time. | The watermark advanced only between two writes under one process, and only after the lookup. | A shard bounds the age of other clocks' readings by when it applied them, and logs that. The lookup uses the present watermark. | `ResultExpiryTest`, `ObservedClocksTest` |
+| A re-home that a relay had held undid a later pin. | A command's age covered its wait in the node, but not in the network. | HTTP requires `expected_epoch`, and every re-home raises the epoch (`late-commands.md`). | `HttpInputTest` |
+| A client that sends a key with every POST could not abort a move. | A key on an abort or a read was 400. | It is accepted and ignored. | `HttpInputTest` |
+| After `region recover`, a revoked certificate read and wrote again. | The survivor's map lacked the revocation, and its next version replaced every copy that had it. | Maps merge their revocations. Before a node stores the order, it applies those of the other jurisdictions, `cluster.json` and the audit logs. | `RepairIT.keepsRevocationsThatOnlyAnotherCopyKnows` |
+| `export` truncated an unrelated `--file` when given an old `--checkpoint`, left no record with one path for both, and left part of the records under the final name after SIGTERM. | The checkpoint held only a length, and the output was written in place. | The output is `FILE.partial` until it is complete, the checkpoint holds its CRC32C, and the two paths must differ. | `ImportExportIT` |
+| A keyed creation that was repeated after a move got `customer_exists`. | Only the issuer accepts a creation, and its stored result had left with the customer. | A move from the issuer keeps the key's digest, the home and the epoch in the tombstone. | `RetryTest` |
+| The transfer example, and with it one harness run, failed with `no client for jurisdiction`. | `CustomerRouter` followed the stale hint in an isolated replica's retryable error. | It follows such a hint only where it has a client. | `TransferIT` |
+| After an upgrade from 0.1.0, no erasure finished for minutes, and then writes failed. | The scrubber marked each segment without a parity as damaged, and checkpoints and purges waited until none was. | Nothing waits for that rewrite, and a purge no longer waits for the cleaner at all. | `SegmentStoreCorruptionTest` |
+| A node with a 497 MB log ran out of a 700 MiB heap at its start. | The whole log was applied in one batch, so the store held a second copy, and the first checkpoint kept every entry until it had copied it. | The log is compacted during a batch, and the first truncation waits until the entries are applied. | `LongLogRestartTest` |
+| After a recovery, a restart made the intact disks of new nodes count as old. | A shard without a partition has no peer to learn the incarnation from, and its witness knew a higher one. | A shard without state is older than no incarnation. | `ForeignWitnessTest` |
+| The signed `started_at` of a move that a recovery reconstructed was later than its cutover, and its `destination_home` was always the first region. | The recovery used its own time, and the default region. | The status and the receipt omit both fields. | `RegionRecoveryTest` |
+| After an irreversible upgrade, Maven kept the old client. | Both releases were `0.1.0-SNAPSHOT`. | The version is 0.2.0, and changes with every format. | `ProjectVersionIT` |
+
+The simulator had missed the repeated payment, because it stopped checking a customer after a disaster and restarted every
+survivor. It now runs a second history after the recovery, and a survivor may keep running. Without the fix, seeds 8603 and
+11097 of the first 15,000 then fail with `APPLIED_TWICE`.
+
+Two failures were faults of the tests:
+
+- 38 of 20,000 seeds failed at `72cc064` because the simulator's own call of `getStatus` met an injected read error. Its
+  inspections are now outside the injection.
+- The `--membership` harness run reported `file_residency` at `72cc064`. The harness took a backup of a draining node, the
+  node erased and released two partitions, and the harness restored the backup. Moves rightly did not wait for that node.
+  The harness's exemption for what it restores now includes the customers that the node no longer had.
