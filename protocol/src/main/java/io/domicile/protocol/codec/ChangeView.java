@@ -62,11 +62,12 @@ public final class ChangeView {
         return this;
     }
 
-    /** Makes this an empty change, and drops the references to the viewed array. */
+    /** Drops the references to the viewed array. The view is invalid until the next {@link #wrap}. */
     public void clear() {
+        encoded.clear();
         part.clear();
+        reader.clear();
         mutations.clear();
-        wrap(part);
     }
 
     public Slice getEncoded() {

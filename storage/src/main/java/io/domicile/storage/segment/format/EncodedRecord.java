@@ -163,8 +163,19 @@ public final class EncodedRecord {
     }
 
     public int compareKey(Slice key) {
+        return compareKey(bytes, offset, key);
+    }
+
+    /** Compares the key of the record at {@code offset} with {@code key}. */
+    public static int compareKey(byte[] bytes, int offset, Slice key) {
+        int keyOffset = offset + KEY_OFFSET;
         return Arrays.compareUnsigned(
-                bytes, offset + KEY_OFFSET, getKeyEnd(), key.getArray(), key.getOffset(), key.getEndOffset());
+                bytes,
+                keyOffset,
+                keyOffset + getKeyLength(bytes, offset),
+                key.getArray(),
+                key.getOffset(),
+                key.getEndOffset());
     }
 
     public int compareKey(EncodedRecord other) {

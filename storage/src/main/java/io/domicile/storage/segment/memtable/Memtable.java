@@ -38,9 +38,7 @@ public final class Memtable {
         } else if (!source.isEmpty()) {
             Page target = addFirstPage((int) source.memoryBytes);
             for (Page page : source.pages) {
-                for (int index = 0; index < page.getRecordCount(); index++) {
-                    target.appendRecord(page.getRecord(index));
-                }
+                target.appendRecords(page, 0, page.getRecordCount());
             }
         }
         encodedBytes = source.encodedBytes;
@@ -132,41 +130,56 @@ public final class Memtable {
     private void rebuildPage(int pageIndex, int searchResult, Page source) {
         Page page = pages.remove(pageIndex);
         memoryBytes -= PAGE_OVERHEAD_BYTES + page.getCapacityBytes();
-        List<EncodedRecord> records = new ArrayList<>(page.getRecordCount() + 1);
-        for (int index = 0; index < page.getRecordCount(); index++) {
-            records.add(page.getRecord(index));
-        }
         int recordIndex = searchResult < 0 ? -searchResult - 1 : searchResult;
-        if (searchResult >= 0) {
-            records.remove(recordIndex);
-        }
+        int nextIndex = searchResult < 0 ? recordIndex : recordIndex + 1;
         if (isLarge(source)) {
-            insertRecords(pageIndex, records.subList(recordIndex, records.size()));
+            insertRecords(pageIndex, page, nextIndex, page.getRecordCount());
             insertPage(pageIndex, source);
-            insertRecords(pageIndex, records.subList(0, recordIndex));
+            insertRecords(pageIndex, page, 0, recordIndex);
+            return;
+        }
+        int liveBytes = source.getCapacityBytes()
+                + page.sumBytes(0, recordIndex)
+                + page.sumBytes(nextIndex, page.getRecordCount());
+        Page merged = createPage(liveBytes);
+        merged.appendRecords(page, 0, recordIndex);
+        merged.appendRecords(source, 0, 1);
+        merged.appendRecords(page, nextIndex, page.getRecordCount());
+        if (liveBytes <= maxPageBytes - maxPageBytes / 4) {
+            insertPage(pageIndex, merged);
         } else {
-            records.add(recordIndex, source.getRecord(0));
-            insertRecords(pageIndex, records);
+            splitPage(pageIndex, merged);
         }
     }
 
-    /** Inserts sorted records as pages that have room for more, halving the list until each part fits. */
-    private void insertRecords(int pageIndex, List<EncodedRecord> records) {
-        if (records.isEmpty()) {
-            return;
+    /** Inserts the records of {@code page} as pages that are at most five eighths full, unless they have one record. */
+    private void splitPage(int pageIndex, Page page) {
+        int toIndex = page.getRecordCount();
+        int partBytes = 0;
+        for (int index = toIndex - 1; index >= 0; index--) {
+            int recordBytes = page.sumBytes(index, index + 1);
+            if (partBytes + recordBytes > maxPageBytes / 2 + maxPageBytes / 8) {
+                insertRecords(pageIndex, page, index + 1, toIndex);
+                toIndex = index + 1;
+                partBytes = 0;
+            }
+            partBytes += recordBytes;
         }
-        int liveBytes = Page.HEADER_BYTES;
-        for (EncodedRecord record : records) {
-            liveBytes += Page.computeSizeBytes(record);
+        insertRecords(pageIndex, page, 0, toIndex);
+    }
+
+    /** Inserts a range of the records of {@code source} as one page, unless it is empty. */
+    private void insertRecords(int pageIndex, Page source, int fromIndex, int toIndex) {
+        if (fromIndex < toIndex) {
+            Page page = createPage(Page.HEADER_BYTES + source.sumBytes(fromIndex, toIndex));
+            page.appendRecords(source, fromIndex, toIndex);
+            insertPage(pageIndex, page);
         }
-        if (liveBytes > maxPageBytes - maxPageBytes / 4 && records.size() > 1) {
-            insertRecords(pageIndex, records.subList(records.size() / 2, records.size()));
-            insertRecords(pageIndex, records.subList(0, records.size() / 2));
-            return;
-        }
-        Page page = new Page(Math.max(liveBytes, Math.min(2 * liveBytes, maxPageBytes)));
-        records.forEach(page::appendRecord);
-        insertPage(pageIndex, page);
+    }
+
+    /** Returns an empty page with room for {@code liveBytes}, and for as many more as the page size allows. */
+    private Page createPage(int liveBytes) {
+        return new Page(Math.max(liveBytes, Math.min(2 * liveBytes, maxPageBytes)));
     }
 
     private void insertPage(int pageIndex, Page page) {

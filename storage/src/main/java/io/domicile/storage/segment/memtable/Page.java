@@ -29,9 +29,13 @@ final class Page {
         return page;
     }
 
-    /** Returns the space that {@code record} takes in a page. */
-    static int computeSizeBytes(EncodedRecord record) {
-        return record.getLengthBytes() + SLOT_BYTES;
+    /** Returns the space that a range of records takes, with their slots. */
+    int sumBytes(int fromIndex, int toIndex) {
+        int byteCount = 0;
+        for (int index = fromIndex; index < toIndex; index++) {
+            byteCount += SLOT_BYTES + Bytes.getInt(bytes, getSlotOffset(index) + Integer.BYTES);
+        }
+        return byteCount;
     }
 
     int getCapacityBytes() {
@@ -60,7 +64,7 @@ final class Page {
         int high = getRecordCount() - 1;
         while (low <= high) {
             int middle = (low + high) >>> 1;
-            int order = getRecord(middle).compareKey(key);
+            int order = compareKey(middle, key);
             if (order == 0) {
                 return middle;
             } else if (order < 0) {
@@ -113,9 +117,20 @@ final class Page {
         return HEADER_BYTES + Bytes.getInt(bytes, slotOffset);
     }
 
-    /** Adds a record that fits and whose key is the greatest. */
-    void appendRecord(EncodedRecord record) {
-        record.writeTo(bytes, reserveRecord(-getRecordCount() - 1, record.getLengthBytes()));
+    /** Adds a range of the records of {@code source}, which fit and whose keys are the greatest. */
+    void appendRecords(Page source, int fromIndex, int toIndex) {
+        for (int index = fromIndex; index < toIndex; index++) {
+            int slotOffset = source.getSlotOffset(index);
+            int lengthBytes = Bytes.getInt(source.bytes, slotOffset + Integer.BYTES);
+            int offset = reserveRecord(-getRecordCount() - 1, lengthBytes);
+            System.arraycopy(
+                    source.bytes, HEADER_BYTES + Bytes.getInt(source.bytes, slotOffset), bytes, offset, lengthBytes);
+        }
+    }
+
+    /** Compares the key of a record with {@code key}. */
+    int compareKey(int index, Slice key) {
+        return EncodedRecord.compareKey(bytes, HEADER_BYTES + Bytes.getInt(bytes, getSlotOffset(index)), key);
     }
 
     Page copyPage() {

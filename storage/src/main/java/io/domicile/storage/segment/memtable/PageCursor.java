@@ -33,7 +33,7 @@ final class PageCursor implements RecordCursor {
         int high = pages.size() - 1;
         while (low < high) {
             int middle = (low + high + 1) >>> 1;
-            if (pages.get(middle).getRecord(0).compareKey(key) > 0) {
+            if (pages.get(middle).compareKey(0, key) > 0) {
                 high = middle - 1;
             } else {
                 low = middle;
