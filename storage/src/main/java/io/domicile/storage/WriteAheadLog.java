@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.Slice;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -13,8 +15,17 @@ import java.util.function.Consumer;
  * 1, which continue across truncations and restarts. A crash keeps a prefix that includes every durable record.
  */
 public interface WriteAheadLog extends AutoCloseable {
+    /** One generation of one customer. */
+    record ContentsOwner(Digest digest, int generation) {}
+
     /** Passes every record that has not been truncated to {@code consumer}, in order. Called once, before any append. */
     void replay(Consumer<ByteString> consumer);
+
+    /**
+     * Returns, once, the owners of all contents that the open found, truncated ones included. It returns nothing if
+     * they are too many to list, or have an older format. Then only {@link #truncateAndErase} covers those contents.
+     */
+    Optional<Set<ContentsOwner>> takeRecoveredOwners();
 
     /**
      * Returns whether durable records are missing, as opposed to a torn tail. Replay yields the intact prefix. It stays
@@ -61,8 +72,8 @@ public interface WriteAheadLog extends AutoCloseable {
 
     /**
      * Waits until every record appended so far is durable, then overwrites the contents whose generation is below their
-     * owner's in {@code generations}. It covers the records that were appended since the log was opened, truncated
-     * ones included. The caller has at most one erasure in progress, and keeps calling {@link #flush}.
+     * owner's in {@code generations}. It covers truncated records too. The caller has at most one
+     * erasure in progress, and keeps calling {@link #flush}.
      */
     void eraseContents(Map<Digest, Integer> generations, Runnable onErased);
 

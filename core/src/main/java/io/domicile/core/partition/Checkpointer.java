@@ -9,14 +9,20 @@ import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Residence;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
+import io.domicile.storage.WriteAheadLog.ContentsOwner;
 import io.domicile.storage.schedule.BackgroundWork;
 import io.domicile.storage.schedule.Scheduler;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Schedules checkpoints and purges. One of each may be in progress.
@@ -67,8 +73,13 @@ public final class Checkpointer {
     /** The generations that have risen since the last purge started. */
     private Map<Digest, Integer> raisedGenerations = new HashMap<>();
 
-    /** The log cannot locate contents from before a restart, and no tombstone covers those of a removed replica. */
-    private boolean purgeNeedsCheckpoint = true;
+    /** Owners of contents in the log at the start, who are neither present in the store nor covered by a tombstone. */
+    private List<ContentsOwner> unknownOwners = List.of();
+
+    private final long unknownOwnersDeadlineMillis;
+
+    /** The owners of the log's contents cannot be compared with their tombstones, so the first purge erases it all. */
+    private boolean purgeNeedsCheckpoint;
 
     private boolean purgeRequested;
     private boolean checkpointRunning;
@@ -107,6 +118,12 @@ public final class Checkpointer {
         this.peers = peers;
         this.partitions = partitions;
         firstTruncationMillis = clock.getNowMillis() + MAX_REPLAY_WAIT_MILLIS;
+        unknownOwnersDeadlineMillis = firstTruncationMillis;
+        Optional<Set<ContentsOwner>> owners = log.takeRecoveredOwners();
+        purgeNeedsCheckpoint = owners.isEmpty() || log.isDamaged() || store.isDamaged();
+        if (!purgeNeedsCheckpoint) {
+            unknownOwners = matchOwners(owners.orElseThrow());
+        }
     }
 
     /** Runs {@code onDurable} once the store's present state is durable. */
@@ -130,13 +147,22 @@ public final class Checkpointer {
         purgeWaiters.add(onErased);
     }
 
-    /** Does the same as {@link #requestPurge(Runnable)}, and also erases the replicas that have been removed. */
+    /**
+     * Does the same as {@link #requestPurge(Runnable)}, and also erases contents that no tombstone covers, such as those
+     * of removed replicas. Other purges do not wait for it.
+     */
     public void requestFullPurge(Runnable onErased) {
-        purgeNeedsCheckpoint = true;
-        requestPurge(onErased);
+        truncationWaiters.add(() -> requestPurge(onErased));
     }
 
     public void tick() {
+        if (!unknownOwners.isEmpty() && clock.getNowMillis() >= unknownOwnersDeadlineMillis) {
+            // No replayed entry has introduced these owners, so a crash may have interrupted a full purge.
+            if (!matchOwners(unknownOwners).isEmpty()) {
+                requestFullPurge(() -> {});
+            }
+            unknownOwners = List.of();
+        }
         if (purgeRequested && !purgeRunning && clock.getNowMillis() >= nextPurgeMillis) {
             startPurge();
         }
@@ -203,6 +229,22 @@ public final class Checkpointer {
         return partitions.getGroups().stream()
                 .mapToLong(RaftGroup::countUnappliedBytes)
                 .sum();
+    }
+
+    /** Adds the owners that a tombstone covers to the next purge, and returns the others unless they are present. */
+    private List<ContentsOwner> matchOwners(Collection<ContentsOwner> owners) {
+        List<ContentsOwner> unmatchedOwners = new ArrayList<>();
+        for (ContentsOwner owner : owners) {
+            CustomerHeader header = store.getHeader(owner.digest());
+            if (header != null && header.getGeneration() > owner.generation()) {
+                noteGeneration(owner.digest(), header.getGeneration());
+            } else if (header == null
+                    || header.getGeneration() < owner.generation()
+                    || header.getPlacement().getResidence() == Residence.RESIDENCE_ABSENT) {
+                unmatchedOwners.add(owner);
+            }
+        }
+        return unmatchedOwners;
     }
 
     private void startPurge() {

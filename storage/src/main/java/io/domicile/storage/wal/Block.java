@@ -61,6 +61,11 @@ final class Block {
         }
     }
 
+    /** Moves the cursor before the first fragment. */
+    void rewindCursor() {
+        endIndex = 0;
+    }
+
     /** Removes all fragments, so that no contents stay in memory. */
     void clear() {
         Arrays.fill(bytes, (byte) 0);

@@ -165,9 +165,8 @@ final class Committer {
         long blockOffset = getBlockOffset();
         long segmentOffset = settings.getSegmentStart(blockOffset);
         if (blockOffset >= ownerIndexEndOffset) {
-            ownerIndex = new OwnerIndex();
+            ownerIndex = indexes.current().computeIfAbsent(segmentOffset, _ -> new OwnerIndex());
             ownerIndexEndOffset = segmentOffset + settings.segmentBytes();
-            indexes.current().put(segmentOffset, ownerIndex);
         }
         ownerIndex.addContents(
                 queue.getDigestHigh(),

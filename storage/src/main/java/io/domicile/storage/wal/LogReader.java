@@ -2,7 +2,7 @@ package io.domicile.storage.wal;
 
 import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.ObjLongConsumer;
 
 /** Reads the intact prefix of a log's records. It ends at the last block boundary that divides no record. */
 final class LogReader {
@@ -34,17 +34,33 @@ final class LogReader {
         return corrupt;
     }
 
-    /** Finds the end of the prefix. {@code consumer} also receives the whole records of a torn batch after it. */
-    void readRecords(@Nullable Consumer<ByteString> consumer) {
-        readLegacyFrames(consumer);
+    /** Finds the end of the prefix. {@code blockVisitor} also receives the valid blocks of a torn batch after it. */
+    void scanBlocks(ObjLongConsumer<Block> blockVisitor) {
+        readPrefix(_ -> {}, blockVisitor);
+    }
+
+    /** Reads the records of a log that has been recovered. */
+    void readRecords(Consumer<ByteString> consumer) {
+        RecordAssembler assembler = new RecordAssembler();
+        readPrefix(consumer, (block, _) -> {
+            while (block.nextFragment()) {
+                if (assembler.addFragment(block)) {
+                    consumer.accept(assembler.copyRecord());
+                }
+            }
+        });
+    }
+
+    private void readPrefix(Consumer<ByteString> legacyRecordVisitor, ObjLongConsumer<Block> blockVisitor) {
+        readLegacyFrames(legacyRecordVisitor);
         if (nextOffset >= legacyEndOffset) {
-            readBlocks(consumer);
+            readBlocks(blockVisitor);
         } else {
             corrupt |= legacyEndOffset != Manifest.UNKNOWN_OFFSET;
         }
     }
 
-    private void readLegacyFrames(@Nullable Consumer<ByteString> consumer) {
+    private void readLegacyFrames(Consumer<ByteString> consumer) {
         LegacyFrameReader frames = new LegacyFrameReader(reader, settings);
         while (nextOffset < Math.min(legacyEndOffset, reader.getEndOffset())) {
             LegacyFrameReader.Frame frame = frames.readFrame(nextOffset);
@@ -52,35 +68,31 @@ final class LogReader {
                 corrupt = frame != null || frames.hasFoundMalformedFrame();
                 return;
             }
-            if (consumer != null) {
-                frame.records().forEach(consumer);
-            }
+            frame.records().forEach(consumer);
             nextOffset = frame.endOffset();
             nextPosition += frame.records().size();
         }
     }
 
-    private void readBlocks(@Nullable Consumer<ByteString> consumer) {
+    private void readBlocks(ObjLongConsumer<Block> visitor) {
         Block block = new Block(settings);
-        RecordAssembler assembler = new RecordAssembler();
         long position = nextPosition;
         boolean inRecord = false;
         long offset = nextOffset;
         while (offset < reader.getEndOffset() && reader.classifyBlock(offset) == Sectors.State.CURRENT) {
             reader.readBlock(offset, block);
-            offset += settings.blockBytes();
             while (block.nextFragment()) {
                 corrupt |= block.hasFlag(Block.FIRST) == inRecord;
                 inRecord = !block.hasFlag(Block.LAST);
                 position += inRecord ? 0 : 1;
-                if (consumer != null && assembler.addFragment(block)) {
-                    consumer.accept(assembler.copyRecord());
-                }
             }
             corrupt |= !block.isRemainderZero();
             if (corrupt) {
                 return;
             }
+            block.rewindCursor();
+            visitor.accept(block, offset);
+            offset += settings.blockBytes();
             if (!inRecord) {
                 nextOffset = offset;
                 nextPosition = position;

@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * Restores the invariants of a log when it is opened: its intact records are durable, and every other block is zero or stale.
@@ -13,7 +11,7 @@ import java.util.TreeSet;
  */
 final class LogRecovery {
     /** The recovered log, whose next batch will start at {@code nextOffset} with record {@code nextPosition}. */
-    record Result(Manifest manifest, long nextOffset, long nextPosition, Set<Long> staleSegmentOffsets) {}
+    record Result(Manifest manifest, long nextOffset, long nextPosition, RecoveredContents contents) {}
 
     /**
      * What follows the intact records.
@@ -21,7 +19,7 @@ final class LogRecovery {
      * @param invalidBlockIndexes the blocks that are neither zero nor stale, counted from the end of the records
      * @param corrupt a torn write cannot explain them
      */
-    private record Tail(BitSet invalidBlockIndexes, Set<Long> staleSegmentOffsets, boolean corrupt) {}
+    private record Tail(BitSet invalidBlockIndexes, boolean corrupt) {}
 
     private final LogSettings settings;
     private final SegmentFiles files;
@@ -55,9 +53,10 @@ final class LogRecovery {
 
         SectorReader sectors = new SectorReader(files, settings, manifest.endOffset());
         LogReader reader = new LogReader(sectors, settings, manifest);
-        reader.readRecords(null);
+        RecoveredContents contents = new RecoveredContents(settings);
+        reader.scanBlocks((block, offset) -> contents.addBlock(block, offset, false));
         long nextOffset = reader.getNextOffset();
-        Tail tail = scanTail(sectors, nextOffset);
+        Tail tail = scanTail(sectors, nextOffset, contents);
         if (reader.hasFoundCorruption() || tail.corrupt) {
             manifest = manifest.withDamage();
             manifestFiles.writeManifest(manifest);
@@ -67,18 +66,19 @@ final class LogRecovery {
             manifest = manifest.withLegacyEndOffset(nextOffset);
             manifestFiles.writeManifest(manifest);
         }
-        return new Result(manifest, nextOffset, reader.getNextPosition(), tail.staleSegmentOffsets);
+        return new Result(manifest, nextOffset, reader.getNextPosition(), contents);
     }
 
-    private Tail scanTail(SectorReader reader, long tailOffset) {
+    private Tail scanTail(SectorReader reader, long tailOffset, RecoveredContents contents) {
         BitSet invalidBlockIndexes = new BitSet();
-        Set<Long> staleSegmentOffsets = new TreeSet<>();
+        Block block = new Block(settings);
         boolean corrupt = false;
         boolean foundUnwrittenSector = false;
         for (long blockOffset = tailOffset; blockOffset < reader.getEndOffset(); blockOffset += settings.blockBytes()) {
             Sectors.State blockState = reader.classifyBlock(blockOffset);
             if (blockState == Sectors.State.STALE) {
-                staleSegmentOffsets.add(settings.getSegmentStart(blockOffset));
+                reader.readBlock(blockOffset, block);
+                contents.addBlock(block, blockOffset, true);
             }
             if (blockState == Sectors.State.STALE || blockState == Sectors.State.ZERO) {
                 foundUnwrittenSector = true;
@@ -98,7 +98,7 @@ final class LogRecovery {
                 }
             }
         }
-        return new Tail(invalidBlockIndexes, staleSegmentOffsets, corrupt);
+        return new Tail(invalidBlockIndexes, corrupt);
     }
 
     private void eraseBlocks(long tailOffset, BitSet blockIndexes) {

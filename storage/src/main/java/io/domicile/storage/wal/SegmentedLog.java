@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,7 @@ public final class SegmentedLog implements WriteAheadLog {
 
     private Manifest manifest;
     private long lastPosition;
+    private Optional<Set<ContentsOwner>> recoveredOwners;
 
     /** The space that {@link #reserveSpace} is waiting for. */
     private long requestedBytes;
@@ -70,13 +73,16 @@ public final class SegmentedLog implements WriteAheadLog {
             Disk disk, LogSettings settings, SegmentFiles files, CommitCycle commitCycle, Scheduler scheduler) {
         ManifestFiles manifestFiles = new ManifestFiles(disk, settings);
         LogRecovery.Result recovered = new LogRecovery(settings, files, manifestFiles).recoverLog();
-        SegmentIndexes indexes = new SegmentIndexes(recovered.staleSegmentOffsets());
+        SegmentIndexes indexes = recovered.contents().getIndexes();
         AppendQueue queue = new AppendQueue(settings.getQueueChunkBytes());
         this.settings = settings;
         this.files = files;
         this.commitCycle = commitCycle;
         this.scheduler = scheduler;
         this.manifest = recovered.manifest();
+        this.recoveredOwners = manifest.startOffset() < manifest.legacyEndOffset()
+                ? Optional.empty()
+                : recovered.contents().getOwners();
         this.lastPosition = recovered.nextPosition() - 1;
         this.appendQueue = queue.producer;
         this.frontier = new WriteFrontier(recovered.nextOffset());
@@ -126,6 +132,13 @@ public final class SegmentedLog implements WriteAheadLog {
             throw new IllegalStateException(
                     "The log became corrupt after its recovery, near offset " + reader.getNextOffset());
         }
+    }
+
+    @Override
+    public Optional<Set<ContentsOwner>> takeRecoveredOwners() {
+        Optional<Set<ContentsOwner>> owners = recoveredOwners;
+        recoveredOwners = Optional.empty();
+        return owners;
     }
 
     @Override

@@ -55,6 +55,7 @@ class LogUpgradeTest {
     void firstTruncationZeroesLegacyRecords() {
         writeLegacyLog(3);
         reopenLog();
+        assertThat(log.takeRecoveredOwners()).isEmpty();
         long position = log.roll();
         ByteString record = commitRecord();
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.storage.ByteSearch;
+import io.domicile.storage.WriteAheadLog.ContentsOwner;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
 import io.domicile.storage.disk.ManualScheduler;
@@ -86,6 +87,21 @@ class SpaceReuseTest {
 
         assertThat(device.containsBytes(STALE_MARKER)).isFalse();
         assertThat(reopenLog()).containsExactly(record);
+    }
+
+    @Test
+    void openListsAndIndexesTheOwnersOfStaleAndCurrentContents() {
+        createStaleSegments();
+        commitRecord(OTHER_OWNER, "~".repeat(100));
+        reopenLog();
+        assertThat(log.takeRecoveredOwners())
+                .hasValue(Set.of(new ContentsOwner(OWNER, 0), new ContentsOwner(OTHER_OWNER, 0)));
+
+        awaitCallback(onErased -> log.eraseContents(Map.of(OWNER, 1, OTHER_OWNER, 1), onErased));
+
+        assertThat(device.containsBytes(STALE_MARKER)).isFalse();
+        reopenLog();
+        assertThat(log.takeRecoveredOwners()).hasValue(Set.of());
     }
 
     @Test

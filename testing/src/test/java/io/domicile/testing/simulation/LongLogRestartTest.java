@@ -11,17 +11,7 @@ class LongLogRestartTest {
     private static final int RETAINED_LOG_BYTES = 20_000;
     private static final int WRITE_COUNT = 100;
     private static final String VALUE = "v".repeat(4_000);
-    private static final ShardSettings SETTINGS = new ShardSettings(
-            ShardSettings.DEFAULT.supportMillis(),
-            1 << 20,
-            RETAINED_LOG_BYTES,
-            ShardSettings.DEFAULT.chunkBytes(),
-            ShardSettings.DEFAULT.maxPendingRequests(),
-            ShardSettings.DEFAULT.maxTransfers(),
-            ShardSettings.DEFAULT.idempotencyRetentionMillis(),
-            ShardSettings.DEFAULT.homeFollowMillis(),
-            ShardSettings.DEFAULT.scrubIntervalMillis(),
-            ShardSettings.DEFAULT.busyRequestRate());
+    private static final ShardSettings SETTINGS = createSettings(1 << 20);
 
     @Test
     void firstCheckpointDoesNotCopyReplayedEntries() {
@@ -53,6 +43,8 @@ class LongLogRestartTest {
         }
         SimulatedNode node = script.getNode(EU, 0);
         node.holdDown(false);
+        // The log exceeds this size, so a checkpoint is due from the start.
+        node.shardSettings = createSettings((long) WRITE_COUNT * VALUE.length());
         script.runForMillis(2_000);
         script.cutLinks((from, to) -> from == node.machine || to == node.machine);
         node.release();
@@ -60,5 +52,19 @@ class LongLogRestartTest {
         script.cluster.environment.events.scheduleMillis(500, script::healLinks);
         assertThat(node.findShard(0).log.getSizeBytes()).isGreaterThan((long) WRITE_COUNT * VALUE.length());
         return node;
+    }
+
+    private static ShardSettings createSettings(long checkpointBytes) {
+        return new ShardSettings(
+                ShardSettings.DEFAULT.supportMillis(),
+                checkpointBytes,
+                RETAINED_LOG_BYTES,
+                ShardSettings.DEFAULT.chunkBytes(),
+                ShardSettings.DEFAULT.maxPendingRequests(),
+                ShardSettings.DEFAULT.maxTransfers(),
+                ShardSettings.DEFAULT.idempotencyRetentionMillis(),
+                ShardSettings.DEFAULT.homeFollowMillis(),
+                ShardSettings.DEFAULT.scrubIntervalMillis(),
+                ShardSettings.DEFAULT.busyRequestRate());
     }
 }

@@ -7,7 +7,9 @@ import io.domicile.storage.WriteAheadLog;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -63,6 +65,11 @@ final class ObservedLog implements WriteAheadLog {
             durableWriteObserver.accept(pendingWrites.remove().writeNumber);
         }
         return position;
+    }
+
+    @Override
+    public Optional<Set<ContentsOwner>> takeRecoveredOwners() {
+        return delegate.takeRecoveredOwners();
     }
 
     @Override

@@ -131,8 +131,10 @@ enum PlantedBug {
             "{}",
             Invariant.ERASURE),
     REUSED_LOG_SPACE_FORGOTTEN_AT_RESTART(
-            "storage.wal.LogRecovery",
-            "staleSegmentOffsets.add(settings.getSegmentStart(blockOffset));",
+            "storage.wal.LogRecovery", "contents.addBlock(block, blockOffset, true);", "", Invariant.ERASURE),
+    INTERRUPTED_LOG_PURGE_NOT_REPEATED(
+            "core.partition.Checkpointer",
+            "noteGeneration(owner.digest(), header.getGeneration());",
             "",
             Invariant.ERASURE),
     RELEASE_WITHOUT_PURGE(
