@@ -7,7 +7,6 @@ import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
-import java.lang.ref.Reference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -135,7 +134,6 @@ public final class HeapSizer {
             arrays.add(new byte[(int) Math.min(bytes, MAX_ARRAY_BYTES)]);
             budgetBytes -= arrays.getLast().length;
         }
-        Reference.reachabilityFence(arrays);
         if (!arrays.isEmpty()) {
             arrays.clear();
             System.gc();
