@@ -9,6 +9,7 @@ import io.domicile.client.DomicileClient;
 import io.domicile.client.Move;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.server.CpuAffinity;
 import io.domicile.server.TimeSlices;
 import io.domicile.server.memory.HugePages;
 import io.domicile.server.pki.InvalidReceiptException;
@@ -66,7 +67,8 @@ public record DirectoryBenchCluster(
     }
 
     @Override
-    public void tuneGeneratorThread() {
+    public void tuneGeneratorThread(int threadIndex, int threadCount) {
+        CpuAffinity.confineThread(threadIndex, threadCount);
         TimeSlices.requestTimeSlice(TIME_SLICE);
     }
 
