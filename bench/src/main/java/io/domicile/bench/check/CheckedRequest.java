@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * One operation on a customer, with the check of each possible outcome. It takes its snapshot when it is created.
  *
  * <p>After any number of attempts, the caller ends it with one of {@link #checkResult}, {@link #checkFailedCondition}
- * and {@link #reject}.
+ * and {@link #reject}. Several threads share a customer's model, so the caller holds the monitor of the {@link Customer}
+ * for these calls, for {@link #noteUnknownOutcome} and for the constructor.
  */
 public interface CheckedRequest<T> {
     boolean isWrite();

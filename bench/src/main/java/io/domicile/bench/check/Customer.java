@@ -5,7 +5,6 @@ import io.domicile.bench.workload.Cohort;
 import io.domicile.bench.workload.Distribution;
 import io.domicile.client.Contents;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -179,8 +178,12 @@ public final class Customer {
     }
 
     private int findKind(int slot) {
-        int position = Arrays.binarySearch(firstSlots, slot);
-        return position >= 0 ? position : -position - 2;
+        int kind = 0;
+        // It counts the kinds that end at or before the slot. A branch would be mispredicted.
+        for (int next = 1; next < firstSlots.length; next++) {
+            kind += (firstSlots[next] - slot - 1) >>> 31;
+        }
+        return kind;
     }
 
     private Distribution getRecordSizes(int slot) {

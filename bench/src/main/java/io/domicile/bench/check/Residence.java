@@ -5,21 +5,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where a customer is served and where its bytes may be. Jurisdictions are indexes in the topology, and a set of them
- * is a bit mask.
+ * is a bit mask. Thread-safe: one thread begins and ends the changes, and any thread checks answers.
  */
 public final class Residence {
     private static final int NONE = -1;
 
-    private int jurisdiction;
-    private int home;
-    private int destination = NONE;
-    private int destinationHome;
+    private volatile int jurisdiction;
+    private volatile int home;
+    private volatile int destination = NONE;
+    private volatile int destinationHome;
     private long holderMask;
 
     /** Rises at the start and at the end of each re-home and move, so it is odd during one. */
-    private int changeStamp;
+    private volatile int changeStamp;
 
-    private int latestMoveStamp = NONE;
+    private volatile int latestMoveStamp = NONE;
 
     public Residence(int jurisdiction, int home) {
         this.jurisdiction = jurisdiction;
@@ -42,14 +42,14 @@ public final class Residence {
     }
 
     /** Starts the time in which the stall limits judge the customer's requests instead of the latency limits. */
-    public void beginChange(boolean isMove) {
+    public synchronized void beginChange(boolean isMove) {
         changeStamp++;
         if (isMove) {
             latestMoveStamp = changeStamp;
         }
     }
 
-    public void endChange() {
+    public synchronized void endChange() {
         changeStamp++;
     }
 
@@ -77,7 +77,9 @@ public final class Residence {
 
     /** Returns the jurisdictions that may serve the customer now. A request takes it as its snapshot. */
     public long getServingMask() {
-        return 1L << jurisdiction | (destination == NONE ? 0 : 1L << destination);
+        // A cutover sets the jurisdiction and then clears the destination, so this order never misses the new one.
+        int pending = destination;
+        return 1L << jurisdiction | (pending == NONE ? 0 : 1L << pending);
     }
 
     /** Returns whether a move was requested and neither its cutover nor its abort has been seen. */
@@ -86,18 +88,18 @@ public final class Residence {
     }
 
     /** Returns whether the files of a jurisdiction may hold the customer's contents. */
-    public boolean canHoldCopy(int candidate) {
+    public synchronized boolean canHoldCopy(int candidate) {
         return (holderMask & 1L << candidate) != 0;
     }
 
-    public void beginMove(int newJurisdiction, int newHome) {
-        destination = newJurisdiction;
+    public synchronized void beginMove(int newJurisdiction, int newHome) {
         destinationHome = newHome;
+        destination = newJurisdiction;
         holderMask |= 1L << newJurisdiction;
     }
 
     /** Records the cutover of the current move, unless it is already recorded. */
-    public void commitMove() {
+    public synchronized void commitMove() {
         if (destination != NONE) {
             jurisdiction = destination;
             home = destinationHome;
@@ -106,7 +108,7 @@ public final class Residence {
     }
 
     /** Records that the move is {@code done} (after {@link #commitMove}), {@code aborted}, or refused. */
-    public void finishMove() {
+    public synchronized void finishMove() {
         destination = NONE;
         holderMask = 1L << jurisdiction;
     }
@@ -118,11 +120,17 @@ public final class Residence {
                     Kind.WRONG_JURISDICTION,
                     "jurisdiction number " + servingJurisdiction + " served a resident of number " + jurisdiction);
         }
-        // A late answer from an earlier stay in the destination is no evidence for the current move.
+        if (servingJurisdiction == destination) {
+            observeCutover(snapshotMask, servingJurisdiction);
+        }
+        return null;
+    }
+
+    /** A late answer from an earlier stay in the destination is no evidence for the current move. */
+    private synchronized void observeCutover(long snapshotMask, int servingJurisdiction) {
         if (servingJurisdiction == destination && snapshotMask == getServingMask()) {
             commitMove();
         }
-        return null;
     }
 
     /** Checks a {@code wrong_jurisdiction} from {@code refusingJurisdiction}. */

@@ -154,10 +154,13 @@ public final class BenchRun implements AutoCloseable {
         RunContext context =
                 new RunContext(workload, clock, regions, FaultHistory.createEmpty(), pools.getFirst(), violations);
         MoveSampler moveSampler = new MoveSampler(cluster, contents, context, moveChecker);
+        ArrivalExchange exchange = new ArrivalExchange(layout);
         List<Worker> workers = IntStream.range(0, layout.getThreadCount())
                 .mapToObj(index -> new Worker(
                         loops.get(index),
-                        context.withClients(pools.get(index / layout.threadsPerPool())),
+                        index,
+                        exchange,
+                        context.withClients(pools.get(layout.getPool(index))),
                         assignments.get(index),
                         collector,
                         moveSampler,

@@ -38,11 +38,15 @@ final class GeneratorHeap {
         long freeBytes = Math.min(neededBytes, (runtime.maxMemory() - liveBytes) * 2 / 3);
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .setVMOption("SoftMaxHeapSize", Long.toString(Math.min(runtime.maxMemory(), liveBytes + neededBytes)));
-        // The list keeps each chunk until the last one exists, so no page is used twice.
-        var _ = LongStream.range(0, freeBytes / CHUNK_BYTES)
+        touchMemory(freeBytes);
+        System.gc();
+    }
+
+    /** The list keeps each chunk until the last one exists, so no page is used twice. */
+    private static void touchMemory(long byteCount) {
+        var _ = LongStream.range(0, byteCount / CHUNK_BYTES)
                 .parallel()
                 .mapToObj(_ -> new byte[CHUNK_BYTES])
                 .toList();
-        System.gc();
     }
 }

@@ -152,8 +152,12 @@ final class PlacementDriver {
             long nowNanos = context.clock().getNanos();
             boolean isLast = isFinished()
                     || nowNanos > RunClock.toNanos(context.workload().durationSeconds());
+            PaymentRequest payment;
+            synchronized (customer) {
+                payment = new PaymentRequest(customer);
+            }
             runner.startRequest(
-                    new PaymentRequest(customer),
+                    payment,
                     customer,
                     context.workload().streams().size(),
                     RequestRunner.getHomeRegion(customer),

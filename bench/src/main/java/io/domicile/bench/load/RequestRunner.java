@@ -138,8 +138,9 @@ final class RequestRunner {
             this.scheduledNanos = scheduledNanos;
             this.onFinished = onFinished;
             residence = customer.getResidence();
-            homeRegion = getHomeRegion(customer);
+            // In this order, a home that is outdated comes with a stamp that is outdated too.
             changeStamp = residence.getChangeStamp();
+            homeRegion = getHomeRegion(customer);
             clientRegion = entryRegion;
             jurisdictionMask = 1L << residence.getJurisdiction();
         }
@@ -159,7 +160,9 @@ final class RequestRunner {
 
         @Override
         public void handleResult(T result, long receivedNanos) {
-            addResult(request.checkResult(result));
+            synchronized (customer) {
+                addResult(request.checkResult(result));
+            }
             int jurisdiction = regions.getJurisdictionNames().indexOf(request.getJurisdiction(result));
             if (request.isWrite()) {
                 checkAcknowledgement(jurisdiction, receivedNanos);
@@ -171,12 +174,17 @@ final class RequestRunner {
         public void handleError(DomicileException error, long receivedNanos) {
             ErrorCode code = error.getCode();
             if (code == ErrorCode.CONDITION_FAILED) {
-                addResult(request.checkFailedCondition(error.getOperationIndex().orElse(-1)));
+                synchronized (customer) {
+                    addResult(request.checkFailedCondition(
+                            error.getOperationIndex().orElse(-1)));
+                }
                 finishServed(RegionMap.getJurisdiction(clientRegion), error.getTrace(), receivedNanos);
                 return;
             }
             if (code == ErrorCode.OUTCOME_UNKNOWN) {
-                request.noteUnknownOutcome();
+                synchronized (customer) {
+                    request.noteUnknownOutcome();
+                }
             } else if (code == ErrorCode.WRONG_JURISDICTION) {
                 followHint(error);
             } else if (code == ErrorCode.UNAVAILABLE
@@ -256,7 +264,9 @@ final class RequestRunner {
         }
 
         private void finishRejected(long receivedNanos) {
-            addResult(request.reject());
+            synchronized (customer) {
+                addResult(request.reject());
+            }
             finishMissed(receivedNanos);
         }
 

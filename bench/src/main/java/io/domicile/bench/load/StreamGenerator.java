@@ -16,10 +16,8 @@ import io.domicile.protocol.Topology;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
-/** Draws the customer, operation and entry region of one stream's requests, for one worker. It draws ahead in batches, so
- * that the cache misses in the models of several customers overlap. */
+/** Draws the customer, operation and entry region of one stream's requests, for one worker. */
 final class StreamGenerator {
-    private static final int BATCH_SIZE = 32;
     private static final int[] NO_SLOTS = {};
 
     private final int streamIndex;
@@ -33,16 +31,6 @@ final class StreamGenerator {
 
     /** For each operation, the indexes of its record kinds. The balance is negative. */
     private final int[][] recordKinds;
-
-    private final Customer[] drawnCustomers = new Customer[BATCH_SIZE];
-    private final int[] drawnIndexes = new int[BATCH_SIZE];
-    private final int[] drawnOperations = new int[BATCH_SIZE];
-    private final int[][] drawnSlots = new int[BATCH_SIZE][];
-    private int nextDraw = BATCH_SIZE;
-
-    /** Keeps the compiler from removing the loads of {@link #drawBatch}. */
-    @SuppressWarnings("UnusedVariable")
-    private long sink;
 
     StreamGenerator(
             RunContext context, int streamIndex, Population.Slice slice, RequestRunner runner, RandomGenerator random) {
@@ -79,59 +67,46 @@ final class StreamGenerator {
         return stream.weight() * slice.share();
     }
 
+    /** Returns an argument for {@link #getCustomer}. */
+    int sampleCustomerIndex() {
+        return slice.sampler().sampleIndex(random.nextDouble());
+    }
+
+    Customer getCustomer(int index) {
+        return slice.customers().get(index);
+    }
+
+    /** Returns the index of an operation of the stream. */
+    int sampleOperation() {
+        return operationSampler.sampleIndex(random.nextDouble());
+    }
+
     /** Starts a request, or drops it if too many are outstanding or it is already past its timeout. */
-    void startRequest(long scheduledNanos, long nowNanos, LongConsumer onFinished) {
-        if (nextDraw == BATCH_SIZE) {
-            drawBatch();
-        }
-        Customer customer = drawnCustomers[nextDraw];
-        OperationMix operation = stream.operations().get(drawnOperations[nextDraw]);
-        int[] slots = drawnSlots[nextDraw++];
+    void startRequest(Arrival arrival, int operationIndex, int[] slots, long nowNanos, LongConsumer onFinished) {
+        Customer customer = arrival.customer();
+        long scheduledNanos = arrival.scheduledNanos();
+        OperationMix operation = stream.operations().get(operationIndex);
         runner.countOffer(customer, streamIndex, scheduledNanos);
         if (!runner.hasCapacity(customer) || nowNanos - scheduledNanos >= RequestRunner.REQUEST_TIMEOUT_NANOS) {
             boolean isRead = operation.type() == OperationType.GET || operation.type() == OperationType.SCAN_LEDGER;
             runner.dropRequest(customer, streamIndex, !isRead, scheduledNanos, nowNanos);
             return;
         }
-        CheckedRequest<?> request = switch (operation.type()) {
-            case GET -> new GetRequest(customer, slots);
-            case SCAN_LEDGER -> new LedgerScanRequest(customer, operation.count());
-            case PAYMENT -> new PaymentRequest(customer);
-            case PUT -> new RecordWriteRequest(customer, slots[0], false, false);
-            case CONDITIONAL_PUT -> new RecordWriteRequest(customer, slots[0], false, true);
-            case CONDITIONAL_DELETE -> new RecordWriteRequest(customer, slots[0], true, true);
-        };
-        runner.startRequest(
-                request, customer, streamIndex, sampleEntryRegion(customer.getResidence()), scheduledNanos, onFinished);
+        CheckedRequest<?> request;
+        synchronized (customer) {
+            request = switch (operation.type()) {
+                case GET -> new GetRequest(customer, slots);
+                case SCAN_LEDGER -> new LedgerScanRequest(customer, operation.count());
+                case PAYMENT -> new PaymentRequest(customer);
+                case PUT -> new RecordWriteRequest(customer, slots[0], false, false);
+                case CONDITIONAL_PUT -> new RecordWriteRequest(customer, slots[0], false, true);
+                case CONDITIONAL_DELETE -> new RecordWriteRequest(customer, slots[0], true, true);
+            };
+        }
+        runner.startRequest(request, customer, streamIndex, arrival.entryRegion(), scheduledNanos, onFinished);
     }
 
-    /** Each loop follows one more reference for the whole batch. No draw depends on state that a request changes. */
-    private void drawBatch() {
-        long sum = 0;
-        for (int index = 0; index < BATCH_SIZE; index++) {
-            drawnIndexes[index] = slice.sampler().sampleIndex(random.nextDouble());
-        }
-        for (int index = 0; index < BATCH_SIZE; index++) {
-            drawnCustomers[index] = slice.customers().get(drawnIndexes[index]);
-        }
-        for (Customer customer : drawnCustomers) {
-            sum += customer.getIndex();
-        }
-        for (Customer customer : drawnCustomers) {
-            sum += customer.prefetchFields();
-        }
-        for (int index = 0; index < BATCH_SIZE; index++) {
-            drawnOperations[index] = operationSampler.sampleIndex(random.nextDouble());
-            drawnSlots[index] = sampleSlots(drawnCustomers[index], drawnOperations[index]);
-        }
-        for (int index = 0; index < BATCH_SIZE; index++) {
-            sum += drawnCustomers[index].prefetchRecords(drawnSlots[index]);
-        }
-        sink = sum;
-        nextDraw = 0;
-    }
-
-    private int[] sampleSlots(Customer customer, int operationIndex) {
+    int[] sampleSlots(Customer customer, int operationIndex) {
         OperationMix operation = stream.operations().get(operationIndex);
         int[] slots = switch (operation.type()) {
             case GET -> new int[operation.count()];
@@ -149,7 +124,7 @@ final class StreamGenerator {
         return kind < 0 ? GetRequest.BALANCE_SLOT : customer.selectSlot(kind, random.nextDouble());
     }
 
-    private int sampleEntryRegion(Residence residence) {
+    int sampleEntryRegion(Residence residence) {
         int jurisdiction = residence.getJurisdiction();
         return switch (entrySampler.sampleIndex(random.nextDouble())) {
             case 0 -> RegionMap.getRegion(jurisdiction, residence.getHome());

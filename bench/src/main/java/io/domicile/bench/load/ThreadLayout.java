@@ -7,8 +7,7 @@ import java.util.List;
 
 /**
  * The threads of a generator. Each thread is an event loop that runs one worker and the clients of some regions. A
- * <i>pool</i> has the clients of every region, and a customer always uses the same pool. A customer's worker runs beside
- * the client of its first home, so most requests stay on one thread from their creation to their check.
+ * <i>pool</i> has the clients of every region, and a customer always uses the same pool. A request stays on one thread from its creation to its check.
  */
 record ThreadLayout(int poolCount, int threadsPerPool) {
     /** A third of what a thread can drive, because it also sends for a lost region, and works off an outage's backlog. */
@@ -40,6 +39,10 @@ record ThreadLayout(int poolCount, int threadsPerPool) {
 
     int getPool(Customer customer) {
         return customer.getIndex() % poolCount;
+    }
+
+    int getPool(int thread) {
+        return thread / threadsPerPool;
     }
 
     /** Returns the index of the thread that runs the clients of {@code region} in {@code pool}. */

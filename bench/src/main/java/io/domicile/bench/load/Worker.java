@@ -18,7 +18,10 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** Sends all requests of some customers and checks their answers, once per cycle of an event loop. */
+/**
+ * Runs once per cycle of an event loop. It draws the arrivals and placement changes of some customers, and sends and
+ * checks the requests that enter at the clients of its loop.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // The scheduled task reports a failure through completion.
 final class Worker {
     /** A closed loop runs after each batch of responses, and otherwise only for its timers. */
@@ -27,10 +30,18 @@ final class Worker {
     /** Requests are dropped once those of this many seconds are outstanding in one jurisdiction. */
     private static final double MAX_BACKLOG_SECONDS = 2.5;
 
+    /** Arrivals are drawn this early, so that one for another worker is there when it is due. */
+    private static final long LOOKAHEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** Lets a worker of an open loop handle responses while it is behind its schedule. */
+    private static final int MAX_BATCHES_PER_CYCLE = 16;
+
     private static final int MIN_OUTSTANDING_LIMIT = 4096;
     private static final double WARMUP_RAMP_FRACTION = 0.75;
 
     private final EventLoop loop;
+    private final int thread;
+    private final ArrivalExchange exchange;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private final RunClock clock;
     private final RandomGenerator random;
@@ -43,7 +54,9 @@ final class Worker {
     private final List<StreamGenerator> streams = new ArrayList<>();
     private final WeightedSampler streamSampler;
     private final List<ArrivalProcess> arrivals = new ArrayList<>();
+    private final RequestBatcher batcher;
     private final boolean isOpenLoop;
+    private boolean isDrawing = true;
     private int idleLoopCount;
     private boolean isCycleQueued;
     private volatile int unfinishedChangeCount;
@@ -66,6 +79,8 @@ final class Worker {
 
     Worker(
             EventLoop loop,
+            int thread,
+            ArrivalExchange exchange,
             RunContext context,
             Assignment assignment,
             StatisticsCollector collector,
@@ -73,6 +88,8 @@ final class Worker {
             RandomGenerator random) {
         Workload workload = context.workload();
         this.loop = loop;
+        this.thread = thread;
+        this.exchange = exchange;
         this.random = random;
         clock = context.clock();
         startNanos = -RunClock.toNanos(workload.warmupSeconds());
@@ -95,15 +112,17 @@ final class Worker {
         IntStream.range(0, workload.streams().size())
                 .forEach(index -> streams.add(
                         new StreamGenerator(context, index, assignment.slices().get(index), runner, random)));
+        batcher = new RequestBatcher(thread, exchange, streams, clock, recorder);
         streamSampler = WeightedSampler.create(streams, StreamGenerator::getWeight);
         idleLoopCount = (int) Math.round(workload.concurrency() * share);
         for (StreamGenerator generator : streams) {
             RequestStream stream = generator.getStream();
+            int streamIndex = streams.indexOf(generator);
             double peakFactor = stream.getPeakRateFactor();
             addArrivals(
                     workload.rate() * generator.getWeight() / totalWeight * peakFactor,
                     seconds -> stream.getRateFactor(seconds) / peakFactor,
-                    scheduledNanos -> startScheduledRequest(generator, scheduledNanos));
+                    scheduledNanos -> batcher.addArrival(streamIndex, scheduledNanos));
         }
         Workload.PlacementRates rates = workload.placement();
         if (rates != null) {
@@ -169,20 +188,34 @@ final class Worker {
     private boolean processDueWork() {
         tasks.runReadyTasks(clock.getNanos());
         long nowNanos = clock.getNanos();
-        ArrivalProcess.pollArrivals(arrivals, nowNanos);
-        for (; idleLoopCount > 0 && nowNanos < endNanos; idleLoopCount--) {
-            long sendNanos = clock.getNanos();
-            streams.get(streamSampler.sampleIndex(random.nextDouble()))
-                    .startRequest(sendNanos, sendNanos, latencyNanos -> idleLoopCount++);
+        if (isDrawing) {
+            drawArrivals(nowNanos);
+        }
+        LongConsumer onFinished = isOpenLoop ? _ -> {} : _ -> idleLoopCount++;
+        boolean hasMore = true;
+        for (int count = 0; hasMore && (count < MAX_BATCHES_PER_CYCLE || !isOpenLoop); count++) {
+            hasMore = batcher.startDueRequests(nowNanos, onFinished);
         }
         recorder.publishProgress(nowNanos);
         if (unfinishedChangeCount != placements.getUnfinishedCount()) {
             unfinishedChangeCount = placements.getUnfinishedCount();
         }
-        return nowNanos < endNanos
-                || !arrivals.stream().allMatch(ArrivalProcess::isFinished)
+        return isDrawing
+                || !exchange.isDrained(thread)
                 || runner.getOutstandingCount() > 0
                 || placements.getUnfinishedCount() > 0;
+    }
+
+    private void drawArrivals(long nowNanos) {
+        ArrivalProcess.pollArrivals(arrivals, nowNanos + LOOKAHEAD_NANOS);
+        for (; idleLoopCount > 0 && nowNanos < endNanos; idleLoopCount--) {
+            batcher.addArrival(streamSampler.sampleIndex(random.nextDouble()), nowNanos);
+        }
+        batcher.routeArrivals();
+        if (nowNanos >= endNanos && arrivals.stream().allMatch(ArrivalProcess::isFinished)) {
+            isDrawing = false;
+            exchange.finishDrawing();
+        }
     }
 
     private void addArrivals(double peakRate, DoubleUnaryOperator peakFraction, LongConsumer onArrival) {
@@ -195,11 +228,5 @@ final class Worker {
     /** Rises from 0 to 1 early in the warm-up, so that code is compiled before it carries the whole load. */
     private double getWarmupFactor(double seconds) {
         return startNanos == 0 ? 1 : Math.min(1, (1 - seconds * 1e9 / startNanos) / WARMUP_RAMP_FRACTION);
-    }
-
-    private void startScheduledRequest(StreamGenerator generator, long scheduledNanos) {
-        long nowNanos = clock.getNanos();
-        recorder.recordLag(nowNanos, nowNanos - scheduledNanos);
-        generator.startRequest(scheduledNanos, nowNanos, latencyNanos -> {});
     }
 }

@@ -102,6 +102,25 @@ class LoadModelTest {
     }
 
     @Test
+    void passesArrivalsToTheThreadOfTheirEntryRegionInOrderOfTime() {
+        ArrivalExchange exchange = new ArrivalExchange(new ThreadLayout(1, 3));
+        exchange.routeArrival(0, new Arrival(30, 0, null, 1));
+        exchange.routeArrival(1, new Arrival(20, 0, null, 1));
+        exchange.routeArrival(1, new Arrival(25, 0, null, 2));
+        exchange.routeArrival(2, new Arrival(10, 0, null, 4));
+        Arrival[] due = new Arrival[3];
+
+        assertThat(exchange.getQueue(1).takeDueArrivals(9, due)).isZero();
+        assertThat(exchange.getQueue(1).takeDueArrivals(30, due)).isEqualTo(3);
+        assertThat(due).extracting(Arrival::scheduledNanos).containsExactly(10L, 20L, 30L);
+        exchange.finishDrawing();
+        exchange.finishDrawing();
+        assertThat(exchange.isDrained(1)).isFalse();
+        exchange.finishDrawing();
+        assertThat(IntStream.range(0, 3).mapToObj(exchange::isDrained)).containsExactly(true, true, false);
+    }
+
+    @Test
     void resolvesFaultTargets() {
         assertThat(FaultRunner.Target.resolve(TOPOLOGY, "us").nodeRegions()).hasSize(3);
         assertThat(FaultRunner.Target.resolve(TOPOLOGY, "us-2").nodeRegions()).containsEntry("us-2-0", 4);
