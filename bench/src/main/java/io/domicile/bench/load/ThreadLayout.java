@@ -3,14 +3,19 @@ package io.domicile.bench.load;
 import io.domicile.bench.check.Customer;
 import io.domicile.bench.workload.Workload;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The threads of a generator. Each thread is an event loop that runs one worker and the clients of some regions. A
  * <i>pool</i> has the clients of every region, and a customer always uses the same pool. A request stays on one thread from its creation to its check.
+ *
+ * @param regionThreads for each region, the index of its thread within a pool
  */
-record ThreadLayout(int poolCount, int threadsPerPool) {
-    /** A third of what a thread can drive, because it also sends for a lost region, and works off an outage's backlog. */
+record ThreadLayout(int poolCount, int threadsPerPool, List<Integer> regionThreads) {
+    /** About half of what a thread can drive, because it also sends for a lost region, and works off an outage's backlog. */
     private static final int RATE_PER_THREAD = 80_000;
 
     private static final int MIN_CONCURRENCY_PER_THREAD = 64;
@@ -22,7 +27,10 @@ record ThreadLayout(int poolCount, int threadsPerPool) {
             // Each worker draws from all regions. Otherwise a faster region would get more than its share of the
             // requests.
             int maxCount = Math.max(1, workload.concurrency() / generatorCount / MIN_CONCURRENCY_PER_THREAD);
-            return new ThreadLayout(Math.min(Math.ceilDiv(coreCount, 2), maxCount), 1);
+            return new ThreadLayout(
+                    Math.min(Math.ceilDiv(coreCount, 2), maxCount),
+                    1,
+                    List.copyOf(Collections.nCopies(regionCount, 0)));
         }
         int[] customerCounts = new int[regionCount];
         customers.forEach(customer -> customerCounts[RequestRunner.getHomeRegion(customer)]++);
@@ -30,7 +38,28 @@ record ThreadLayout(int poolCount, int threadsPerPool) {
                 Arrays.stream(customerCounts).filter(count -> count > 0).count(), 1, coreCount);
         double largestShare = Arrays.stream(customerCounts).max().orElseThrow() / Math.max(1.0, customers.size());
         long poolCount = (long) Math.ceil(workload.rate() / generatorCount * largestShare / RATE_PER_THREAD);
-        return new ThreadLayout(Math.clamp(poolCount, 1, coreCount / threadCount), threadCount);
+        return new ThreadLayout(
+                Math.clamp(poolCount, 1, coreCount / threadCount),
+                threadCount,
+                assignRegions(customerCounts, threadCount));
+    }
+
+    /** Gives the regions, from the largest on, to the thread that has the fewest customers so far. */
+    private static List<Integer> assignRegions(int[] customerCounts, int threadCount) {
+        Integer[] regionThreads = new Integer[customerCounts.length];
+        long[] threadLoads = new long[threadCount];
+        List<Integer> regions = IntStream.range(0, customerCounts.length)
+                .boxed()
+                .sorted(Comparator.comparingInt(region -> -customerCounts[region]))
+                .toList();
+        for (int region : regions) {
+            regionThreads[region] = IntStream.range(0, threadCount)
+                    .boxed()
+                    .min(Comparator.comparingLong(thread -> threadLoads[thread]))
+                    .orElseThrow();
+            threadLoads[regionThreads[region]] += customerCounts[region];
+        }
+        return List.of(regionThreads);
     }
 
     int getThreadCount() {

@@ -87,23 +87,25 @@ class LoadModelTest {
         List<Customer> customers =
                 new Population(workload, new ContentGenerator(1), regions, GeneratorShare.ALL).getCustomers();
 
-        assertThat(IntStream.of(2, 11, 64)
-                        .mapToObj(coreCount -> ThreadLayout.create(workload, customers, 9, 1, coreCount)))
-                .containsExactly(new ThreadLayout(1, 2), new ThreadLayout(1, 9), new ThreadLayout(2, 9))
-                .allSatisfy(layout -> assertThat(customers.stream()
-                                .map(layout::getHomeThread)
-                                .distinct()
-                                .sorted())
-                        .containsExactlyElementsOf(IntStream.range(0, layout.getThreadCount())
-                                .boxed()
-                                .toList()));
+        List<ThreadLayout> layouts = IntStream.of(8, 11, 64)
+                .mapToObj(coreCount -> ThreadLayout.create(workload, customers, 9, 1, coreCount))
+                .toList();
+
+        assertThat(layouts).extracting(ThreadLayout::getThreadCount).containsExactly(8, 9, 18);
+        assertThat(layouts)
+                .extracting(layout ->
+                        customers.stream().map(layout::getHomeThread).distinct().count())
+                .containsExactly(8L, 9L, 18L);
+        assertThat(layouts.getFirst().regionThreads().subList(6, 9))
+                .as("the threads of the smallest regions")
+                .containsOnly(6, 7);
         assertThat(ThreadLayout.create(WorkloadReader.readWorkload("kv"), customers, 9, 1, 11))
-                .isEqualTo(new ThreadLayout(6, 1));
+                .isEqualTo(new ThreadLayout(6, 1, Collections.nCopies(9, 0)));
     }
 
     @Test
     void passesArrivalsToTheThreadOfTheirEntryRegionInOrderOfTime() {
-        ArrivalExchange exchange = new ArrivalExchange(new ThreadLayout(1, 3));
+        ArrivalExchange exchange = new ArrivalExchange(new ThreadLayout(1, 3, List.of(0, 1, 2, 0, 1, 2)));
         exchange.routeArrival(0, new Arrival(30, 0, null, 1));
         exchange.routeArrival(1, new Arrival(20, 0, null, 1));
         exchange.routeArrival(1, new Arrival(25, 0, null, 2));
