@@ -308,7 +308,7 @@ public final class SegmentStore implements RecordStore {
     @Override
     public boolean hasCapacity() {
         return !pipeline.resumeIfStalled()
-                && storage.space().hasRoomFor(CHECKPOINT_SPACE_FACTOR * buffer.getDirtyBytes());
+                && storage.space().hasRoomFor(CHECKPOINT_SPACE_FACTOR * buffer.getUnwrittenBytes());
     }
 
     @Override

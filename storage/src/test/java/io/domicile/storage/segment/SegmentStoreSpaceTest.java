@@ -188,6 +188,19 @@ class SegmentStoreSpaceTest {
     }
 
     @Test
+    void overwrittenChangesCountAsDirtyButNeedNoDiskSpace() {
+        disk.setCapacityBytes(20 * SEGMENT_BYTES);
+        for (int count = 0; count < 1000; count++) {
+            applyMutations(CUSTOMER, createRecords(0, 1));
+        }
+
+        assertThat(store.getDirtyBytes()).isGreaterThan(20L * SEGMENT_BYTES);
+        assertThat(store.hasCapacity()).isTrue();
+        checkpointAndFinishWork();
+        assertThat(store.getDirtyBytes()).isZero();
+    }
+
+    @Test
     void refusesOversizedKeyWithoutChange() {
         StoredRecord oversized = StoredRecord.newBuilder()
                 .setKey(ByteString.copyFrom(new byte[1 << 16]))

@@ -227,6 +227,11 @@ public final class ChangeBuffer {
         return customers;
     }
 
+    /** Returns the size of the changes that a checkpoint has yet to write. */
+    public long getUnwrittenBytes() {
+        return dirtyBytes;
+    }
+
     /** Nodes that were sorted, erased or written take space until the checkpoint ends. */
     public long getDirtyBytes() {
         return Math.max(dirtyBytes, ring.getUnreleasedBytes());
