@@ -76,7 +76,7 @@ record ThreadLayout(int poolCount, int threadsPerPool, List<Integer> regionThrea
 
     /** Returns the index of the thread that runs the clients of {@code region} in {@code pool}. */
     int getThread(int pool, int region) {
-        return pool * threadsPerPool + region % threadsPerPool;
+        return pool * threadsPerPool + regionThreads.get(region);
     }
 
     /** Returns the index of the thread that runs the client of the customer's current home. */

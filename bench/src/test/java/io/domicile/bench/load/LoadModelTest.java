@@ -96,7 +96,7 @@ class LoadModelTest {
                 .extracting(layout ->
                         customers.stream().map(layout::getHomeThread).distinct().count())
                 .containsExactly(8L, 9L, 18L);
-        assertThat(layouts.getFirst().regionThreads().subList(6, 9))
+        assertThat(IntStream.range(6, 9).map(region -> layouts.getFirst().getThread(0, region)))
                 .as("the threads of the smallest regions")
                 .containsOnly(6, 7);
         assertThat(ThreadLayout.create(WorkloadReader.readWorkload("kv"), customers, 9, 1, 11))
