@@ -11,6 +11,7 @@ import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.recovery.RecoveryCoordinator;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.ShardHealth;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
@@ -31,6 +32,7 @@ final class OperatorCommands {
 
     private final LocalShard localShard;
     private final Counters counters;
+    private final ShardHealth health;
     private final RecordStore store;
     private final Partitions partitions;
     private final Customers customers;
@@ -41,6 +43,7 @@ final class OperatorCommands {
     OperatorCommands(
             LocalShard localShard,
             Counters counters,
+            ShardHealth health,
             RecordStore store,
             Partitions partitions,
             Customers customers,
@@ -49,6 +52,7 @@ final class OperatorCommands {
             MoveDriver driver) {
         this.localShard = localShard;
         this.counters = counters;
+        this.health = health;
         this.store = store;
         this.partitions = partitions;
         this.customers = customers;
@@ -95,6 +99,7 @@ final class OperatorCommands {
         ShardStatus.Builder status = ShardStatus.newBuilder()
                 .setDiskId(localShard.getDiskId())
                 .setStoredBytes(store.getStoredBytes())
+                .setDiskFull(health.isDiskFull())
                 .setRecovery(recovery.getStatus())
                 .setDamagedCustomerCount(customers.countDamagedCustomers())
                 .setUnrepairableCustomerCount(customers.countUnrepairableCustomers())

@@ -229,8 +229,8 @@ public final class Shard {
                 placementFeed::revokeLeases);
         borderInbox = new BorderInbox(
                 counters, health, incarnations, router, border, moveDriver, locator, recovery::receiveBorderMessage);
-        operatorCommands =
-                new OperatorCommands(localShard, counters, store, partitions, customers, holders, recovery, moveDriver);
+        operatorCommands = new OperatorCommands(
+                localShard, counters, health, store, partitions, customers, holders, recovery, moveDriver);
         requests = createRequestHandler(steadyClock, customers, router);
         validator = new FrameValidator(partitions, borderInbox);
         peerInbox = createPeerInbox();
@@ -427,6 +427,7 @@ public final class Shard {
     private void runPeriodicTasks() {
         waitList.wakeAll();
         heartbeats.updateLinks();
+        health.checkDiskSpace(localShard);
         bootstrap.tick();
         holders.tick();
         recovery.admitEmptyDisks();

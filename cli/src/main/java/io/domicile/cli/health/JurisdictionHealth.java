@@ -1,5 +1,9 @@
 package io.domicile.cli.health;
 
+import java.util.stream.IntStream;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Set;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
@@ -20,6 +24,7 @@ import java.util.stream.Collectors;
  * The state of one jurisdiction, as its shards report it.
  *
  * @param serving every group of customers has a leader that a majority of the regions follows
+ * @param acceptsWrites it serves, and every partition has a reachable replica with free space in two regions
  * @param survivesRegionLoss it serves, and every group has a caught-up replica in each region
  * @param catalogAvailable the catalog's groups have leaders; only changes of membership need them
  * @param needsRecovery a group has lost state in two regions, or its {@code region recover} has not finished
@@ -29,6 +34,7 @@ import java.util.stream.Collectors;
 public record JurisdictionHealth(
         String name,
         boolean serving,
+boolean acceptsWrites,
         boolean survivesRegionLoss,
         boolean catalogAvailable,
         boolean needsRecovery,
@@ -98,6 +104,7 @@ public record JurisdictionHealth(
         return new JurisdictionHealth(
                 jurisdiction,
                 serving,
+serving && hasSpaceForQuorums(topology, reports),
                 serving && countCaughtUpReplicas(topology, members) == (long) groupCount * Topology.REGION_COUNT,
                 catalogAvailable,
                 !(serving && catalogAvailable) && RecoveryProcedure.isNeeded(listAnswers(topology, reports)),
@@ -126,6 +133,9 @@ public record JurisdictionHealth(
                 .filter(node -> node.damagedCustomerCount() > 0)
                 .forEach(node -> problems.add("%s has %d damaged customers, %d of them on every replica"
                         .formatted(node.name(), node.damagedCustomerCount(), node.unrepairableCustomerCount())));
+        if (serving && !acceptsWrites) {
+            problems.add("writes are refused until two regions have free space");
+        }
         if (needsRecovery) {
             problems.add("two regions may have lost state, so service needs 'region recover' to finish");
         }
@@ -163,6 +173,16 @@ public record JurisdictionHealth(
                         .filter(group -> !group.getRecovering() && !group.getReconciling())
                         .map(group -> new Member(answer.region(), group)))
                 .toList();
+    }
+
+    private static boolean hasSpaceForQuorums(Topology topology, List<ShardReport> reports) {
+        Map<Integer, Set<Integer>> regionsByPartition = new HashMap<>();
+        for (RecoveryProcedure.Report answer : listAnswers(topology, reports)) {
+            if (!answer.status().getDiskFull()) {
+                answer.status().getGroupsList().forEach(group -> regionsByPartition.computeIfAbsent(group.getPartition(), _ -> new HashSet<>()).add(answer.region()));
+            }
+        }
+        return IntStream.range(0, topology.partitionCount()).allMatch(partition -> regionsByPartition.getOrDefault(partition, Set.of()).size() >= MAJORITY);
     }
 
     /** Counts the two replicas that a region has during a move as one. */

@@ -52,7 +52,7 @@ public final class StatusCommand implements Callable<Integer> {
         for (JurisdictionHealth health : result.jurisdictions()) {
             table.addRow(
                     health.name(),
-                    health.serving() ? "yes" : "NO",
+                    health.acceptsWrites() ? "yes" : health.serving() ? "READS ONLY" : "NO",
                     health.survivesRegionLoss() ? "yes" : "NO",
                     health.nodes().stream().filter(NodeHealth::isUp).count() + "/"
                             + health.nodes().size(),

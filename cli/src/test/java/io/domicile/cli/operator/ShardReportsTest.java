@@ -31,6 +31,16 @@ class ShardReportsTest {
             List.of());
 
     @Test
+void saysThatTwoFullDisksRefuseWrites() {
+        JurisdictionHealth health = createHealth(
+                createReport(0, createStatus(0, 1, 2)),
+                createReport(1, createStatus(0, 1, 2).setDiskFull(true)),
+                createReport(2, createStatus(0, 1, 2).setDiskFull(true)));
+
+        assertThat(health.listProblems()).contains("writes are refused until two regions have free space");
+    }
+
+    @Test
     void isSettledWhenEveryHomeLeads() {
         JurisdictionHealth health = createHealth(
                 createReport(0, createStatus(0, 1, 2)),

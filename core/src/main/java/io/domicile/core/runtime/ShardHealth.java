@@ -2,6 +2,8 @@ package io.domicile.core.runtime;
 
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Whether a shard can take more work: the condition of its disk, and whether it is shutting down. */
 public final class ShardHealth {
@@ -9,6 +11,7 @@ public final class ShardHealth {
     private static final int BACKLOG_CHECKPOINTS = 3;
 
     private static final long LOAD_SAMPLE_MILLIS = 100;
+    private static final Logger LOG = LoggerFactory.getLogger(ShardHealth.class);
 
     private final WriteAheadLog log;
     private final RecordStore store;
@@ -19,6 +22,7 @@ public final class ShardHealth {
     private long sampledRequestCount;
     private boolean busy;
     private boolean shuttingDown;
+    private boolean diskFull;
 
     public ShardHealth(
             WriteAheadLog log, RecordStore store, Durability durability, long checkpointBytes, int busyRequestRate) {
@@ -31,6 +35,24 @@ public final class ShardHealth {
 
     public boolean hasCapacity() {
         return log.hasCapacity() && store.hasCapacity();
+    }
+
+    /** Updates {@link #isDiskFull}, and logs a change. */
+    public void checkDiskSpace(LocalShard shard) {
+        boolean wasFull = diskFull;
+        diskFull = !hasCapacity();
+        if (diskFull && !wasFull) {
+            LOG.error(
+                    "{}: the data volume has too little free space, so the shard accepts no writes; enlarge the"
+                            + " volume, and never delete files in the data directory",
+                    shard);
+        } else if (wasFull && !diskFull) {
+            LOG.info("{}: the data volume has free space again", shard);
+        }
+    }
+
+    public boolean isDiskFull() {
+        return diskFull;
     }
 
     public boolean hasLogCapacity() {

@@ -170,7 +170,7 @@ final class ClientSessions {
                 .setShardStatus(metrics.addCosts(shardIndex, response.getShardStatus())
                         .addAllReadLatencyCounts(readLatency.listCounts())
                         .addAllWriteLatencyCounts(writeLatency.listCounts())
-                        .setDiskFull(metrics.isDiskFull()))
+                        .setDiskFull(response.getShardStatus().getDiskFull() || metrics.isDiskFull()))
                 .build();
     }
 

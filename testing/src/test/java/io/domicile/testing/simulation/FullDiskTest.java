@@ -49,6 +49,26 @@ class FullDiskTest {
     }
 
     @Test
+    void statusAndLogNameAShardThatLacksSpace() {
+        FaultScript.run(script -> {
+            SimulatedNode node = script.getNode(EU, 1);
+            List<String> lines = new ArrayList<>();
+            LogCapture.runCapturing(lines::add, () -> {
+                setFull(script, 1, true);
+                startWrites(script, 3_000, new ArrayList<>());
+            });
+
+            assertThat(node.findShard(0).getStatus().getDiskFull()).isTrue();
+            assertThat(lines)
+                    .filteredOn(line -> line.contains("too little free space"))
+                    .hasSameSizeAs(node.getShards());
+
+            setFull(script, 1, false);
+            script.waitUntil(() -> !node.findShard(0).getStatus().getDiskFull());
+        });
+    }
+
+    @Test
     void storedResultIsReplayedWithTwoFullDisks() {
         FaultScript.run(script -> {
             Request request = script.createPut("key", "new").toBuilder()
