@@ -131,11 +131,6 @@ public final class DataDirectory implements AutoCloseable {
         runOperation(path, () -> {
             try (DirectoryLock lock = lockEmptyDirectory(path)) {
                 createLayout(lock.directory, new DiskLabel(stamp, generateDiskId(), List.of()));
-                for (int shardIndex = 0; shardIndex < stamp.shardCount(); shardIndex++) {
-                    Path logDirectory = getLogDirectory(lock.directory, shardIndex);
-                    // Formatting runs no background work, so neither callback is used.
-                    SegmentedLog.format(new FileDisk(logDirectory, Runnable::run, _ -> {}), LogSettings.DEFAULT);
-                }
                 new TrustMarker(lock.directory).renewMarker();
                 return path;
             }
@@ -274,12 +269,17 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Creates whatever is missing. The label comes first, so an interrupted format leaves an untrusted disk. */
     private static void createLayout(Path directory, DiskLabel label) throws IOException {
-        if (!PathChecks.isPresent(directory.resolve(LABEL_NAME))) {
+        boolean isNew = !PathChecks.isPresent(directory.resolve(LABEL_NAME));
+        if (isNew) {
             replaceFile(directory.resolve(LABEL_NAME), label.encodeLabel());
             FileDisk.syncDirectory(directory.resolve(".."));
         }
         for (int shardIndex = 0; shardIndex < label.stamp().shardCount(); shardIndex++) {
             Path logDirectory = Files.createDirectories(getLogDirectory(directory, shardIndex));
+            if (isNew) {
+                // Formatting runs no background work, so neither callback is used.
+                SegmentedLog.format(new FileDisk(logDirectory, Runnable::run, _ -> {}), LogSettings.DEFAULT);
+            }
             Path storeDirectory = Files.createDirectories(getStoreDirectory(directory, shardIndex));
             Files.write(storeDirectory.resolve(STORE_MARKER_NAME), new byte[0]);
             FileDisk.syncDirectory(storeDirectory);

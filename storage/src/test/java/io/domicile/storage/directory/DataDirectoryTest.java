@@ -32,6 +32,20 @@ class DataDirectoryTest {
     }
 
     @Test
+    void newAndReplacementDisksHaveUndamagedLogs() throws IOException {
+        DataDirectory.formatReplacement(root.resolve("replacement"), STAMP, List.of(7L));
+
+        for (String name : List.of("new", "replacement")) {
+            try (DataDirectory directory = DataDirectory.open(root.resolve(name), STAMP, false);
+                    SegmentedLog log = SegmentedLog.open(
+                            new ShardThread().openDisk(directory.getLogDirectory(1)), LogSettings.DEFAULT)) {
+                assertThat(directory.isUntrusted()).isTrue();
+                assertThat(log.isDamaged()).isFalse();
+            }
+        }
+    }
+
+    @Test
     void formattedDirectoryStaysTrustedAndHasUndamagedLogs() throws IOException {
         assertThat(isUntrusted(path)).isFalse();
         Path renamedPath = Files.move(path, root.resolve("renamed"));
