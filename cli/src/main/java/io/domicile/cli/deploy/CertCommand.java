@@ -40,6 +40,8 @@ public final class CertCommand {
 
     private record Revocation(String jurisdiction, long mapVersion, List<Topology.User> revokedUsers) {}
 
+    private record Revocations(List<Revocation> jurisdictions) {}
+
     static class AuthorityOptions extends DirectoryOption {
         @Option(
                 names = "--days",
@@ -168,6 +170,23 @@ public final class CertCommand {
                     () -> "Revoked user %s of region %s. Each node refuses it once it has version %d of the map of %s."
                             .formatted(name, region, map.version(), jurisdiction));
         }
+    }
+
+    @Command(name = "list-revoked", description = "Show the users that the nodes refuse.")
+    void listRevokedUsers(@Mixin ConnectionOptions connection) {
+        List<Revocation> revocations = new ArrayList<>();
+        Table table = new Table("JURISDICTION", "REGION", "NAME");
+        try (Router router = connection.connect(Role.ADMIN)) {
+            for (String jurisdiction : router.listSelectedJurisdictions()) {
+                Topology.Jurisdiction map = new CatalogSession(router.getClient(jurisdiction))
+                        .readTopology()
+                        .findJurisdiction(jurisdiction)
+                        .orElseThrow();
+                revocations.add(new Revocation(jurisdiction, map.version(), map.revokedUsers()));
+                map.revokedUsers().forEach(user -> table.addRow(jurisdiction, user.region(), user.name()));
+            }
+        }
+        console.printResult(new Revocations(revocations), () -> table);
     }
 
     private static void requireValidName(String name) {

@@ -20,8 +20,19 @@ import java.util.Map;
 record Disk(String node, String diskId, String state) {
     static final String IN_USE = "in_use";
     static final String RETIRED = "retired";
+    private static final String REPLACED = "replaced";
+    private static final String UNREACHABLE = "unreachable";
 
     private record Key(String node, long diskId) {}
+
+    /** Lists the disks that no node will use again, so that moves and erasures wait for their retirement. */
+    static List<Disk> listDisksToRetire(Topology topology, List<ShardReport> reports) {
+        return listDisks(topology, reports).stream()
+                .filter(disk -> disk.state.equals(REPLACED)
+                        || (disk.state.equals(UNREACHABLE)
+                                && topology.findNode(disk.node).orElseThrow().state() == Topology.NodeState.REMOVED))
+                .toList();
+    }
 
     static List<Disk> listDisks(Topology topology, List<ShardReport> reports) {
         Map<String, Long> currentDiskIds = new HashMap<>();
@@ -46,9 +57,9 @@ record Disk(String node, String diskId, String state) {
                     if (entry.getValue()) {
                         state = RETIRED;
                     } else if (currentDiskId == null) {
-                        state = "unreachable";
+                        state = UNREACHABLE;
                     } else {
-                        state = currentDiskId == key.diskId() ? IN_USE : "replaced";
+                        state = currentDiskId == key.diskId() ? IN_USE : REPLACED;
                     }
                     return new Disk(key.node(), HexFormat.of().toHexDigits(key.diskId()), state);
                 })

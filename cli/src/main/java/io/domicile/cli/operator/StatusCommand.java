@@ -10,6 +10,7 @@ import io.domicile.cli.operator.MoveCommand.ListedMove;
 import io.domicile.protocol.Role;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -27,7 +28,11 @@ public final class StatusCommand implements Callable<Integer> {
     @Mixin
     private ConnectionOptions connection;
 
-    private record Result(String clusterId, List<JurisdictionHealth> jurisdictions, List<ListedMove> moves) {}
+    private record Result(
+            String clusterId,
+            List<JurisdictionHealth> jurisdictions,
+            List<ListedMove> moves,
+            List<Disk> disksToRetire) {}
 
     public StatusCommand(Console console) {
         this.console = console;
@@ -40,7 +45,10 @@ public final class StatusCommand implements Callable<Integer> {
             Result result = new Result(
                     router.getTopology().clusterId(),
                     reports.stream().map(JurisdictionReports::health).toList(),
-                    MoveCommand.collectMoves(reports));
+                    MoveCommand.collectMoves(reports),
+                    reports.stream()
+                            .flatMap(each -> Disk.listDisksToRetire(router.getTopology(), each.reports()).stream())
+                            .toList());
             console.printResult(result, () -> formatResult(result));
             JurisdictionReports.requireAnswer(reports, console);
         }
@@ -61,6 +69,11 @@ public final class StatusCommand implements Callable<Integer> {
         List<ListedMove> moves = result.moves();
         int hiddenCount = moves.size() - MAX_TEXT_MOVES;
         return table + "\n\n"
+                + result.disksToRetire().stream()
+                        .map(disk ->
+                                "Moves and erasures wait for a former disk. Once it is destroyed, run 'disk retire %s %s'.\n"
+                                        .formatted(disk.node(), disk.diskId()))
+                        .collect(Collectors.joining())
                 + MoveCommand.formatMoves(moves.stream().limit(MAX_TEXT_MOVES).toList())
                 + (hiddenCount > 0 ? "\n... and " + hiddenCount + " more; see 'move list'" : "");
     }

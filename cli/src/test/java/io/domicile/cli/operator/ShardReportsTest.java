@@ -173,6 +173,7 @@ void saysThatTwoFullDisksRefuseWrites() {
                         new Disk("n0", "0000000000000003", "in_use"),
                         new Disk("n1", "0000000000000001", "in_use"),
                         new Disk("n2", "0000000000000001", "unreachable"));
+assertThat(Disk.listDisksToRetire(TOPOLOGY, List.of(createReport(0, first), createReport(1, second)))).containsExactly(new Disk("n0", "0000000000000002", "replaced"));
     }
 
     private static JurisdictionHealth fetchHealth(JurisdictionHealth... surveys) {

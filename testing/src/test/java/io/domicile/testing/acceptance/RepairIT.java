@@ -118,6 +118,7 @@ class RepairIT {
                         .hasMessageContaining(name + " of region us-3 was revoked");
             }
         }
+        assertThat(CLUSTER.runCommand("cert", "list-revoked", "--region", "us-1").requireSuccess().stdout()).contains("abroad", "listed", "audited").doesNotContain("valid");
         assertThat(auditLines)
                 .anySatisfy(line -> assertThat(line)
                         .contains("\"user\":\"admin-us-1\"", "\"action\":\"revoke\"", "\"name\":\"abroad\""));
