@@ -1,9 +1,5 @@
 package io.domicile.cli.health;
 
-import java.util.stream.IntStream;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Set;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
@@ -12,13 +8,17 @@ import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The state of one jurisdiction, as its shards report it.
@@ -28,16 +28,18 @@ import java.util.stream.Collectors;
  * @param survivesRegionLoss it serves, and every group has a caught-up replica in each region
  * @param catalogAvailable the catalog's groups have leaders; only changes of membership need them
  * @param needsRecovery a group has lost state in two regions, or its {@code region recover} has not finished
+ * @param awaitedJurisdictions those whose answer an unfinished {@code region recover} needs
  * @param servingGroupCount the groups that have such a leader
  * @param homeLeaderCount the serving groups whose leader is in their home region
  */
 public record JurisdictionHealth(
         String name,
         boolean serving,
-boolean acceptsWrites,
+        boolean acceptsWrites,
         boolean survivesRegionLoss,
         boolean catalogAvailable,
         boolean needsRecovery,
+        List<String> awaitedJurisdictions,
         int groupCount,
         int servingGroupCount,
         int homeLeaderCount,
@@ -104,10 +106,16 @@ boolean acceptsWrites,
         return new JurisdictionHealth(
                 jurisdiction,
                 serving,
-serving && hasSpaceForQuorums(topology, reports),
+                serving && hasSpaceForQuorums(topology, reports),
                 serving && countCaughtUpReplicas(topology, members) == (long) groupCount * Topology.REGION_COUNT,
                 catalogAvailable,
                 !(serving && catalogAvailable) && RecoveryProcedure.isNeeded(listAnswers(topology, reports)),
+                reports.stream()
+                        .flatMap(report -> report.status().stream())
+                        .flatMap(status -> status.getRecovery().getWaitingForList().stream())
+                        .distinct()
+                        .sorted()
+                        .toList(),
                 groupCount,
                 leaderships.size(),
                 (int) leaderships.stream()
@@ -137,8 +145,10 @@ serving && hasSpaceForQuorums(topology, reports),
             problems.add("writes are refused until two regions have free space");
         }
         if (needsRecovery) {
-            problems.add("two regions may have lost state, so service needs 'region recover' to finish");
+            problems.add(
+                    "two regions may have lost state, so service needs 'region recover' to finish, with every other jurisdiction up");
         }
+        awaitedJurisdictions.forEach(awaited -> problems.add("'region recover' waits for jurisdiction " + awaited));
         if (!serving) {
             problems.add("%d of %d groups without a leader".formatted(groupCount - servingGroupCount, groupCount));
         }
@@ -179,10 +189,16 @@ serving && hasSpaceForQuorums(topology, reports),
         Map<Integer, Set<Integer>> regionsByPartition = new HashMap<>();
         for (RecoveryProcedure.Report answer : listAnswers(topology, reports)) {
             if (!answer.status().getDiskFull()) {
-                answer.status().getGroupsList().forEach(group -> regionsByPartition.computeIfAbsent(group.getPartition(), _ -> new HashSet<>()).add(answer.region()));
+                answer.status()
+                        .getGroupsList()
+                        .forEach(group -> regionsByPartition
+                                .computeIfAbsent(group.getPartition(), _ -> new HashSet<>())
+                                .add(answer.region()));
             }
         }
-        return IntStream.range(0, topology.partitionCount()).allMatch(partition -> regionsByPartition.getOrDefault(partition, Set.of()).size() >= MAJORITY);
+        return IntStream.range(0, topology.partitionCount())
+                .allMatch(partition ->
+                        regionsByPartition.getOrDefault(partition, Set.of()).size() >= MAJORITY);
     }
 
     /** Counts the two replicas that a region has during a move as one. */

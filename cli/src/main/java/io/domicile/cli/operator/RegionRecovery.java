@@ -32,9 +32,10 @@ final class RegionRecovery {
     /**
      * The outcome.
      *
+     * @param preview nothing was changed, because {@code --accept-data-loss} was not given
      * @param rebuiltNodes the nodes that had lost state
      * @param possibleLoss empty if the jurisdiction was serving already
-     * @param incarnation 0 in the same case
+     * @param incarnation 0 in the same case, and in a preview
      * @param lostCustomers each by its digest, or by the id of the move that brought it
      * @param uncertainErasures the digests of customers whose erasure was ordered with an unknown outcome
      * @param unrepeatedErasures the digests of erased customers whom another jurisdiction has restored
@@ -42,6 +43,7 @@ final class RegionRecovery {
      */
     record Result(
             String jurisdiction,
+            boolean preview,
             List<String> rebuiltNodes,
             String possibleLoss,
             int incarnation,
@@ -51,6 +53,9 @@ final class RegionRecovery {
             List<String> unrepeatedErasures,
             List<String> customersWithGaps) {
         String formatText() {
+            if (preview) {
+                return possibleLoss + "\nNothing was changed; to proceed, add --accept-data-loss.";
+            }
             if (incarnation == 0) {
                 return "Jurisdiction " + jurisdiction + " is serving, so nothing was changed.";
             }
@@ -84,7 +89,7 @@ final class RegionRecovery {
     Result recoverRegions(boolean acceptsDataLoss, RecoveryEvidence evidence) {
         JurisdictionReports current = JurisdictionReports.fetch(router, jurisdiction);
         if (isServing(current.health())) {
-            return new Result(jurisdiction, List.of(), "", 0, 0, List.of(), List.of(), List.of(), List.of());
+            return new Result(jurisdiction, false, List.of(), "", 0, 0, List.of(), List.of(), List.of(), List.of());
         }
         List<RecoveryProcedure.Report> reports = requireAllNodes(current.reports());
         requireRecoveryNeeded(reports);
@@ -101,7 +106,10 @@ final class RegionRecovery {
                 .distinct()
                 .toList();
         String possibleLoss = describePossibleLoss(nodeNames, erased.size());
-        requireArgument(acceptsDataLoss, possibleLoss + " Nothing was changed; to proceed, add --accept-data-loss.");
+        if (!acceptsDataLoss) {
+            return new Result(
+                    jurisdiction, true, nodeNames, possibleLoss, 0, 0, List.of(), List.of(), List.of(), List.of());
+        }
         console.printProgress(possibleLoss);
         RecoveryProcedure procedure = new RecoveryProcedure(
                 router.getTopology().jurisdictions().stream()
@@ -118,6 +126,7 @@ final class RegionRecovery {
         }
         return new Result(
                 jurisdiction,
+                false,
                 nodeNames,
                 possibleLoss,
                 procedure.getIncarnation(),
@@ -191,7 +200,8 @@ final class RegionRecovery {
                         + " was caught up, and otherwise all since the newest one fell behind or was copied. This"
                         + " includes idempotency keys, re-homes and changes of nodes. A revocation holds if any node,"
                         + " cluster.json or --audit-logs has it. Moves are reconciled"
-                        + " with the other jurisdictions, and a customer who arrived in that time is reported as lost."
+                        + " with the other jurisdictions, so the command waits until each of them answers. A customer"
+                        + " who arrived in that time is reported as lost."
                         + " %d erasures from --receipts and --audit-logs are repeated; any other customer who was"
                         + " erased in that time can reappear.")
                 .formatted(

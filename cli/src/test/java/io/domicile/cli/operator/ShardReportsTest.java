@@ -31,7 +31,16 @@ class ShardReportsTest {
             List.of());
 
     @Test
-void saysThatTwoFullDisksRefuseWrites() {
+    void namesTheJurisdictionThatARecoveryAwaits() {
+        ShardStatus.Builder status = createStatus(0, 1, 2);
+        status.getRecoveryBuilder().addWaitingFor("us");
+
+        assertThat(createHealth(createReport(0, status)).listProblems())
+                .contains("'region recover' waits for jurisdiction us");
+    }
+
+    @Test
+    void saysThatTwoFullDisksRefuseWrites() {
         JurisdictionHealth health = createHealth(
                 createReport(0, createStatus(0, 1, 2)),
                 createReport(1, createStatus(0, 1, 2).setDiskFull(true)),
@@ -173,7 +182,8 @@ void saysThatTwoFullDisksRefuseWrites() {
                         new Disk("n0", "0000000000000003", "in_use"),
                         new Disk("n1", "0000000000000001", "in_use"),
                         new Disk("n2", "0000000000000001", "unreachable"));
-assertThat(Disk.listDisksToRetire(TOPOLOGY, List.of(createReport(0, first), createReport(1, second)))).containsExactly(new Disk("n0", "0000000000000002", "replaced"));
+        assertThat(Disk.listDisksToRetire(TOPOLOGY, List.of(createReport(0, first), createReport(1, second))))
+                .containsExactly(new Disk("n0", "0000000000000002", "replaced"));
     }
 
     private static JurisdictionHealth fetchHealth(JurisdictionHealth... surveys) {

@@ -42,9 +42,11 @@ class RepairIT {
         CLUSTER.runLocal("restart", "eu-2");
 
         assertThat(runRecover("eu-1", "--accept-data-loss").stderr()).contains("eu-1 has no intact replica");
-        CommandResult refusal = runRecover("eu-3");
-        assertThat(refusal.exitCode()).isNotZero();
-        assertThat(refusal.stderr()).contains("loses every acknowledged change that eu-3", "--accept-data-loss");
+        assertThat(runRecover("eu-3").requireSuccess().stdout())
+                .contains(
+                        "waits until each of them answers",
+                        "loses every acknowledged change that eu-3",
+                        "--accept-data-loss");
         assertThat(survivor.sendOnce("GET", "eu:survivor/records/key").status()).isEqualTo(503);
 
         runRecover("eu-3", "--accept-data-loss").requireSuccess();
@@ -118,7 +120,11 @@ class RepairIT {
                         .hasMessageContaining(name + " of region us-3 was revoked");
             }
         }
-        assertThat(CLUSTER.runCommand("cert", "list-revoked", "--region", "us-1").requireSuccess().stdout()).contains("abroad", "listed", "audited").doesNotContain("valid");
+        assertThat(CLUSTER.runCommand("cert", "list-revoked", "--region", "us-1")
+                        .requireSuccess()
+                        .stdout())
+                .contains("abroad", "listed", "audited")
+                .doesNotContain("valid");
         assertThat(auditLines)
                 .anySatisfy(line -> assertThat(line)
                         .contains("\"user\":\"admin-us-1\"", "\"action\":\"revoke\"", "\"name\":\"abroad\""));
