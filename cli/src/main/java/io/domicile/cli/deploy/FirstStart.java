@@ -43,7 +43,9 @@ public final class FirstStart {
             return;
         }
         NodeConfig config = NodeConfig.read(configFile);
-        if (!restored && DataDirectory.readDiskId(config.dataDirectory()).isEmpty()) {
+        if (!restored
+                && (DataDirectory.readDiskId(config.dataDirectory()).isEmpty()
+                        || DataDirectory.isUnused(config.dataDirectory()))) {
             Topology topology = CommandFiles.readJson(config.topologyFile(), Topology.class);
             CommandException.requireArgument(
                     bootstrap || TopologyRules.isLoopbackOnly(topology),
@@ -52,6 +54,7 @@ public final class FirstStart {
             Topology.Node node = topology.findNode(config.node())
                     .orElseThrow(() ->
                             CommandException.createInvalidArgument("the topology has no node '" + config.node() + "'"));
+            DataDirectory.clearIfUnused(config.dataDirectory(), createStamp(topology, node));
             DataDirectory.format(config.dataDirectory(), createStamp(topology, node));
         }
         Files.delete(markerFile);

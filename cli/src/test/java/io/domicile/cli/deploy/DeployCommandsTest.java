@@ -14,6 +14,7 @@ import io.domicile.server.NodeConfig;
 import io.domicile.server.pki.Credential;
 import io.domicile.server.pki.PemFiles;
 import io.domicile.storage.directory.DataDirectory;
+import io.domicile.storage.directory.ReadOnlyDataDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The hosts are documentation addresses. No test here opens a connection. */
 class DeployCommandsTest {
@@ -126,6 +128,49 @@ class DeployCommandsTest {
         CommandFiles.clearDirectory(dataDirectory);
         new FirstStart(configFile).prepareDataDirectory(true, false);
         assertThat(dataDirectory).isEmptyDirectory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"trust-*", "trust-* shard-0/log/manifest-1", "trust-* shard-*"})
+    void repeatedBootstrapCompletesAnInterruptedFormat(String missingPaths) throws Exception {
+        Path dataDirectory = interruptBootstrap(missingPaths);
+
+        new FirstStart(configFile).prepareDataDirectory(true, false);
+
+        DataDirectory.Stamp stamp;
+        try (ReadOnlyDataDirectory formatted = ReadOnlyDataDirectory.open(dataDirectory)) {
+            stamp = formatted.getStamp();
+        }
+        try (DataDirectory opened = DataDirectory.open(dataDirectory, stamp, false)) {
+            assertThat(opened.isUntrusted()).isFalse();
+            assertThat(opened.getLogDirectory(0).resolve("manifest-1")).exists();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"shard-0/log/segment", "shard-0/store/segment"})
+    void repeatedBootstrapKeepsADirectoryWithData(String dataFile) throws Exception {
+        Path dataDirectory = interruptBootstrap("trust-*");
+        Files.writeString(dataDirectory.resolve(dataFile), "data");
+        long diskId = DataDirectory.readDiskId(dataDirectory).orElseThrow();
+
+        new FirstStart(configFile).prepareDataDirectory(true, false);
+
+        assertThat(dataDirectory.resolve(dataFile)).hasContent("data");
+        assertThat(DataDirectory.readDiskId(dataDirectory)).hasValue(diskId);
+    }
+
+    private Path interruptBootstrap(String missingPaths) throws Exception {
+        runInit(TOPOLOGY, "text").assertSuccess();
+        Path dataDirectory = configFile.resolveSibling("data");
+        new FirstStart(configFile).prepareDataDirectory(true, false);
+        new FirstStart(configFile).createMarker();
+        assertThat(new ProcessBuilder("sh", "-c", "rm -r " + missingPaths)
+                        .directory(dataDirectory.toFile())
+                        .start()
+                        .waitFor())
+                .isZero();
+        return dataDirectory;
     }
 
     @Test

@@ -53,7 +53,7 @@ public final class DataDirectory implements AutoCloseable {
     private static final String TEMPORARY_SUFFIX = ".tmp";
 
     /** What a new file system or an interrupted first start leaves in a directory that is otherwise empty. */
-    private static final Set<String> IGNORED_NAMES = Set.of("lost+found", LOCK_NAME, LABEL_NAME + TEMPORARY_SUFFIX);
+    static final Set<String> IGNORED_NAMES = Set.of("lost+found", LOCK_NAME, LABEL_NAME + TEMPORARY_SUFFIX);
 
     /** Closing any descriptor of a file drops the process's POSIX lock, so a second open must not even try. */
     static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
@@ -179,6 +179,29 @@ public final class DataDirectory implements AutoCloseable {
                 throw e;
             }
         });
+    }
+
+    /** Returns whether the directory holds only what {@link #format} wrote, perhaps interrupted. It takes no lock. */
+    public static boolean isUnused(Path path) {
+        return runOperation(
+                path,
+                () -> readLabel(path)
+                                .filter(label -> label.retiredDiskIds().isEmpty())
+                                .isPresent()
+                        && UnusedLayout.isUnused(path.toRealPath()));
+    }
+
+    /** Empties an {@linkplain #isUnused unused} directory. One with another stamp is refused. */
+    public static void clearIfUnused(Path path, Stamp stamp) {
+        if (isUnused(path)) {
+            runOperation(path, () -> {
+                try (DirectoryLock lock = DirectoryLock.acquireLock(path)) {
+                    readMatchingLabel(path, stamp);
+                    UnusedLayout.deleteIfUnused(lock.directory);
+                    return path;
+                }
+            });
+        }
     }
 
     /** Returns the disk id, if the directory has one. It takes no lock. */
