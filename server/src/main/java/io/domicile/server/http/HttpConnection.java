@@ -139,8 +139,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 refuseAndClose(
                         context,
                         new DomicileException(
-                                ErrorCode.INVALID_ARGUMENT,
-                                "the request body is incomplete after " + BODY_TIMEOUT_SECONDS + " s without data"));
+                                ErrorCode.UNAVAILABLE,
+                                "the request body is incomplete after " + BODY_TIMEOUT_SECONDS
+                                        + " s without data, so the request was not executed"));
             }
         }
     }

@@ -185,7 +185,7 @@ class HttpConnectionTest {
         sendText(GET + PUT + "Content-Length: 5\r\n\r\nab");
         completeLastCall();
 
-        assertThat(advanceSeconds(HttpConnection.BODY_TIMEOUT_SECONDS)).startsWith("HTTP/1.1 400");
+        assertThat(advanceSeconds(HttpConnection.BODY_TIMEOUT_SECONDS)).startsWith("HTTP/1.1 503");
     }
 
     @Test
@@ -193,8 +193,8 @@ class HttpConnectionTest {
         sendText(PUT + "Content-Length: 5\r\n\r\nab");
 
         assertThat(advanceSeconds(HttpConnection.BODY_TIMEOUT_SECONDS))
-                .startsWith("HTTP/1.1 400")
-                .contains("incomplete");
+                .startsWith("HTTP/1.1 503")
+                .contains("incomplete", "\"retryable\":true");
         assertThat(calls).isEmpty();
     }
 
