@@ -58,6 +58,7 @@ public final class DomicileClient implements AutoCloseable {
                 topology.getTopology().jurisdictions().stream()
                         .map(Topology.Jurisdiction::name)
                         .toList(),
+                location.jurisdiction().name(),
                 clusterSecret);
         this.sender = new RequestSender(topology.getTopology(), decoder, dispatcher);
         getDecoder = decoder::decodeGet;

@@ -26,11 +26,13 @@ final class RequestEncoder {
 
     private final String[] issuers;
     private final ByteString[] encodedIssuers;
+    private final ByteString encodedJurisdiction;
 
     @SuppressWarnings("ThreadLocalUsage") // Each client has its own secret.
     private final ThreadLocal<Digester> digester;
 
-    RequestEncoder(List<String> jurisdictions, byte[] clusterSecret) {
+    RequestEncoder(List<String> jurisdictions, String jurisdiction, byte[] clusterSecret) {
+        encodedJurisdiction = ByteString.copyFromUtf8(jurisdiction);
         issuers = jurisdictions.toArray(String[]::new);
         encodedIssuers = jurisdictions.stream().map(ByteString::copyFromUtf8).toArray(ByteString[]::new);
         digester = ThreadLocal.withInitial(() -> new Digester(clusterSecret));
@@ -90,7 +92,13 @@ final class RequestEncoder {
             command.setIdempotencyKeyDigest(digester.get().computeKeyDigest(customerId, key));
         }
         Request fields = command.build();
-        ProtoWriter writer = beginRequest(customerId, options, fields.getSerializedSize());
+        boolean acceptsDigest = fields.hasLocate()
+                || (fields.hasStartMove()
+                        && fields.getStartMove().getDestinationJurisdiction().isEmpty());
+        // A digest names no issuer. As the issuer, this jurisdiction answers customer_not_found if it has no record.
+        ProtoWriter writer = acceptsDigest && Digest.isHex(customerId)
+                ? beginRequest(Digest.parseHex(customerId), encodedJurisdiction, options, fields.getSerializedSize())
+                : beginRequest(customerId, options, fields.getSerializedSize());
         writer.writeFields(fields);
         return writer.getSlice();
     }
@@ -101,9 +109,12 @@ final class RequestEncoder {
         if (failure != null) {
             throw new DomicileException(failure, RequestTrace.NOT_SENT);
         }
-        ByteString issuer = getIssuer(customerId);
+        return beginRequest(digester.get().computeDigest(customerId), getIssuer(customerId), options, commandBytes);
+    }
+
+    private static ProtoWriter beginRequest(
+            Digest digest, ByteString issuer, RequestOptions options, int commandBytes) {
         ByteString idempotencyKey = options.idempotencyKey().toByteString();
-        Digest digest = digester.get().computeDigest(customerId);
         ProtoWriter writer = new ProtoWriter(OVERHEAD_BYTES + issuer.size() + idempotencyKey.size() + commandBytes);
         writer.writeFixed64(Request.DIGEST_HIGH_FIELD_NUMBER, digest.high());
         writer.writeFixed64(Request.DIGEST_LOW_FIELD_NUMBER, digest.low());

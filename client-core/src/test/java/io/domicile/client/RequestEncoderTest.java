@@ -24,7 +24,7 @@ class RequestEncoderTest {
     private static final byte[] SECRET = {1, 2, 3};
     private static final String CUSTOMER_ID = "us:é1";
 
-    private final RequestEncoder encoder = new RequestEncoder(List.of("eu", "us"), SECRET);
+    private final RequestEncoder encoder = new RequestEncoder(List.of("eu", "us"), "eu", SECRET);
     private final SplittableRandom random = new SplittableRandom(1);
 
     @Test

@@ -18,6 +18,11 @@ public record Digest(long high, long low) implements Comparable<Digest> {
         return new Digest(HexFormat.fromHexDigitsToLong(text, 0, 16), HexFormat.fromHexDigitsToLong(text, 16, 32));
     }
 
+    /** Returns whether {@code text} is a digest. No customer id is one, since an id has a colon. */
+    public static boolean isHex(String text) {
+        return text.length() == HEX_LENGTH && text.chars().allMatch(HexFormat::isHexDigit);
+    }
+
     public boolean isCatalog() {
         return isCatalog(high, low);
     }

@@ -47,4 +47,9 @@ public final class Digester {
         mac.update(bareKey.asReadOnlyByteBuffer());
         return ByteString.copyFrom(mac.doFinal(), 0, 2 * Long.BYTES);
     }
+
+    /** Returns the digest of a customer who is named by id or, as in logs and reports, by digest. */
+    public Digest resolveDigest(String idOrDigest) {
+        return Digest.isHex(idOrDigest) ? Digest.parseHex(idOrDigest) : computeDigest(idOrDigest);
+    }
 }

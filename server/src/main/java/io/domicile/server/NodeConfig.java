@@ -4,7 +4,10 @@ import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.StrictJson;
 import io.domicile.storage.directory.DataDirectory;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,6 +44,7 @@ public record NodeConfig(
         @Nullable Map<String, AddressOverride> dialOverrides,
         @Nullable Integer deadNodeDelaySeconds,
         @Nullable Path auditDirectory) {
+    private static final int MIN_SECRET_BYTES = 16;
     public static final int FORMAT_VERSION = 1;
     public static final List<String> LOG_LEVELS = List.of("error", "warn", "info", "debug", "trace");
     public static final int MIN_MEMORY_MIB = 16;
@@ -119,5 +123,15 @@ public record NodeConfig(
                 dialOverrides,
                 deadNodeDelaySeconds,
                 auditDirectory == null ? null : file.resolveSibling(auditDirectory));
+    }
+
+    /** Reads the key of the customers' digests. */
+    public static byte[] readClusterSecret(Path file) throws IOException {
+        String text = Files.readString(file, StandardCharsets.ISO_8859_1).strip();
+        if (!text.matches("(\\p{XDigit}{2}){" + MIN_SECRET_BYTES + ",64}")) {
+            throw new IllegalArgumentException(
+                    file + " must hold a secret of " + MIN_SECRET_BYTES + " to 64 bytes, in hexadecimal");
+        }
+        return HexFormat.of().parseHex(text);
     }
 }

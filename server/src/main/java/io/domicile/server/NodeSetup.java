@@ -11,17 +11,13 @@ import io.domicile.server.json.StrictJson;
 import io.domicile.storage.schedule.DeviceSchedule;
 import io.domicile.transport.Identity;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
 /** The files that a {@link NodeConfig} names, read and checked against each other before any port is opened. */
 final class NodeSetup {
-    private static final int MIN_SECRET_BYTES = 16;
 
     final NodeConfig config;
 
@@ -47,7 +43,7 @@ final class NodeSetup {
         TopologyHolder.requireNotRemoved(topology, node.id());
         location = topology.locateNode(node.id());
         getDialOverrides().keySet().forEach(name -> findNode("dial_overrides", name));
-        clusterSecret = readClusterSecret(config.clusterSecretFile());
+        clusterSecret = NodeConfig.readClusterSecret(config.clusterSecretFile());
         volume = VolumeInspector.inspectVolume(config.dataDirectory()).createVolume();
         checkForeignAuthorities();
         certificates = new NodeCertificates(
@@ -91,14 +87,5 @@ final class NodeSetup {
         } catch (InvalidJsonException e) {
             throw new IllegalArgumentException("topology " + file + ": " + e.getMessage(), e);
         }
-    }
-
-    private static byte[] readClusterSecret(Path file) throws IOException {
-        String text = Files.readString(file, StandardCharsets.ISO_8859_1).strip();
-        if (!text.matches("(\\p{XDigit}{2}){" + MIN_SECRET_BYTES + ",64}")) {
-            throw new IllegalArgumentException(
-                    file + " must hold a secret of " + MIN_SECRET_BYTES + " to 64 bytes, in hexadecimal");
-        }
-        return HexFormat.of().parseHex(text);
     }
 }

@@ -7,8 +7,10 @@ import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.core.catalog.MapEdits;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -158,6 +160,27 @@ public final class Router implements AutoCloseable {
      */
     public <T> T route(String customerId, Function<BlockingClient, T> request) {
         return routeClient(customerId, client -> request.apply(client.asBlocking()));
+    }
+
+    /** Like {@link #route}, and also for a digest. That names no issuer, so every jurisdiction is asked in turn. */
+    public <T> T routeIdOrDigest(String customer, Function<BlockingClient, T> request) {
+        if (!Digest.isHex(customer)) {
+            return route(customer, request);
+        }
+        DomicileException outage = null;
+        List<String> details = new ArrayList<>();
+        for (String jurisdiction : jurisdictions) {
+            try {
+                return routeFrom(jurisdiction, customer, client -> request.apply(client.asBlocking()));
+            } catch (DomicileException e) {
+                switch (e.getCode()) {
+                    case UNAVAILABLE -> outage = e;
+                    case CUSTOMER_NOT_FOUND -> details.add(jurisdiction + ": " + e.getDetail());
+                    default -> throw e;
+                }
+            }
+        }
+        throw outage != null ? outage : new DomicileException(ErrorCode.CUSTOMER_NOT_FOUND, String.join("; ", details));
     }
 
     /** Like {@link #route}, for a request that needs to know its client. */

@@ -52,10 +52,10 @@ public final class CustomerCommand {
         }
     }
 
-    @Command(name = "show", description = "Show a customer's jurisdiction, home and epoch.")
+    @Command(name = "show", description = "Show a customer's jurisdiction, home and epoch. It also takes a digest.")
     void showCustomer(@Mixin CustomerOptions customer) {
         try (Router router = customer.connection.connect(Role.APP)) {
-            printPlacement(router.route(customer.id, client -> client.locate(customer.id)));
+            printPlacement(router.routeIdOrDigest(customer.id, client -> client.locate(customer.id)));
         }
     }
 
@@ -109,11 +109,13 @@ public final class CustomerCommand {
         }
     }
 
-    @Command(name = "erase", description = "Erase a customer for good. Its id can never be used again.")
+    @Command(
+            name = "erase",
+            description = "Erase a customer for good. Its id can never be used again. It also takes a digest.")
     void eraseCustomer(
             @Mixin CustomerOptions customer, @Mixin PlacementCommandOptions placement, @Mixin MoveOptions options) {
         try (Router router = customer.connection.connect(Role.ADMIN)) {
-            StartedMove started = router.route(
+            StartedMove started = router.routeIdOrDigest(
                     customer.id,
                     client -> new StartedMove(
                             client, client.eraseCustomer(customer.id, placement.createPlacementOptions())));

@@ -5,6 +5,10 @@ import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Table;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.operator.ReceiptFiles.VerifiedReceipt;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Digester;
+import io.domicile.protocol.MoveId;
+import io.domicile.server.NodeConfig;
 import io.domicile.server.pki.ReceiptJson;
 import io.domicile.transport.Credentials;
 import java.io.IOException;
@@ -57,6 +61,13 @@ public final class ReceiptCommand {
         @Nullable
         Path root;
 
+        @Option(
+                names = "--cluster-secret",
+                paramLabel = "FILE",
+                description = "With a --customer id and without --dir: a node's cluster.secret.")
+        @Nullable
+        Path secretFile;
+
         @Spec(Spec.Target.MIXEE)
         CommandSpec command;
 
@@ -76,6 +87,20 @@ public final class ReceiptCommand {
                         ReceiptFiles.INVALID_RECEIPT, "--ca is not the authority of " + jurisdiction + " in --dir");
             }
             return caFile;
+        }
+
+        Digest resolveDigest(String customer) throws IOException {
+            if (Digest.isHex(customer)) {
+                return Digest.parseHex(customer);
+            }
+            Path file = secretFile != null || root == null
+                    ? secretFile
+                    : ClusterDirectory.open(root).getSecretFile();
+            if (file == null) {
+                throw CommandException.createInvalidArgument(
+                        "a --customer id needs --dir DIR or --cluster-secret FILE, because its digest is keyed");
+            }
+            return new Digester(NodeConfig.readClusterSecret(file)).computeDigest(customer);
         }
 
         private Path getDirectoryFile(String jurisdiction) {
@@ -100,10 +125,24 @@ public final class ReceiptCommand {
     void verifyReceipt(
             @Parameters(paramLabel = "FILE", description = "A receipt (JSON or binary) or a move's JSON; - for stdin.")
                     Path file,
+            @Option(
+                            names = "--customer",
+                            paramLabel = "CUSTOMER",
+                            description = "Also check that the receipt is that of this id or digest.")
+                    @Nullable
+                    String customer,
             @Mixin AuthorityOptions authority)
             throws IOException {
         VerifiedReceipt verified = ReceiptFiles.readVerifiedReceipt(console, file, authority::getCertificateFile);
         ReceiptJson receipt = verified.receipt();
+        if (customer != null
+                && !authority
+                        .resolveDigest(customer)
+                        .equals(MoveId.parse(receipt.moveId()).digest())) {
+            throw new CommandException(
+                    ReceiptFiles.INVALID_RECEIPT,
+                    "the receipt is for another customer than --customer, or the cluster secret is not its cluster's");
+        }
         console.printResult(
                 new Result(
                         true,

@@ -58,6 +58,19 @@ class ReceiptCommandTest {
     }
 
     @Test
+    void checksTheCustomer() throws IOException {
+        Path file = Files.write(
+                directory.resolve("move.json"), StrictJson.encode(MoveJson.of(createMove(createReceipt(XFS)))));
+
+        CommandResult.runCommand("receipt", "verify", file, "--ca", caFile, "--customer", "0".repeat(32))
+                .assertSuccess();
+        CommandResult.runCommand("receipt", "verify", file, "--ca", caFile, "--customer", "1".repeat(32))
+                .assertFailure("invalid_receipt", "another customer");
+        CommandResult.runCommand("receipt", "verify", file, "--ca", caFile, "--customer", "eu:ada")
+                .assertFailure("invalid_argument", "--cluster-secret");
+    }
+
+    @Test
     void acceptsTheBytesOfAReceiptThatJacksonSerialized() throws IOException {
         JsonNode receipt = new ObjectMapper()
                 .valueToTree(createMove(createReceipt(XFS)).receipt().orElseThrow());

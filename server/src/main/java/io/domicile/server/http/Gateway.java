@@ -213,7 +213,7 @@ final class Gateway implements RequestExecutor {
     }
 
     private Digest computeDigest(RequestHead head) {
-        return new Digester(clusterSecret).computeDigest(head.getCustomerId());
+        return new Digester(clusterSecret).resolveDigest(head.getCustomerId());
     }
 
     /** The client addresses a move by its id alone, so a mismatched path would act on another customer. */
