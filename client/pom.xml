@@ -90,6 +90,22 @@
             <transformer implementation="org.apache.maven.plugins.shade.resource.AppendingTransformer">
               <resource>META-INF/NOTICE</resource>
             </transformer>
+            <transformer implementation="org.apache.maven.plugins.shade.resource.IncludeResourceTransformer">
+              <resource>META-INF/license/README.md</resource>
+              <file>${project.basedir}/../licenses/README.md</file>
+            </transformer>
+            <transformer implementation="org.apache.maven.plugins.shade.resource.IncludeResourceTransformer">
+              <resource>META-INF/license/Apache-2.0.txt</resource>
+              <file>${project.basedir}/../licenses/Apache-2.0.txt</file>
+            </transformer>
+            <transformer implementation="org.apache.maven.plugins.shade.resource.IncludeResourceTransformer">
+              <resource>META-INF/license/netty.txt</resource>
+              <file>${project.basedir}/../licenses/netty.txt</file>
+            </transformer>
+            <transformer implementation="org.apache.maven.plugins.shade.resource.IncludeResourceTransformer">
+              <resource>META-INF/license/protobuf.txt</resource>
+              <file>${project.basedir}/../licenses/protobuf.txt</file>
+            </transformer>
           </transformers>
         </configuration>
         <executions>

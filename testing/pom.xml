@@ -122,7 +122,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <!-- On two cores, the optimizing compilers of ten short-lived JVMs would take most of the CPU time. -->
-          <argLine>${test.jvmOptions} -XX:TieredStopAtLevel=1</argLine>
+          <argLine>${test.jvmOptions} -XX:TieredStopAtLevel=1 "-Djava.library.path=${maven.multiModuleProjectDirectory}/cli/target/lib"</argLine>
           <systemPropertyVariables>
             <domicile.version>${project.version}</domicile.version>
             <domicile.localRepository>${settings.localRepository}</domicile.localRepository>

@@ -64,7 +64,6 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        NativeLibraries.selectWorkDirectory(System.getProperties());
         // Results are UTF-8 in every locale.
         Console console = new Console(
                 System.in,
@@ -89,8 +88,6 @@ public final class Main {
                 .setParameterExceptionHandler((error, _) -> reportSyntaxError(console, error, arguments))
                 .setExecutionExceptionHandler((error, _, _) -> reportFailure(console, error))
                 .execute(arguments);
-        // An exit during the extraction of a native library would leave its temporary file.
-        preloading.join();
         if (exitCode == ExitCode.OK && console.getOutput().checkError()) {
             console.printError(Problems.create("io_error", "cannot write to standard output"));
             return ExitCode.SOFTWARE;

@@ -80,7 +80,7 @@ record LocalSettings(
     }
 
     /** Returns the command line of a node that runs the same code as this process. */
-    List<String> createCommand(Path configFile, Path temporaryDirectory) {
+    List<String> createCommand(Path configFile) {
         int nodeCount = options.getNodeCount();
         List<String> userOptions = Arrays.stream(System.getenv()
                         .getOrDefault(JAVA_OPTIONS_VARIABLE, javaOptions)
@@ -100,7 +100,7 @@ record LocalSettings(
         }
         // Without it, each JVM sizes its compiler and collector threads for the whole CPU set.
         command.add("-XX:ActiveProcessorCount=" + Math.max(2, Math.ceilDiv(cpuCount, nodeCount)));
-        command.add("-Djava.io.tmpdir=" + temporaryDirectory);
+        command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
         command.addAll(userOptions);
         command.addAll(List.of("-cp", getAbsoluteClassPath(), MAIN_CLASS, "server", "--config", configFile.toString()));
         return command;

@@ -126,13 +126,10 @@ final class NodeProcess {
 
     /** Starts the process of a node that is down, and returns without waiting for it. */
     void launch(LocalSettings settings) throws IOException {
-        // Native libraries are unpacked at each start, and a killed process leaves them behind.
-        Path temporaryDirectory = directory.resolve("tmp");
-        CommandFiles.clearDirectory(temporaryDirectory);
         if (Files.exists(getOutputFile())) {
             Files.move(getOutputFile(), directory.resolve("output.previous.log"), StandardCopyOption.REPLACE_EXISTING);
         }
-        Process process = new ProcessBuilder(settings.createCommand(cluster.getConfigFile(node), temporaryDirectory))
+        Process process = new ProcessBuilder(settings.createCommand(cluster.getConfigFile(node)))
                 .directory(directory.toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectOutput(Redirect.appendTo(getOutputFile().toFile()))

@@ -47,7 +47,7 @@ class LocalTopologyTest {
         LocalSettings settings = new LocalSettings(1, LocalOptions.DEFAULT, "4-5", 2, 24 << 10, "");
 
         assertThat(settings.getStoreMemoryMib()).isEqualTo(409);
-        assertThat(settings.createCommand(Path.of("node.json"), Path.of("tmp")))
+        assertThat(settings.createCommand(Path.of("node.json")))
                 .containsSequence("taskset", "-c", "4-5")
                 .contains("-Xms384m", "-Xmx955m", "-XX:+AlwaysPreTouch", "-XX:ActiveProcessorCount=2");
     }

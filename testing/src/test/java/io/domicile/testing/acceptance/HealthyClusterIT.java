@@ -41,23 +41,55 @@ class HealthyClusterIT {
     private final Curl euAdmin = new Curl(CLUSTER, "eu-1", "admin");
 
     @Test
-void tiesADigestAndAReceiptToTheirCustomer(@TempDir Path directory) {
+    void loadsNativeLibrariesFromTheInstallation() throws IOException {
+        Path libDirectory = Path.of(System.getenv("DOMICILE_LIB_DIRECTORY")).toRealPath();
+
+        assertThat(Files.readAllLines(Path.of("/proc", CLUSTER.getNodeField("eu-1", "pid"), "maps")))
+                .filteredOn(line -> line.contains("libnetty_"))
+                .anyMatch(line -> line.contains(libDirectory + "/libnetty_tcnative"))
+                .anyMatch(line -> line.contains(libDirectory + "/libnetty_transport_native_epoll"));
+        assertThat(CommandResult.runCommand(List.of(
+                                "env",
+                                "DOMICILE_JAVA_OPTIONS=-Xlog:library:stderr",
+                                System.getProperty("domicile.home") + "/bin/domicile",
+                                "status",
+                                "--dir",
+                                CLUSTER.getDirectory().toString()))
+                        .requireSuccess()
+                        .stderr())
+                .contains("Loaded library " + libDirectory + "/libnetty_tcnative");
+    }
+
+    @Test
+    void tiesADigestAndAReceiptToTheirCustomer(@TempDir Path directory) {
         // The first jurisdiction has no record of this customer.
         Curl usAdmin = new Curl(CLUSTER, "us-1", "admin");
         usAdmin.createCustomer("us:by-digest");
-        String digest = usAdmin.moveCustomer("us:by-digest", "br-1").getField("move_id").substring(0, 32);
+        String moveId = usAdmin.moveCustomer("us:by-digest", "br-1").getField("move_id");
+        String digest = moveId.substring(0, 32);
         String receipt = directory.resolve("receipt.json").toString();
 
-        assertThat(CLUSTER.runCommand("customer", "show", digest).requireSuccess().stdout()).contains("br-1");
-        assertThat(usAdmin.sendRequest("GET", digest).requireStatus(200).getField("home")).isEqualTo("br-1");
+        assertThat(CLUSTER.runCommand("customer", "show", digest)
+                        .requireSuccess()
+                        .stdout())
+                .contains("br-1");
+        assertThat(usAdmin.sendRequest("GET", digest).requireStatus(200).getField("home"))
+                .isEqualTo("br-1");
+        usAdmin.sendRequest("GET", digest + "/moves/" + moveId).requireStatus(200);
         assertThat(CLUSTER.runCommand("get", digest, "key").stderr()).contains("invalid_argument");
-        assertThat(CLUSTER.runCommand("customer", "erase", "f".repeat(32)).stderr()).contains("invalid_argument");
-        assertThat(CLUSTER.runCommand("customer", "erase", "1".repeat(32)).stderr()).contains("customer_not_found");
+        assertThat(CLUSTER.runCommand("customer", "erase", "f".repeat(32)).stderr())
+                .contains("invalid_argument");
+        assertThat(CLUSTER.runCommand("customer", "erase", "1".repeat(32)).stderr())
+                .contains("customer_not_found");
         CLUSTER.runCommand("customer", "erase", digest, "--receipt", receipt).requireSuccess();
 
-        assertThat(CLUSTER.runCommand("customer", "show", "us:by-digest").stderr()).contains("customer_not_found");
-        CLUSTER.runCommand("receipt", "verify", receipt, "--customer", "us:by-digest").requireSuccess();
-        assertThat(CLUSTER.runCommand("receipt", "verify", receipt, "--customer", "us:other").stderr()).contains("another customer");
+        assertThat(CLUSTER.runCommand("customer", "show", "us:by-digest").stderr())
+                .contains("customer_not_found");
+        CLUSTER.runCommand("receipt", "verify", receipt, "--customer", "us:by-digest")
+                .requireSuccess();
+        assertThat(CLUSTER.runCommand("receipt", "verify", receipt, "--customer", "us:other")
+                        .stderr())
+                .contains("another customer");
     }
 
     @Test
