@@ -28,6 +28,9 @@ final class FailbackRamp {
     /** Requests and applied entries per second, from which the shard counts as loaded. */
     private static final long MIN_WORK_RATE = 500;
 
+    /** A shorter pause in the load, as at the start of a catch-up, does not end the ramp. */
+    private static final long MIN_IDLE_MILLIS = 2_000;
+
     private static final long NOT_STARTED = -1;
 
     private final LocalShard localShard;
@@ -36,6 +39,7 @@ final class FailbackRamp {
     private long startMillis = NOT_STARTED;
     private long sampleMillis;
     private long sampledWorkCount;
+    private long idleMillis;
     private boolean loaded;
     private boolean isHostWarmingUp;
 
@@ -58,7 +62,9 @@ final class FailbackRamp {
         long elapsedMillis = clock.getNowMillis() - sampleMillis;
         if (elapsedMillis >= SAMPLE_MILLIS) {
             long workCount = counters.getCount(Counter.REQUESTS) + counters.getCount(Counter.ENTRIES_APPLIED);
-            loaded = (workCount - sampledWorkCount) * 1_000 >= MIN_WORK_RATE * elapsedMillis;
+            boolean isIdle = (workCount - sampledWorkCount) * 1_000 < MIN_WORK_RATE * elapsedMillis;
+            idleMillis = isIdle ? idleMillis + elapsedMillis : 0;
+            loaded = !isIdle || (loaded && idleMillis < MIN_IDLE_MILLIS);
             sampleMillis += elapsedMillis;
             sampledWorkCount = workCount;
         }
@@ -72,6 +78,7 @@ final class FailbackRamp {
      */
     boolean isPostponed(RaftGroup group, List<RaftGroup> allGroups, int localPercent, int leaderPercent) {
         if (loaded && isHostWarmingUp) {
+            startMillis = NOT_STARTED;
             return true;
         }
         long nowMillis = clock.getNowMillis();

@@ -75,6 +75,8 @@ class FailbackTest {
         FaultScript.run(script -> {
             SimulatedNode home = restartFirstRegion(script);
             home.findShard(0).setWarmingUp(true);
+            // The node is ready before it sees any load.
+            script.runForMillis(700);
 
             runUnderLoad(script, home, 12_000);
             assertThat(script.countLedGroups(home)).isZero();
