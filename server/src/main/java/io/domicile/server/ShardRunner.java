@@ -160,7 +160,7 @@ final class ShardRunner implements ShardInput {
     CompletableFuture<ShardStatus> requestStatus() {
         return callOnLoop(() -> {
             metrics.setConnectionCounts(shardIndex, connections.countConnections());
-            return metrics.addCosts(shardIndex, shard.getStatus())
+            return metrics.addCosts(shardIndex, shard.getStatus().toBuilder())
                     .putAllCounters(connections.getCounters())
                     .build();
         });

@@ -1,9 +1,13 @@
 package io.domicile.core.host;
 
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.ShardStatus;
 
 /** Receives the one response to a request, on the shard's thread. It must not call back into the shard. */
 public interface Responder {
     /** Takes an encoded {@code Response}, which is valid only during the call. */
     void respond(Slice response);
+
+    /** Adds what only the host knows to the status of a response, before that is encoded. */
+    default void addHostState(ShardStatus.Builder status) {}
 }

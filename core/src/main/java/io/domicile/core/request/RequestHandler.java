@@ -101,6 +101,9 @@ public final class RequestHandler {
         counters.count(Counter.REQUESTS);
         Response.Builder answer = findShardAnswer(request, role);
         if (answer != null) {
+            if (answer.hasShardStatus()) {
+                responder.addHostState(answer.getShardStatusBuilder());
+            }
             responses.sendResponse(responder, request.getCallId(), answer);
         } else if (!request.hasProbe() || !tryConfirmLocally(request, responder)) {
             reusableTask.dispatchRequest(request, role, responder);

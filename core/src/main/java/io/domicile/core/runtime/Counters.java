@@ -1,11 +1,17 @@
 package io.domicile.core.runtime;
 
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** A shard's count of each {@link Counter}. */
 public final class Counters {
+    private static final Map<String, Counter> COUNTERS_BY_NAME = new TreeMap<>(Arrays.stream(Counter.values())
+            .collect(Collectors.toMap(counter -> counter.name().toLowerCase(Locale.ROOT), counter -> counter)));
+
     private final long[] counts = new long[Counter.values().length];
 
     public void count(Counter counter) {
@@ -21,10 +27,8 @@ public final class Counters {
     }
 
     public Map<String, Long> getCounts() {
-        Map<String, Long> countsByName = new TreeMap<>();
-        for (Counter counter : Counter.values()) {
-            countsByName.put(counter.name().toLowerCase(Locale.ROOT), counts[counter.ordinal()]);
-        }
+        Map<String, Long> countsByName = LinkedHashMap.newLinkedHashMap(counts.length);
+        COUNTERS_BY_NAME.forEach((name, counter) -> countsByName.put(name, getCount(counter)));
         return countsByName;
     }
 }

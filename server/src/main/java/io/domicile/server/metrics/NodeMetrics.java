@@ -152,10 +152,8 @@ public final class NodeMetrics {
     }
 
     /** Adds the costs of a shard and of the node. It must be called on the shard's thread. */
-    public ShardStatus.Builder addCosts(int shardIndex, ShardStatus status) {
-        return status.toBuilder()
-                .setCosts(getShardMeter(shardIndex).computeCosts(status))
-                .setNodeCosts(nodeCosts);
+    public ShardStatus.Builder addCosts(int shardIndex, ShardStatus.Builder status) {
+        return status.setCosts(getShardMeter(shardIndex).computeCosts(status)).setNodeCosts(nodeCosts);
     }
 
     /** Renders all metrics in the text format, given the result of {@link NodeMonitor#collectStatuses}. */

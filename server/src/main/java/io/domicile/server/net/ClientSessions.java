@@ -6,6 +6,7 @@ import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.server.audit.RequestAuditor;
 import io.domicile.server.limits.PortLimits;
 import io.domicile.server.metrics.NodeMetrics;
@@ -136,7 +137,7 @@ final class ClientSessions {
         }
         Responder observer = responder;
         if (request.getCommandCase() == Request.CommandCase.GET_SHARD_STATUS) {
-            observer = response -> sendResponse(responder, addNodeState(response.parseMessage(Response.parser())));
+            observer = createStatusResponder(responder);
         } else if (isSampled) {
             LatencyRecorder latency = request.isWrite() ? writeLatency : readLatency;
             long startNanos = System.nanoTime();
@@ -162,16 +163,21 @@ final class ClientSessions {
         responder.respond(new Slice().wrap(response.toByteArray()));
     }
 
-    private Response addNodeState(Response response) {
-        if (!response.hasShardStatus()) {
-            return response;
-        }
-        return response.toBuilder()
-                .setShardStatus(metrics.addCosts(shardIndex, response.getShardStatus())
+    private Responder createStatusResponder(Responder responder) {
+        return new Responder() {
+            @Override
+            public void respond(Slice response) {
+                responder.respond(response);
+            }
+
+            @Override
+            public void addHostState(ShardStatus.Builder status) {
+                metrics.addCosts(shardIndex, status)
                         .addAllReadLatencyCounts(readLatency.listCounts())
                         .addAllWriteLatencyCounts(writeLatency.listCounts())
-                        .setDiskFull(response.getShardStatus().getDiskFull() || metrics.isDiskFull()))
-                .build();
+                        .setDiskFull(status.getDiskFull() || metrics.isDiskFull());
+            }
+        };
     }
 
     /** Any thread may call it. */
