@@ -41,7 +41,8 @@ The lease check per batch gains nothing that this loop can resolve. Batches of o
 With both caches emptied, as after a takeover, the first 2,000 reads cost 5 to 10 µs each, and reads 28,000 to 30,000 cost
 3 to 6. While a miss still sorted the customer's unsaved changes, the first figure was 9 to 11.
 
-REAL_FIGURES
+Comparing keys and checking UTF-8 eight bytes at a time, with a branchless search of a bucket, gave 1.07 to 1.13 µs against
+1.09 to 1.15 in five alternating periods, and no gain after a sleep. It was not kept.
 
 ## Wrong guesses
 
