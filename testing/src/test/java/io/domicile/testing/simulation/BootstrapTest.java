@@ -4,12 +4,14 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.MoveState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replacement disk that is formatted for a new cluster is still only a replacement. */
@@ -41,6 +43,20 @@ class BootstrapTest {
                     .extracting(Holder::getDiskId)
                     .containsExactly(lostDiskId, node.getDevice().diskId);
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 0", "3, 0", "2, 5", "3, 5", "2, 300", "3, 600", "2, 900", "3, 1200", "2, 1500", "3, 2600"})
+    void firstStartCanBeInterrupted(int crashedNodeCount, int delayMillis) {
+        FaultScript.runFromFirstStart(
+                ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT), ShardSettings.DEFAULT, script -> {
+                    script.runForMillis(delayMillis);
+                    script.cluster.listNodes(EU).subList(0, crashedNodeCount).forEach(node -> node.crash(true));
+                    script.waitUntilSettled();
+
+                    assertThat(script.call(EU, script.createCustomer(0)).hasPlacement())
+                            .isTrue();
+                });
     }
 
     @Test

@@ -69,10 +69,16 @@ final class FaultScript {
     }
 
     static void runWithoutCustomer(Topology topology, ShardSettings settings, Consumer<FaultScript> steps) {
+        runFromFirstStart(topology, settings, script -> {
+            script.waitUntilSettled();
+            steps.accept(script);
+        });
+    }
+
+    static void runFromFirstStart(Topology topology, ShardSettings settings, Consumer<FaultScript> steps) {
         FaultScript script = new FaultScript(topology, settings);
         LogCapture.runCapturing(_ -> {}, () -> {
             script.cluster.nodes.forEach(SimulatedNode::start);
-            script.waitUntilSettled();
             steps.accept(script);
             script.waitUntil(() -> script.recorder.getOutstandingCount() == 0);
         });
