@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import io.domicile.cli.CommandResult;
 import io.domicile.client.Move;
 import io.domicile.client.SignedReceipt;
@@ -71,11 +72,11 @@ class ReceiptCommandTest {
     }
 
     @Test
-    void acceptsTheBytesOfAReceiptThatJacksonSerialized() throws IOException {
-        JsonNode receipt = new ObjectMapper()
-                .valueToTree(createMove(createReceipt(XFS)).receipt().orElseThrow());
+    void acceptsTheReceiptOfAMoveThatJacksonSerialized() throws IOException {
+        // Spring registers this module.
+        JsonNode move = new ObjectMapper().registerModule(new Jdk8Module()).valueToTree(createMove(createReceipt(XFS)));
 
-        verifyDocument(receipt.get("base64").binaryValue(), "text").assertSuccess();
+        verifyDocument(move.at("/receipt/base64").binaryValue(), "text").assertSuccess();
     }
 
     @Test
