@@ -17,6 +17,11 @@ public interface CheckedRequest<T> {
 
     CompletableFuture<T> sendAttempt(DomicileClient client);
 
+    /** Loads what {@link #checkResult} needs into the CPU cache. The result has no meaning. */
+    default long prefetchSnapshot() {
+        return 0;
+    }
+
     RequestTrace getTrace(T result);
 
     String getJurisdiction(T result);

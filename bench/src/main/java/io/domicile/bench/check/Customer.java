@@ -4,9 +4,12 @@ import io.domicile.bench.check.Violation.Kind;
 import io.domicile.bench.workload.Cohort;
 import io.domicile.bench.workload.Distribution;
 import io.domicile.client.Contents;
+import io.domicile.client.Operation;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,10 @@ public final class Customer {
 
     private static final int LEDGER_SLOT = -1;
     private static final int SHAPE_SLOT = -3;
+    private static final int SHARED_READ_COUNT = 64;
+
+    /** By the name of the record kind. */
+    private static final Map<String, Operation[]> SHARED_READS = new ConcurrentHashMap<>();
 
     private final ContentGenerator contents;
     private final int index;
@@ -117,6 +124,24 @@ public final class Customer {
     public String formatRecordKey(int slot) {
         int kind = findKind(slot);
         return cohort.records().get(kind).name() + "/" + (slot - firstSlots[kind]);
+    }
+
+    /** Returns the get of a record. Like an application's constants, those of the first records of a kind are shared. */
+    Operation getReadOperation(int slot) {
+        int kind = findKind(slot);
+        int number = slot - firstSlots[kind];
+        if (number >= SHARED_READ_COUNT) {
+            return Operation.get(formatRecordKey(slot));
+        }
+        Operation[] reads =
+                SHARED_READS.computeIfAbsent(cohort.records().get(kind).name(), _ -> new Operation[SHARED_READ_COUNT]);
+        // An operation has only final fields, so threads may race to set an element.
+        Operation read = reads[number];
+        if (read == null) {
+            read = Operation.get(formatRecordKey(slot));
+            reads[number] = read;
+        }
+        return read;
     }
 
     public String formatLedgerKey(int sequence) {

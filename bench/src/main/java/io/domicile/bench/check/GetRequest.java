@@ -44,10 +44,16 @@ public final class GetRequest implements CheckedTransaction {
     public CompletableFuture<TransactionResult> sendAttempt(DomicileClient client) {
         Operation[] operations = new Operation[slots.length];
         for (int index = 0; index < slots.length; index++) {
-            operations[index] =
-                    slots[index] == BALANCE_SLOT ? GET_BALANCE : Operation.get(customer.formatRecordKey(slots[index]));
+            operations[index] = slots[index] == BALANCE_SLOT ? GET_BALANCE : customer.getReadOperation(slots[index]);
         }
         return client.transact(customer.getId(), Arrays.asList(operations));
+    }
+
+    @Override
+    public long prefetchSnapshot() {
+        return (long) slots.length
+                + recordSnapshots.length
+                + (accountSnapshot == null ? recordSnapshots[0].version() : accountSnapshot.version());
     }
 
     @Override

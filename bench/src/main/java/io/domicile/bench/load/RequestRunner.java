@@ -159,6 +159,13 @@ final class RequestRunner {
         }
 
         @Override
+        public long prefetchObjects(int depth) {
+            return depth == 0
+                    ? scheduledNanos + hopCount
+                    : request.prefetchSnapshot() + customer.prefetchFields() + residence.getChangeStamp();
+        }
+
+        @Override
         public void handleResult(T result, long receivedNanos) {
             synchronized (customer) {
                 addResult(request.checkResult(result));

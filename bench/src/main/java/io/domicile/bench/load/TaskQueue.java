@@ -15,17 +15,28 @@ import org.jspecify.annotations.Nullable;
  */
 final class TaskQueue {
     private static final int MAX_TASKS_PER_POLL = 1024;
+    private static final int BATCH_SIZE = 32;
+    private static final int MAX_PREFETCH_DEPTH = 1;
 
     private final RunClock clock;
     private final Runnable responseListener;
     private final Queue<Runnable> responses = new MpscUnboundedArrayQueue<>(MAX_TASKS_PER_POLL);
     private final Queue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
 
+    /** Keeps the compiler from removing the loads that only fill the CPU cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long sink;
+
     /** Receives the outcome of a client call on the worker's thread, with the time at which it arrived. */
     interface ResponseHandler<T> {
         void handleResult(T result, long receivedNanos);
 
         void handleError(DomicileException error, long receivedNanos);
+
+        /** Loads the objects that are {@code depth} references away into the CPU cache. The result has no meaning. */
+        default long prefetchObjects(int depth) {
+            return 0;
+        }
     }
 
     private record Timer(long dueNanos, Runnable task) {}
@@ -89,12 +100,30 @@ final class TaskQueue {
 
     /** Runs a bounded number of ready tasks. */
     void runReadyTasks(long nowNanos) {
-        int taskCount = 0;
-        for (Runnable response; taskCount < MAX_TASKS_PER_POLL && (response = responses.poll()) != null; taskCount++) {
-            response.run();
+        for (int remaining = MAX_TASKS_PER_POLL; remaining > 0 && !responses.isEmpty(); remaining -= BATCH_SIZE) {
+            runResponseBatch();
         }
         for (Timer timer; (timer = timers.peek()) != null && timer.dueNanos() <= nowNanos; ) {
             timers.remove().task().run();
+        }
+    }
+
+    /** A request's objects have left the CPU cache when its response arrives. In a batch, those misses overlap. */
+    private void runResponseBatch() {
+        Runnable[] batch = new Runnable[BATCH_SIZE];
+        int count = 0;
+        for (Runnable response; count < BATCH_SIZE && (response = responses.poll()) != null; count++) {
+            batch[count] = response;
+        }
+        long sum = 0;
+        for (int depth = 0; depth <= MAX_PREFETCH_DEPTH; depth++) {
+            for (int index = 0; index < count; index++) {
+                sum += batch[index] instanceof Completion<?> completion ? completion.handler.prefetchObjects(depth) : 0;
+            }
+        }
+        sink = sum;
+        for (int index = 0; index < count; index++) {
+            batch[index].run();
         }
     }
 }

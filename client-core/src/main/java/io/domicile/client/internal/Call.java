@@ -203,9 +203,14 @@ public abstract class Call {
         return requestBytes;
     }
 
-    /** Loads what the next step of the call needs into the CPU cache. The result has no meaning. */
+    /** Loads the call into the CPU cache. The result has no meaning. */
     final long prefetchFields() {
-        return sentNanos + requestBytes + (isInFlight ? prefetchReceiver() : encodedRequest.getArray().length);
+        return sentNanos + requestBytes + probeCount + (newer == null ? 0 : 1);
+    }
+
+    /** The same for the objects that the next step of the call needs. */
+    final long prefetchReferences() {
+        return isInFlight ? prefetchReceiver() : encodedRequest.getArray().length;
     }
 
     final boolean canChangeState() {

@@ -60,6 +60,11 @@ final class CustomerCache {
                 sum += call.prefetchFields() + entries[first] + entries[first + CACHE_LINE_LENGTH];
             }
         }
+        // The address of a receiver is in its call, so these loads would wait for the first ones.
+        for (int index = 0; index < count; index++) {
+            Call call = calls[index];
+            sum += call == null ? 0 : call.prefetchReferences();
+        }
         sink = sum;
     }
 
