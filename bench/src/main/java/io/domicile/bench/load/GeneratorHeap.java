@@ -9,11 +9,11 @@ import java.util.stream.LongStream;
 
 /** Sizes and touches the heap before a run. The first touch of a page costs as much CPU time as a request. */
 final class GeneratorHeap {
-    /** The garbage of about five seconds. Each collection slows every thread for some milliseconds. */
-    private static final long BYTES_PER_REQUEST_PER_SECOND = 12 << 10;
+    /** The garbage of about eight seconds. Each collection slows every thread for some milliseconds. */
+    private static final long BYTES_PER_REQUEST_PER_SECOND = 24 << 10;
 
     /** The assumed rate of a closed loop, per outstanding request. */
-    private static final double CLOSED_LOOP_RATE_PER_REQUEST = 50;
+    private static final double CLOSED_LOOP_RATE_PER_REQUEST = 25;
 
     // What the models and the clients' caches add to a population that is not loaded yet.
     private static final long BYTES_PER_CUSTOMER = 512;
@@ -27,12 +27,12 @@ final class GeneratorHeap {
 
     /** Prepares the heap for {@code customers}, which are the share of one of {@code generatorCount} generators. */
     static void prepareHeap(Workload workload, List<Customer> customers, int generatorCount) {
+        Runtime runtime = Runtime.getRuntime();
         double rate = (workload.rate() + workload.concurrency() * CLOSED_LOOP_RATE_PER_REQUEST) / generatorCount;
         long neededBytes = MIN_FREE_BYTES
-                + (long) (rate * BYTES_PER_REQUEST_PER_SECOND)
+                + Math.min((long) (rate * BYTES_PER_REQUEST_PER_SECOND), runtime.maxMemory() / 2)
                 + customers.size() * (BYTES_PER_CUSTOMER + workload.clientsPerRegion() * BYTES_PER_CUSTOMER_AND_CLIENT)
                 + customers.stream().mapToLong(Customer::getSlotCount).sum() * BYTES_PER_RECORD;
-        Runtime runtime = Runtime.getRuntime();
         System.gc();
         long liveBytes = runtime.totalMemory() - runtime.freeMemory();
         long freeBytes = Math.min(neededBytes, (runtime.maxMemory() - liveBytes) * 2 / 3);
