@@ -22,8 +22,8 @@ public interface BenchCluster {
     /** Moves the committed heap of this process to huge pages, as a node does. It may take seconds per GiB. */
     default void tuneGeneratorHeap() {}
 
-    /** Keeps the calling thread off the CPUs of the other threads, and lets it preempt the compiler and the collector. */
-    default void tuneGeneratorThread(int threadIndex, int threadCount) {}
+    /** Lets the calling thread preempt the compiler and the collector when it wakes up, as a node's loop does. */
+    default void tuneGeneratorThread() {}
 
     boolean canInjectFaults();
 

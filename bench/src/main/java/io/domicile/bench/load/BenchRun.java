@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -46,11 +45,6 @@ public final class BenchRun implements AutoCloseable {
     private final ThreadLayout layout;
     private final List<EventLoop> loops = new ArrayList<>();
     private final List<ClientPool> pools = new ArrayList<>();
-
-    /** It is started in advance, because a thread that a worker starts would inherit that worker's CPUs. */
-    private final ScheduledThreadPoolExecutor moveChecker = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().name("move-check").daemon().factory());
-
     private final ViolationLog violations = new ViolationLog();
 
     /**
@@ -97,7 +91,6 @@ public final class BenchRun implements AutoCloseable {
     /** Runs all phases. {@code initialNotes} start the report's notes. */
     public BenchReport execute(List<String> initialNotes, LatencyBaseline baseline)
             throws IOException, InterruptedException {
-        moveChecker.prestartCoreThread();
         openClients();
         GeneratorGroup group = new GeneratorGroup(pools.getFirst().getAppClient(0), share, progress);
         group.joinRun(workload);
@@ -109,7 +102,7 @@ public final class BenchRun implements AutoCloseable {
         Duration cycle = workload.concurrency() > 0 ? Duration.ZERO : OPEN_LOOP_CYCLE;
         EventLoops.createPacedGroup("generator", layout.getThreadCount(), cycle, 1)
                 .forEach(loop -> loops.add((EventLoop) loop));
-        loops.forEach(loop -> loop.execute(() -> cluster.tuneGeneratorThread(loops.indexOf(loop), loops.size())));
+        loops.forEach(loop -> loop.execute(cluster::tuneGeneratorThread));
         while (pools.size() < layout.poolCount()) {
             int pool = pools.size();
             pools.add(new ClientPool(regions));
@@ -153,7 +146,11 @@ public final class BenchRun implements AutoCloseable {
         progress.reportProgress("the measurement starts at " + origin);
         RunContext context =
                 new RunContext(workload, clock, regions, FaultHistory.createEmpty(), pools.getFirst(), violations);
-        MoveSampler moveSampler = new MoveSampler(cluster, contents, context, moveChecker);
+        MoveSampler moveSampler = new MoveSampler(
+                cluster,
+                contents,
+                context,
+                Thread.ofPlatform().name("move-check").daemon()::start);
         ArrivalExchange exchange = new ArrivalExchange(layout);
         List<Worker> workers = IntStream.range(0, layout.getThreadCount())
                 .mapToObj(index -> new Worker(
@@ -237,7 +234,6 @@ public final class BenchRun implements AutoCloseable {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // The threads are daemons, and have no work left.
     public void close() {
-        moveChecker.shutdown();
         pools.forEach(ClientPool::close);
         loops.forEach(loop -> loop.shutdownGracefully(0, 0, TimeUnit.SECONDS));
     }

@@ -9,7 +9,6 @@ import io.domicile.client.DomicileClient;
 import io.domicile.client.Move;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
-import io.domicile.server.CpuAffinity;
 import io.domicile.server.TimeSlices;
 import io.domicile.server.memory.HugePages;
 import io.domicile.server.pki.InvalidReceiptException;
@@ -67,8 +66,7 @@ public record DirectoryBenchCluster(
     }
 
     @Override
-    public void tuneGeneratorThread(int threadIndex, int threadCount) {
-        CpuAffinity.confineThread(threadIndex, threadCount);
+    public void tuneGeneratorThread() {
         TimeSlices.requestTimeSlice(TIME_SLICE);
     }
 
