@@ -34,6 +34,9 @@ public final class Partition {
     /** How long a gap may stay open before the customer is copied from a peer. */
     static final long COPY_DELAY_MILLIS = 60;
 
+    /** The same while the replica catches up and serves nobody. Its three logs are then further apart. */
+    private static final long CATCH_UP_COPY_DELAY_MILLIS = 500;
+
     private static final int CACHE_LINE_BYTES = 64;
     private static final int MAX_PREFETCHED_ENTRY_BYTES = 1024;
 
@@ -238,7 +241,10 @@ public final class Partition {
 
     /** Asks for copies of the customers whose gaps have stayed open. */
     public void fillGaps() {
-        heldChanges.forEachGap(clock.getNowMillis() - COPY_DELAY_MILLIS, this::requestCopy);
+        boolean isCatchingUp = !isLeadingAnyGroup()
+                && groups.stream().anyMatch(group -> group.getRemoteLeader() != null && !group.isCaughtUpFollower());
+        long delayMillis = isCatchingUp ? CATCH_UP_COPY_DELAY_MILLIS : COPY_DELAY_MILLIS;
+        heldChanges.forEachGap(clock.getNowMillis() - delayMillis, this::requestCopy);
     }
 
     void applyCommitted(RaftGroup group) {

@@ -37,6 +37,9 @@ final class Replicator {
     /** A paced follower has its backlog after this time, however few new entries there are. */
     private static final long CATCH_UP_MILLIS = 35_000;
 
+    /** A paced append waits for the credit of this fraction of a chunk, because each also costs a reply and two frames. */
+    private static final int PACED_CHUNK_DIVISOR = 12;
+
     private static final long NOT_PACED = -1;
 
     private final Replica replica;
@@ -243,7 +246,9 @@ final class Replicator {
         long sentBytes;
         if (pacesBacklog && isLagging()) {
             addCatchUpCredit(log.countBytes(previousLastIndex, flushedLastIndex));
-            sentBytes = sendEntries((long) Math.ceil(catchUpCreditBytes));
+            long creditBytes = (long) Math.ceil(catchUpCreditBytes);
+            long minBytes = Math.min(settings.chunkBytes() / PACED_CHUNK_DIVISOR, countUnsentBytes());
+            sentBytes = creditBytes >= minBytes ? sendEntries(creditBytes) : 0;
             catchUpCreditBytes -= (double) sentBytes;
         } else {
             sentBytes = sendEntries(Long.MAX_VALUE);
@@ -265,7 +270,7 @@ final class Replicator {
 
     private void addCatchUpCredit(long appendedBytes) {
         long nowMillis = clock.getNowMillis();
-        double backlogBytes = (double) log.countBytes(nextIndex - 1, log.getLastIndex());
+        double backlogBytes = (double) countUnsentBytes();
         if (catchUpDeadlineMillis == NOT_PACED) {
             catchUpBytesPerMilli =
                     Math.max(backlogBytes / CATCH_UP_MILLIS, (double) settings.minCatchUpBytesPerSecond() / 1_000);
@@ -295,6 +300,10 @@ final class Replicator {
             sentBytes += log.countBytes(append.getPreviousIndex(), nextIndex - 1);
         }
         return sentBytes;
+    }
+
+    private long countUnsentBytes() {
+        return log.countBytes(nextIndex - 1, log.getLastIndex());
     }
 
     private long getWindowBytes() {
