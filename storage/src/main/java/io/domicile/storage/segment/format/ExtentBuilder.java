@@ -3,22 +3,25 @@ package io.domicile.storage.segment.format;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ProtoWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Collects copies of sorted records in reusable buffers, and encodes them as an {@link Extent} of {@link Block}s. */
 public final class ExtentBuilder {
-    private static final int INTS_PER_ROW = Extent.ROW_BYTES / Integer.BYTES;
+    private static final int INTS_PER_ROW = 2;
 
     private final int maxBlockBytes;
     private final ProtoWriter blocks = new ProtoWriter();
     private final ProtoWriter firstKeys = new ProtoWriter();
     private final ProtoWriter keyHashes = new ProtoWriter();
 
-    /** The table rows of the finished blocks, with offsets into {@link #blocks} and {@link #firstKeys}. */
+    /** For each finished block, its end offset in the blocks and that of its first key in {@link #firstKeys}. */
     private final IntArrayList rows = new IntArrayList();
 
     /** Of the records in the open block, relative to its start. */
     private final IntArrayList recordEndOffsets = new IntArrayList();
+
+    /** A record that precedes {@link #blocks} and was not copied. */
+    private @Nullable EncodedRecord uncopiedRecord;
 
     private int blockOffset;
     private int recordBytes;
@@ -38,17 +41,27 @@ public final class ExtentBuilder {
     }
 
     public void addRecord(EncodedRecord record) {
-        int blockBytes = blocks.getLength() - blockOffset + Integer.BYTES * recordEndOffsets.size();
+        int blockBytes = getBlocksBytes() - blockOffset + Integer.BYTES * recordEndOffsets.size();
         if (blockBytes + computeRecordBytes(record) > maxBlockBytes) {
             finishBlock();
         }
+        int offset = blocks.reserveBytes(record.getLengthBytes());
+        record.writeTo(getArray(blocks), offset);
+        addMetadata(record);
+    }
+
+    /** Makes {@code record} the only one of an empty builder, without a copy. It must stay valid until {@link #clear}. */
+    public void setOnlyRecord(EncodedRecord record) {
+        uncopiedRecord = record;
+        addMetadata(record);
+    }
+
+    private void addMetadata(EncodedRecord record) {
         if (recordEndOffsets.isEmpty()) {
             int keyOffset = firstKeys.reserveBytes(record.getKeyLength());
             record.writeKeyTo(getArray(firstKeys), keyOffset);
         }
-        int offset = blocks.reserveBytes(record.getLengthBytes());
-        record.writeTo(getArray(blocks), offset);
-        recordEndOffsets.add(blocks.getLength() - blockOffset);
+        recordEndOffsets.add(getBlocksBytes() - blockOffset);
         int hashOffset = keyHashes.reserveBytes(Integer.BYTES);
         Bytes.putInt(getArray(keyHashes), hashOffset, record.hashKey());
         recordBytes += computeRecordBytes(record);
@@ -57,7 +70,7 @@ public final class ExtentBuilder {
     /** Ends an extent of at least one record, and returns its length. */
     public int finishExtent() {
         finishBlock();
-        return getMetadataBytes() + blocks.getLength();
+        return getMetadataBytes() + getBlocksBytes();
     }
 
     /** Writes the finished extent into a range of zeros. */
@@ -68,15 +81,25 @@ public final class ExtentBuilder {
         Bytes.putInt(target, offset, Extent.MAGIC);
         Bytes.putDigest(target, offset + Extent.DIGEST_OFFSET, digest);
         Bytes.putInt(target, offset + Extent.GENERATION_OFFSET, generation);
-        Bytes.putInt(target, offset + Extent.LENGTH_OFFSET, metadataBytes + blocks.getLength());
+        Bytes.putInt(target, offset + Extent.LENGTH_OFFSET, metadataBytes + getBlocksBytes());
         Bytes.putInt(target, offset + Extent.METADATA_LENGTH_OFFSET, metadataBytes);
         Bytes.putInt(target, offset + Extent.BLOCK_COUNT_OFFSET, rows.size() / INTS_PER_ROW);
         Bytes.putInt(target, offset + Extent.FILTER_LENGTH_OFFSET, filterBytes);
+        int blockStart = offset + metadataBytes;
+        if (uncopiedRecord != null) {
+            uncopiedRecord.writeTo(target, blockStart);
+        }
+        blocks.getSlice().copyTo(target, blockStart + getBlocksBytes() - blocks.getLength());
         for (int index = 0; index < rows.size(); index += INTS_PER_ROW) {
-            int rowOffset = offset + Extent.HEADER_BYTES + Integer.BYTES * index;
-            Bytes.putInt(target, rowOffset, metadataBytes + rows.getInt(index));
-            Bytes.putInt(target, rowOffset + Extent.ROW_CHECKSUM_OFFSET, rows.getInt(index + 1));
-            Bytes.putInt(target, rowOffset + Extent.ROW_KEY_END_OFFSET, keysOffset + rows.getInt(index + 2));
+            int rowOffset = offset + Extent.HEADER_BYTES + Extent.ROW_BYTES * (index / INTS_PER_ROW);
+            int blockEnd = offset + metadataBytes + rows.getInt(index);
+            Bytes.putInt(target, rowOffset, blockEnd - offset);
+            Bytes.putInt(
+                    target,
+                    rowOffset + Extent.ROW_CHECKSUM_OFFSET,
+                    Bytes.computeChecksum(target, blockStart, blockEnd));
+            Bytes.putInt(target, rowOffset + Extent.ROW_KEY_END_OFFSET, keysOffset + rows.getInt(index + 1));
+            blockStart = blockEnd;
         }
         byte[] hashes = getArray(keyHashes);
         for (int hashOffset = 0; hashOffset < keyHashes.getLength(); hashOffset += Integer.BYTES) {
@@ -84,7 +107,7 @@ public final class ExtentBuilder {
                     target, offset + keysOffset - filterBytes, filterBytes, Bytes.getInt(hashes, hashOffset));
         }
         firstKeys.getSlice().copyTo(target, offset + keysOffset);
-        blocks.getSlice().copyTo(target, offset + metadataBytes);
+
         int checksum = Bytes.computeChecksum(target, offset + Extent.DIGEST_OFFSET, offset + metadataBytes);
         Bytes.putInt(target, offset + Extent.CHECKSUM_OFFSET, checksum);
     }
@@ -94,7 +117,7 @@ public final class ExtentBuilder {
         blocks.clear();
         firstKeys.clear();
         keyHashes.clear();
-        Arrays.fill(rows.elements(), 0, rows.size(), 0);
+        uncopiedRecord = null;
         rows.clear();
         recordEndOffsets.clear();
         blockOffset = 0;
@@ -111,11 +134,14 @@ public final class ExtentBuilder {
         for (int index = 0; index < recordEndOffsets.size(); index++) {
             Bytes.putInt(bytes, tableOffset + Integer.BYTES * index, recordEndOffsets.getInt(index));
         }
-        rows.add(blocks.getLength());
-        rows.add(Bytes.computeChecksum(bytes, blockOffset, blocks.getLength()));
+        rows.add(getBlocksBytes());
         rows.add(firstKeys.getLength());
         recordEndOffsets.clear();
         blockOffset = blocks.getLength();
+    }
+
+    private int getBlocksBytes() {
+        return (uncopiedRecord == null ? 0 : uncopiedRecord.getLengthBytes()) + blocks.getLength();
     }
 
     private int getFilterBytes() {
@@ -123,7 +149,10 @@ public final class ExtentBuilder {
     }
 
     private int getMetadataBytes() {
-        return Extent.HEADER_BYTES + Integer.BYTES * rows.size() + getFilterBytes() + firstKeys.getLength();
+        return Extent.HEADER_BYTES
+                + Extent.ROW_BYTES * (rows.size() / INTS_PER_ROW)
+                + getFilterBytes()
+                + firstKeys.getLength();
     }
 
     private static byte[] getArray(ProtoWriter buffer) {

@@ -42,7 +42,12 @@ public final class RunWriter {
         if (builder.getRecordBytes() + ExtentBuilder.computeRecordBytes(record) > settings.extentBytes()) {
             appendExtent();
         }
-        builder.addRecord(record);
+        if (record.getLengthBytes() >= settings.extentBytes()) {
+            builder.setOnlyRecord(record);
+            appendExtent();
+        } else {
+            builder.addRecord(record);
+        }
     }
 
     /** Adds all remaining records of {@code cursor}, and finishes. */
