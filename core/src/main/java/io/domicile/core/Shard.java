@@ -485,6 +485,11 @@ public final class Shard {
         }
 
         @Override
+        public long getMaxApplyBytes() {
+            return checkpointer.getMaxApplyBytes();
+        }
+
+        @Override
         public void compactLogs() {
             logRetention.compactLogs();
         }

@@ -48,8 +48,14 @@ public final class Checkpointer {
 
     private static final long MIN_SMALL_COPY_BYTES = 16 << 10;
 
+    /** A replayed log of up to this many checkpoint sizes fits into memory twice. */
+    private static final int MAX_COPIED_CHECKPOINTS = 3;
+
     /** A checkpoint that has no debt ends after this fraction of the changes for the next one has arrived. */
     private static final double DURATION_FRACTION = 0.7;
+
+    /** Gives a checkpoint for which other work waits at least 120 MiB/s. */
+    private static final double AWAITED_DEBT = 0.7;
 
     /** The log and the space that is kept for unsaved changes together take up to six times the checkpoint size. */
     private static final int USABLE_BYTES_PER_CHECKPOINT_BYTE = 8;
@@ -76,8 +82,6 @@ public final class Checkpointer {
     /** Owners of contents in the log at the start, who are neither present in the store nor covered by a tombstone. */
     private List<ContentsOwner> unknownOwners = List.of();
 
-    private final long unknownOwnersDeadlineMillis;
-
     /** The owners of the log's contents cannot be compared with their tombstones, so the first purge erases it all. */
     private boolean purgeNeedsCheckpoint;
 
@@ -93,8 +97,10 @@ public final class Checkpointer {
     private long nextCheckpointMillis;
     private long nextPurgeMillis;
 
-    /** The log is not truncated before this time, unless the disk is full. */
-    private long firstTruncationMillis;
+    /** The unapplied entries have not been few since the start. */
+    private boolean replaying = true;
+
+    private final long replayDeadlineMillis;
 
     public Checkpointer(
             ShardSettings settings,
@@ -117,8 +123,7 @@ public final class Checkpointer {
         this.incarnations = incarnations;
         this.peers = peers;
         this.partitions = partitions;
-        firstTruncationMillis = clock.getNowMillis() + MAX_REPLAY_WAIT_MILLIS;
-        unknownOwnersDeadlineMillis = firstTruncationMillis;
+        replayDeadlineMillis = clock.getNowMillis() + MAX_REPLAY_WAIT_MILLIS;
         Optional<Set<ContentsOwner>> owners = log.takeRecoveredOwners();
         purgeNeedsCheckpoint = owners.isEmpty() || log.isDamaged() || store.isDamaged();
         if (!purgeNeedsCheckpoint) {
@@ -155,8 +160,24 @@ public final class Checkpointer {
         truncationWaiters.add(() -> requestPurge(onErased));
     }
 
+    /**
+     * Returns the size of the entries that may be applied at once. An earlier release or a larger heap can leave a log
+     * that does not fit into memory as unsaved changes. Its rest then waits for a checkpoint, unless the disk is full.
+     */
+    public long getMaxApplyBytes() {
+        if (!replaying
+                || countUnappliedBytes() <= settings.checkpointBytes()
+                || !store.hasCapacity()
+                || !log.hasCapacity()) {
+            return Long.MAX_VALUE;
+        }
+        boolean paused = store.getDirtyBytes() > settings.checkpointBytes();
+        counters.count(Counter.REPLAY_PAUSES, paused ? 1 : 0);
+        return paused ? 0 : settings.chunkBytes();
+    }
+
     public void tick() {
-        if (!unknownOwners.isEmpty() && clock.getNowMillis() >= unknownOwnersDeadlineMillis) {
+        if (!unknownOwners.isEmpty() && clock.getNowMillis() >= replayDeadlineMillis) {
             // No replayed entry has introduced these owners, so a crash may have interrupted a full purge.
             if (!matchOwners(unknownOwners).isEmpty()) {
                 requestFullPurge(() -> {});
@@ -185,7 +206,7 @@ public final class Checkpointer {
 
     /** A checkpoint advances at the pace of new changes, so that it ends shortly before the next one is due. */
     private double computeDebt() {
-        if (checkpointAwaited || !checkpointWaiters.isEmpty() || !truncationWaiters.isEmpty() || !log.hasCapacity()) {
+        if (!log.hasCapacity()) {
             return 1;
         }
         if (!checkpointRunning) {
@@ -198,7 +219,8 @@ public final class Checkpointer {
                 log.getSizeBytes() - Math.min(logBytesAtStart, checkpointBytes),
                 store.getDirtyBytes() - Math.min(dirtyBytesAtStart, checkpointBytes));
         double lag = (double) newBytes / checkpointBytes - DURATION_FRACTION * store.getCheckpointProgress();
-        return lag / (1 - DURATION_FRACTION);
+        boolean awaited = checkpointAwaited || !checkpointWaiters.isEmpty() || !truncationWaiters.isEmpty();
+        return Math.max(awaited ? AWAITED_DEBT : 0, lag / (1 - DURATION_FRACTION));
     }
 
     /** Checkpoints become smaller as the disk fills, so that they do not exhaust it. */
@@ -210,11 +232,14 @@ public final class Checkpointer {
 
     /** Copies of replayed entries stay in memory until they are durable, and every vote and commit waits behind them. */
     private boolean mayTruncateLog() {
-        long smallCopyBytes = Math.max(MIN_SMALL_COPY_BYTES, settings.checkpointBytes() / SMALL_COPY_DIVISOR);
-        if (clock.getNowMillis() < firstTruncationMillis && countUnappliedBytes() <= smallCopyBytes) {
-            firstTruncationMillis = clock.getNowMillis();
+        if (!replaying) {
+            return true;
         }
-        return clock.getNowMillis() >= firstTruncationMillis || !log.hasCapacity();
+        long smallCopyBytes = Math.max(MIN_SMALL_COPY_BYTES, settings.checkpointBytes() / SMALL_COPY_DIVISOR);
+        long unappliedBytes = countUnappliedBytes();
+        replaying = unappliedBytes > smallCopyBytes;
+        boolean fitsMemory = unappliedBytes <= MAX_COPIED_CHECKPOINTS * SMALL_COPY_DIVISOR * smallCopyBytes;
+        return !replaying || !log.hasCapacity() || (fitsMemory && clock.getNowMillis() >= replayDeadlineMillis);
     }
 
     private boolean isCheckpointDue(boolean truncates) {

@@ -91,7 +91,8 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
         boolean mayDefer = isLeader
                 ? partition.getProposals(group).startsAt(processedIndex + 1)
                 : processedIndex + 1 >= firstDeferrableIndex;
-        if (mayDefer && group.getCommitIndex() - processedIndex <= ApplyQueue.BATCH_ENTRY_COUNT) {
+        boolean isUnlimited = getMaxBatchBytes() == Long.MAX_VALUE;
+        if (mayDefer && isUnlimited && group.getCommitIndex() - processedIndex <= ApplyQueue.BATCH_ENTRY_COUNT) {
             partitions
                     .getApplyQueue(isLeader)
                     .addEntries(this, group.getCommitIndex() - Math.max(processedIndex, lastDeferredIndex));
@@ -99,6 +100,11 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
         } else {
             partition.applyCommitted(group);
         }
+    }
+
+    @Override
+    public long getMaxBatchBytes() {
+        return listener.getMaxApplyBytes();
     }
 
     @Override

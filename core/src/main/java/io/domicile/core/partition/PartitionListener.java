@@ -27,6 +27,9 @@ public interface PartitionListener {
     /** Releases the applied entries that exceed the memory for retained logs. */
     void compactLogs();
 
+    /** Returns {@link Checkpointer#getMaxApplyBytes}. */
+    long getMaxApplyBytes();
+
     /** The replica has replaced {@code previous} by {@code header}, whose placement may differ. */
     void notifyPlacementChange(Digest digest, CustomerHeader previous, CustomerHeader header);
 

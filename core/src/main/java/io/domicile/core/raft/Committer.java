@@ -10,6 +10,24 @@ final class Committer {
         this.stateMachine = stateMachine;
     }
 
+    /** Does the same as {@link #advanceCommitIndex}, in batches, as far as the state machine allows. The caller repeats it later. */
+    void advanceCommitIndexInSlices(long index) {
+        while (index > log.getCommitIndex()) {
+            long maxBytes = stateMachine.getMaxBatchBytes();
+            long endIndex = index;
+            if (log.countBytes(log.getCommitIndex(), index) >= maxBytes) {
+                endIndex = log.getCommitIndex();
+                while (log.countBytes(log.getCommitIndex(), endIndex) < maxBytes) {
+                    endIndex++;
+                }
+            }
+            if (endIndex == log.getCommitIndex()) {
+                return;
+            }
+            advanceCommitIndex(endIndex);
+        }
+    }
+
     /** Does nothing if {@code index} is already committed, since messages can carry an old commit index. */
     void advanceCommitIndex(long index) {
         if (index > log.getCommitIndex()) {

@@ -87,7 +87,7 @@ final class Follower {
             claimRound = round;
             replicatedIndex = claim.getReplicatedIndex();
             caughtUp = claim.getCaughtUp();
-            committer.advanceCommitIndex(Math.min(claim.getCommitIndex(), log.getLastIndex()));
+            committer.advanceCommitIndexInSlices(Math.min(claim.getCommitIndex(), log.getLastIndex()));
             reply.setSupported(!state.isRecovering()).setReady(isCaughtUp());
         }
         return reply.setTerm(state.getTerm()).setHolder(admission.isLocalHolder());
@@ -120,12 +120,16 @@ final class Follower {
         if (index >= log.getBaseIndex() && !log.contains(index, append.getPreviousTerm())) {
             if (append.getTruncated()) {
                 unmatchedBaseIndex = index;
+                boolean appliesPrefix = false;
                 if (index > log.getLastIndex() && log.getTerm(log.getLastIndex()) == append.getPreviousTerm()) {
                     // One leader wrote both entries, so this log is a prefix of the committed one. It can hold the last
                     // intact copy.
-                    committer.advanceCommitIndex(log.getLastIndex());
+                    committer.advanceCommitIndexInSlices(log.getLastIndex());
+                    appliesPrefix = log.getCommitIndex() < log.getLastIndex();
                 }
-                stateMachine.requestMerge(from);
+                if (!appliesPrefix) {
+                    stateMachine.requestMerge(from);
+                }
             }
             rejectAppend(from, append, index > log.getLastIndex() ? log.getLastIndex() : log.getCommitIndex());
             return;
@@ -145,7 +149,7 @@ final class Follower {
         long matchIndex = Math.max(index, log.getCommitIndex());
         unacknowledgedIndex = Math.max(unacknowledgedIndex, matchIndex);
         listener.requestFlush();
-        committer.advanceCommitIndex(Math.min(append.getCommitIndex(), matchIndex));
+        committer.advanceCommitIndexInSlices(Math.min(append.getCommitIndex(), matchIndex));
         recovery.observeMatch(matchIndex);
     }
 

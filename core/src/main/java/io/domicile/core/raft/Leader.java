@@ -52,6 +52,9 @@ public final class Leader {
     private boolean announceCommit;
     private boolean steppedDown;
 
+    /** A quorum has entries that the state machine was too backlogged to apply. */
+    private boolean commitDeferred;
+
     Leader(
             GroupIdentity identity,
             LocalClock clock,
@@ -249,6 +252,13 @@ public final class Leader {
     }
 
     void tick() {
+        if (commitDeferred) {
+            commitDeferred = false;
+            updateCommitIndex();
+            if (steppedDown) {
+                return;
+            }
+        }
         long nowMillis = clock.getNowMillis();
         boolean isIdle = log.getCommitIndex() == log.getLastIndex();
         // Another leader could not commit without space either, and would not even serve reads.
@@ -318,8 +328,9 @@ public final class Leader {
                     term);
             boolean firstCommit = log.getCommitIndex() < firstIndex;
             commitTimer.start(clock.getNowMillis(), COMMIT_TIMEOUT_MILLIS);
-            committer.advanceCommitIndex(quorumIndex);
-            if (firstCommit) {
+            committer.advanceCommitIndexInSlices(quorumIndex);
+            commitDeferred = log.getCommitIndex() < quorumIndex;
+            if (firstCommit && log.getCommitIndex() >= firstIndex) {
                 announceCommit();
                 listener.notifyLeadershipChange();
             }

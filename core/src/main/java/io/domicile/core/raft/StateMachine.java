@@ -8,6 +8,9 @@ public interface StateMachine {
     /** Applies the entries up to {@link RaftGroup#getCommitIndex}, which has risen. */
     void applyCommitted();
 
+    /** Returns the size at which the next batch of committed entries ends. It is 0 while they must wait. */
+    long getMaxBatchBytes();
+
     /** Returns the index up to which every entry has taken effect. */
     long getAppliedIndex();
 

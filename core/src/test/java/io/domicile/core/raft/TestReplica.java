@@ -277,6 +277,11 @@ final class TestReplica
     }
 
     @Override
+    public long getMaxBatchBytes() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
     public long getAppliedIndex() {
         return appliedEntries.size();
     }

@@ -4,6 +4,7 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.host.ShardSettings;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A start keeps one copy of a long log in memory. A second one can exceed the heap that sufficed before the stop. */
@@ -37,10 +38,53 @@ class LongLogRestartTest {
         });
     }
 
-    private static SimulatedNode restartWithLongLog(FaultScript script) {
+    @Test
+    void logOfManyCheckpointSizesIsSavedWhileItIsApplied() {
+        int checkpointBytes = 40_000;
+        FaultScript.run(SETTINGS, script -> {
+            // Another group's log has the creation. Unless that is saved, all writes are held and then applied at once.
+            script.write(EU, "filler", "v".repeat((int) SETTINGS.checkpointBytes()));
+            script.runForMillis(2_000);
+            writeLongLog(script);
+            List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+            for (SimulatedNode node : nodes) {
+                node.holdDown(false);
+                node.shardSettings = createSettings(checkpointBytes, VALUE.length());
+                node.release();
+            }
+            script.waitUntil(() -> nodes.stream().allMatch(SimulatedNode::isRunning));
+            for (int elapsedMillis = 0; elapsedMillis < 10_000; elapsedMillis++) {
+                script.runForMillis(1);
+                nodes.forEach(node ->
+                        assertThat(node.findShard(0).store.getDirtyBytes()).isLessThan(3L * checkpointBytes));
+            }
+            assertThat(script.read(EU, "key-" + (WRITE_COUNT - 1))).isEqualTo(VALUE);
+        });
+    }
+
+    private static ShardSettings createSettings(long checkpointBytes, int chunkBytes) {
+        ShardSettings defaults = ShardSettings.DEFAULT;
+        return new ShardSettings(
+                defaults.supportMillis(),
+                checkpointBytes,
+                RETAINED_LOG_BYTES,
+                chunkBytes,
+                defaults.maxPendingRequests(),
+                defaults.maxTransfers(),
+                defaults.idempotencyRetentionMillis(),
+                defaults.homeFollowMillis(),
+                defaults.scrubIntervalMillis(),
+                defaults.busyRequestRate());
+    }
+
+    private static void writeLongLog(FaultScript script) {
         for (int index = 0; index < WRITE_COUNT; index++) {
             script.write(EU, "key-" + index, VALUE);
         }
+    }
+
+    private static SimulatedNode restartWithLongLog(FaultScript script) {
+        writeLongLog(script);
         SimulatedNode node = script.getNode(EU, 0);
         node.holdDown(false);
         // The log exceeds this size, so a checkpoint is due from the start.
@@ -55,16 +99,6 @@ class LongLogRestartTest {
     }
 
     private static ShardSettings createSettings(long checkpointBytes) {
-        return new ShardSettings(
-                ShardSettings.DEFAULT.supportMillis(),
-                checkpointBytes,
-                RETAINED_LOG_BYTES,
-                ShardSettings.DEFAULT.chunkBytes(),
-                ShardSettings.DEFAULT.maxPendingRequests(),
-                ShardSettings.DEFAULT.maxTransfers(),
-                ShardSettings.DEFAULT.idempotencyRetentionMillis(),
-                ShardSettings.DEFAULT.homeFollowMillis(),
-                ShardSettings.DEFAULT.scrubIntervalMillis(),
-                ShardSettings.DEFAULT.busyRequestRate());
+        return createSettings(checkpointBytes, ShardSettings.DEFAULT.chunkBytes());
     }
 }
