@@ -1,0 +1,72 @@
+# The record store's background work
+
+## Problem
+
+At 300,000 operations/s, checkpoints, zeroing and cleaning came in bursts that log commits waited behind. A write cost 7.8
+to 11 KB at the device, and the store's threads made a quarter of all allocation. The scheduler paced time per shard, and
+had shown no gain (`data-path.md`).
+
+## Method
+
+A throwaway program drove one store with the write mix of `bank`: 100,000 customers, a checkpoint every 200,000 writes, and
+a purge of 20 customers every 18,000. Figures are per write on one replica, for the last quarter of a run, when cleaning
+is at its worst. Each is one run. Bytes repeated within about 5%; CPU time varied by more than the changes below.
+
+## Bytes and allocation
+
+| Cumulative, 3.6 M writes | Written, B | Allocated by the store's thread, B | Its CPU time, µs |
+|---|---|---|---|
+| Checkpoints of 256 MiB, `fallocate`, reused write buffers, no routine read-back (`065a94b`) | 2,454 | 3,763 | 10.0 |
+| Cleaned files are reused without zeroing; the merger leaves small runs to checkpoints (`3c538ba`) | 1,327 | 2,365 | 7.9 |
+| Reused read buffers and records; prefetching the change ring (`f795e83`) | 1,350 | 640 | 9.0 |
+
+The changes of the first row were not timed one by one. **The third row gained no CPU time that we could measure.** The
+profile is flat afterwards. Its largest item, 22%, is the kernel's first touch of page cache for a store that grows.
+
+| 6 M writes | Written, B | Runs of a customer that is read | Disk use / keys and values |
+|---|---|---|---|
+| The cleaner copies; 40% dead bytes | 1,890 | 2.28 | 1.78 |
+| It merges a small run with the newer ones | 1,548 | 2.16 | 1.75 |
+| Also 33% dead bytes (`b34abc6`) | 1,643 | 2.13 | 1.65 |
+
+The last step pays for the larger log, which adds up to 0.25 to the ratio on a node of `bank`.
+
+Not in the product, each against 1,701 B, 2.25 runs and 1.86:
+
+| Variant | Result |
+|---|---|
+| Victims weighted by age | 1,709 B: no gain. A checkpoint already writes the busiest customers first. |
+| A run is merged when the newer ones reach its size, not half of it | 1,102 B, but 2.90 runs, and 1.96 times the live bytes without the log. |
+| Separate segments for hot and cold runs | Not built. An open relies on one order of descriptors. |
+| One flush for all files of a purge | Not built. No documentation says that `fdatasync` of one file covers another. |
+
+**Wrong guess:** a lower limit on dead bytes at first changed nothing. The cleaner had one turn per checkpoint step, and
+each step has a limit on customers, so it fell behind a checkpoint that never paused. It has two turns now.
+
+## What reuse and `fallocate` put at risk
+
+- A reserved block whose data reached the device before its metadata reads as zeros after a crash. So an open no longer
+  skips ranges that read as zeros.
+- If the device loses a write into a reused file, a stale extent of the same offset and length has valid checksums, and may
+  be another customer's. With equal record sizes that would be common. A new extent is moved by 8 bytes in that case.
+- A scan could not attribute the rest of a half-overwritten extent, so each write also zeroes that rest.
+
+## Pacing
+
+The rate is a feedback loop on bytes, because no fixed rate suits both a light load and an import. On three nodes at
+80,000 operations/s, the busiest 0.1 s of a 5 s window wrote 1.2 to 2.3 times the window's mean outside the catch-up.
+Checkpoints for which a catch-up waited ran without pauses at first, and nine nodes then wrote 450 MB/s instead of 220.
+
+## Start
+
+| 2 M customers with dead footer entries | CPU time of the open, s |
+|---|---|
+| One tree search per footer entry | 9.6, 10.7 |
+| A hash table with prefetching, and one sort | 4.4, 4.4 |
+
+A third prefetch stage gained nothing (3.8, 3.7 against 3.6, 3.9, on a quieter machine).
+
+A node with a 497 MB log had run out of a 700 MiB heap. **The first fix passed its tests and did not suffice.** It released
+entries while they were applied, and delayed their copy. With real processes, two of three nodes still failed, because
+unsaved changes can take almost twice the size of their entries. Now the commit index waits for checkpoints. The whole log
+is still read into memory once, and held changes are copied.
