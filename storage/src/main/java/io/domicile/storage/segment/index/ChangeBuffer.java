@@ -14,7 +14,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +31,7 @@ public final class ChangeBuffer {
     private static final int MAX_UNSORTED_PAGES = 16;
 
     private static final int SLAB_PAGES = 64;
+    private static final int PREFETCH_COUNT = 16;
     private static final long FULL_KEY_FILTER = -1;
     private static final Slice NO_MUTATIONS = new Slice();
 
@@ -49,6 +49,10 @@ public final class ChangeBuffer {
 
     private List<Customer> customersToErase = new ArrayList<>();
     private long dirtyBytes;
+
+    /** Keeps the compiler from removing the loads of {@link #prefetchChangedCustomers}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
 
     public ChangeBuffer(SegmentStoreSettings settings) {
         maxPageBytes = settings.getPageBytes();
@@ -207,9 +211,22 @@ public final class ChangeBuffer {
 
     /** Returns the customers that have changed so far, and removes each from the queue as the iterator advances. */
     public Iterator<Customer> drainChangedCustomers() {
-        return Stream.generate(this::takeChangedCustomer)
-                .limit(changedCustomers.size())
-                .iterator();
+        return new Iterator<>() {
+            private int remainingCount = changedCustomers.size();
+
+            @Override
+            public boolean hasNext() {
+                return remainingCount > 0;
+            }
+
+            @Override
+            public Customer next() {
+                if (remainingCount-- % PREFETCH_COUNT == 0) {
+                    prefetchChangedCustomers();
+                }
+                return takeChangedCustomer();
+            }
+        };
     }
 
     /** Makes the next purge erase the customer's dead extents. */
@@ -249,6 +266,19 @@ public final class ChangeBuffer {
             customer.changeQueued = true;
             changedCustomers.add(customer);
         }
+    }
+
+    private void prefetchChangedCustomers() {
+        long sum = 0;
+        Iterator<Customer> customers = changedCustomers.iterator();
+        for (int count = 0; count < PREFETCH_COUNT; count++) {
+            sum += customers.next().prefetchFields();
+        }
+        customers = changedCustomers.iterator();
+        for (int count = 0; count < PREFETCH_COUNT; count++) {
+            sum += customers.next().extents.length;
+        }
+        prefetchSink = sum;
     }
 
     private Customer takeChangedCustomer() {

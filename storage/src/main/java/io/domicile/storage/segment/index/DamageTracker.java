@@ -103,9 +103,11 @@ public final class DamageTracker {
     }
 
     private static @Nullable Segment findUnpinnedSegment(Set<Segment> segments) {
-        return segments.stream()
-                .filter(segment -> segment.pinCount == 0)
-                .findFirst()
-                .orElse(null);
+        for (Segment segment : segments) {
+            if (segment.pinCount == 0) {
+                return segment;
+            }
+        }
+        return null;
     }
 }
