@@ -32,8 +32,6 @@ public final class OwnedCustomer {
     /** No replica has intact records, so an erasure must be evaluated without the stored results. */
     private boolean recordsLost;
 
-    private Proposals.@Nullable Proposal pending;
-
     private final HeaderView nextHeader = new HeaderView();
     private boolean hasNextHeader;
 
@@ -56,18 +54,12 @@ public final class OwnedCustomer {
     /** Returns false while a change of the customer's placement is pending, or any of its changes is held. */
     boolean tryAcquire(Leader confirmedLeader) {
         leader = confirmedLeader;
-        pending = getProposals().findLast(digestHigh, digestLow);
-        return (pending == null || !pending.changesPlacement())
+        return !getProposals().hasPlacementChange(digestHigh, digestLow)
                 && !(partition.hasHeldChanges() && partition.isHeld(getDigest()));
     }
 
     void setRecordsLost(boolean lost) {
         recordsLost = lost;
-    }
-
-    /** Drops the reference to the pending changes, which hold contents. */
-    void releaseProposals() {
-        pending = null;
     }
 
     public Digest getDigest() {
@@ -118,6 +110,7 @@ public final class OwnedCustomer {
     public HeaderView getNextHeader() {
         if (!hasNextHeader) {
             hasNextHeader = true;
+            Proposals.Proposal pending = findLastProposal();
             nextHeader.copyFrom(pending != null ? getProposals().readHeader(pending) : header);
             SteadyClock clock = customers.getSteadyClock();
             long clockReading = clock.getReading();
@@ -151,6 +144,7 @@ public final class OwnedCustomer {
 
     /** Points {@code target} at the record as of the last proposal until the next read, or returns false. */
     public boolean readLatestRecord(Slice key, RecordView target) {
+        Proposals.Proposal pending = findLastProposal();
         RecordView mutation = pending != null ? getProposals().findMutation(pending, key) : null;
         if (mutation != null) {
             target.wrap(mutation);
@@ -179,6 +173,7 @@ public final class OwnedCustomer {
 
     /** Completes once the state that {@link #getLatestRecord} showed is committed. */
     public void awaitPending(Completion completion) {
+        Proposals.Proposal pending = findLastProposal();
         if (pending == null) {
             completion.complete(true);
         } else {
@@ -207,6 +202,10 @@ public final class OwnedCustomer {
         }
         getProposals().add(leader.propose(entry), change, completion);
         entry.clear();
+    }
+
+    private Proposals.@Nullable Proposal findLastProposal() {
+        return getProposals().findLast(digestHigh, digestLow);
     }
 
     private Proposals getProposals() {

@@ -40,11 +40,6 @@ final class Proposals {
             changesPlacement = change.getHeader().hasPlacement();
         }
 
-        /** Nothing is evaluated until such a proposal is applied. */
-        boolean changesPlacement() {
-            return changesPlacement;
-        }
-
         void addCompletion(Completion later) {
             if (laterCompletions == null) {
                 laterCompletions = new ArrayList<>();
@@ -69,6 +64,7 @@ final class Proposals {
     private final Long2LongOpenHashMap indexesByKeyHash = new Long2LongOpenHashMap();
 
     private long completedIndex;
+    private int placementChangeCount;
 
     /** Creates an empty list. {@code changeReader} views the change at a log index, until its next call. */
     Proposals(LongFunction<ChangeView> changeReader) {
@@ -81,6 +77,12 @@ final class Proposals {
 
     boolean startsAt(long index) {
         return !queue.isEmpty() && queue.peek().index == index;
+    }
+
+    /** Nothing is evaluated for a customer until such a change is applied, so it is the customer's last proposal. */
+    boolean hasPlacementChange(long digestHigh, long digestLow) {
+        Proposal last = placementChangeCount == 0 ? null : findLast(digestHigh, digestLow);
+        return last != null && last.changesPlacement;
     }
 
     @Nullable
@@ -115,6 +117,7 @@ final class Proposals {
         Proposal proposal = new Proposal(index, change, completion);
         proposal.previous = lastByDigestLow.put(proposal.digestLow, proposal);
         queue.add(proposal);
+        placementChangeCount += proposal.changesPlacement ? 1 : 0;
     }
 
     /** Completes the proposal at {@code index}, if there is one. Its entry has just been applied. */
@@ -124,6 +127,7 @@ final class Proposals {
         }
         Proposal proposal = queue.remove();
         completedIndex = index;
+        placementChangeCount -= proposal.changesPlacement ? 1 : 0;
         lastByDigestLow.remove(proposal.digestLow, proposal);
         if (proposal.hasIndexedKeys) {
             ChangeView change = changeReader.apply(index);
@@ -137,6 +141,7 @@ final class Proposals {
     void abandonAll() {
         lastByDigestLow.clear();
         indexesByKeyHash.clear();
+        placementChangeCount = 0;
         while (!queue.isEmpty()) {
             queue.remove().complete(false);
         }

@@ -137,8 +137,6 @@ public final class Router {
         } catch (DamagedCustomerException _) {
             // A task reads before it proposes or answers, so it has had no effect.
             return false;
-        } finally {
-            customer.releaseProposals();
         }
     }
 
