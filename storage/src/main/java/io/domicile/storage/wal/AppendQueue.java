@@ -22,7 +22,8 @@ final class AppendQueue {
     /** The record length of an element that marks a roll. */
     private static final int ROLL_MARKER = -1;
 
-    private static final int MAX_FREE_CHUNK_COUNT = 32;
+    /** With the default settings, enough for a record with the largest value. */
+    private static final int MAX_FREE_CHUNK_COUNT = 80;
 
     private static final class Chunk {
         final byte[] bytes;

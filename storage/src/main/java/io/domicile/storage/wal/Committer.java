@@ -50,7 +50,7 @@ final class Committer {
         this.durablePosition = durablePosition;
         this.sectors = new Sectors(settings);
         this.block = new Block(settings);
-        this.buffer = ByteBuffer.allocate(settings.getTransferBytes());
+        this.buffer = ByteBuffer.allocate(settings.getCommitBufferBytes());
         this.bufferOffset = frontier.getDurableOffset();
     }
 

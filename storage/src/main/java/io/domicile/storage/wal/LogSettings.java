@@ -46,6 +46,11 @@ public record LogSettings(
         return Math.clamp(256 << 10, blockBytes, segmentBytes);
     }
 
+    /** Returns the size of a commit's largest write. It exceeds a transfer, because writers wait for it. */
+    int getCommitBufferBytes() {
+        return Math.clamp(1 << 20, blockBytes, segmentBytes);
+    }
+
     int getQueueChunkBytes() {
         return getTransferBytes() / 4;
     }
