@@ -28,20 +28,6 @@ final class Replicator {
 
     private static final long MIN_RETENTION_BYTES = 1 << 20;
 
-    /**
-     * A paced follower gets this multiple of each new entry's size. That spreads the work as evenly as the writes, and all
-     * logs of a partition replay the missed time at one speed, so few re-homed customers meet a gap.
-     */
-    private static final double CATCH_UP_SPEED = 3.5;
-
-    /** A paced follower has its backlog after this time, however few new entries there are. */
-    private static final long CATCH_UP_MILLIS = 35_000;
-
-    /** A paced append waits for the credit of this fraction of a chunk, because each also costs a reply and two frames. */
-    private static final int PACED_CHUNK_DIVISOR = 12;
-
-    private static final long NOT_PACED = -1;
-
     private final Replica replica;
     private final long term;
     private final RaftSettings settings;
@@ -49,6 +35,7 @@ final class Replicator {
     private final RaftLog log;
     private final Transport transport;
     private final HolderAdmission admission;
+    private final BacklogPacer pacer;
     private final Append.Builder appendHeader = Append.newBuilder();
     private long nextIndex;
     private long matchIndex;
@@ -63,10 +50,6 @@ final class Replicator {
 
     /** The last index at the previous flush. */
     private long flushedLastIndex;
-
-    private double catchUpCreditBytes;
-    private long catchUpDeadlineMillis = NOT_PACED;
-    private double catchUpBytesPerMilli;
 
     private boolean probing;
 
@@ -102,6 +85,7 @@ final class Replicator {
         this.transport = transport;
         this.admission = admission;
         this.probing = probing;
+        pacer = new BacklogPacer(settings);
         nextIndex = log.getLastIndex() + 1;
         windowBaseIndex = nextIndex - 1;
         sampledLastIndex = nextIndex;
@@ -245,16 +229,16 @@ final class Replicator {
         }
         long sentBytes;
         if (pacesBacklog && isLagging()) {
-            addCatchUpCredit(log.countBytes(previousLastIndex, flushedLastIndex));
-            long creditBytes = (long) Math.ceil(catchUpCreditBytes);
-            long minBytes = Math.min(settings.chunkBytes() / PACED_CHUNK_DIVISOR, countUnsentBytes());
-            sentBytes = creditBytes >= minBytes ? sendEntries(creditBytes) : 0;
-            catchUpCreditBytes -= (double) sentBytes;
+            sentBytes = sendEntries(pacer.grantBytes(
+                    clock.getNowMillis(),
+                    log.countBytes(previousLastIndex, flushedLastIndex),
+                    log.countBytes(nextIndex - 1, flushedLastIndex)));
+            pacer.consumeBytes(sentBytes);
         } else {
             sentBytes = sendEntries(Long.MAX_VALUE);
         }
         if (!isLagging()) {
-            catchUpDeadlineMillis = NOT_PACED;
+            pacer.resetSchedule();
         }
         if (announceCommit && sentBytes == 0) {
             sendEmptyAppend();
@@ -266,22 +250,6 @@ final class Replicator {
         transport.send(
                 replica,
                 PeerMessage.newBuilder().setTimeoutNow(TimeoutNow.newBuilder().setTerm(term)));
-    }
-
-    private void addCatchUpCredit(long appendedBytes) {
-        long nowMillis = clock.getNowMillis();
-        double backlogBytes = (double) countUnsentBytes();
-        if (catchUpDeadlineMillis == NOT_PACED) {
-            catchUpBytesPerMilli =
-                    Math.max(backlogBytes / CATCH_UP_MILLIS, (double) settings.minCatchUpBytesPerSecond() / 1_000);
-            catchUpDeadlineMillis = nowMillis + (long) (backlogBytes / catchUpBytesPerMilli);
-            catchUpCreditBytes = 0;
-        }
-        catchUpCreditBytes += CATCH_UP_SPEED * (double) appendedBytes;
-        // The schedule falls evenly from the first backlog to 0 at the deadline.
-        double scheduledBytes = catchUpBytesPerMilli * (double) Math.max(0, catchUpDeadlineMillis - nowMillis);
-        catchUpCreditBytes =
-                Math.min(Math.max(catchUpCreditBytes, backlogBytes - scheduledBytes), (double) getWindowBytes());
     }
 
     /** Sends entries until the window is full or they reach {@code limitBytes}, and returns their size. */
@@ -300,10 +268,6 @@ final class Replicator {
             sentBytes += log.countBytes(append.getPreviousIndex(), nextIndex - 1);
         }
         return sentBytes;
-    }
-
-    private long countUnsentBytes() {
-        return log.countBytes(nextIndex - 1, log.getLastIndex());
     }
 
     private long getWindowBytes() {

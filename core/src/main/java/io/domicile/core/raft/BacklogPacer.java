@@ -1,0 +1,56 @@
+package io.domicile.core.raft;
+
+/** Decides how much of its backlog a lagging follower gets from a busy leader, while no commit waits for it. */
+final class BacklogPacer {
+    /**
+     * The follower gets this multiple of each new entry's size. That spreads the work as evenly as the writes, and all logs
+     * of a partition replay the missed time at one speed, so few re-homed customers meet a gap.
+     */
+    private static final double CATCH_UP_SPEED = 3.5;
+
+    /** The follower has its backlog after this time, however few new entries there are. */
+    private static final long MAX_DURATION_MILLIS = 35_000;
+
+    /** An append waits for the credit of this fraction of a chunk, because each also costs a reply and two frames. */
+    private static final int MIN_APPEND_DIVISOR = 12;
+
+    private static final long NOT_STARTED = -1;
+
+    private final RaftSettings settings;
+    private long deadlineMillis = NOT_STARTED;
+    private double bytesPerMilli;
+    private double creditBytes;
+
+    BacklogPacer(RaftSettings settings) {
+        this.settings = settings;
+    }
+
+    /**
+     * Returns the size of the entries that may be sent now.
+     *
+     * @param appendedBytes the size of the entries that the leader has appended since the last call
+     */
+    long grantBytes(long nowMillis, long appendedBytes, long backlogBytes) {
+        if (deadlineMillis == NOT_STARTED) {
+            bytesPerMilli = Math.max(
+                    (double) backlogBytes / MAX_DURATION_MILLIS, (double) settings.minCatchUpBytesPerSecond() / 1_000);
+            deadlineMillis = nowMillis + (long) ((double) backlogBytes / bytesPerMilli);
+            creditBytes = 0;
+        }
+        // The schedule falls evenly from the first backlog to 0 at the deadline.
+        double overdueBytes = (double) backlogBytes - bytesPerMilli * (double) Math.max(0, deadlineMillis - nowMillis);
+        creditBytes = Math.max(creditBytes + CATCH_UP_SPEED * (double) appendedBytes, overdueBytes);
+        long grantedBytes = (long) Math.ceil(creditBytes);
+        return grantedBytes >= Math.min(settings.chunkBytes() / MIN_APPEND_DIVISOR, backlogBytes) ? grantedBytes : 0;
+    }
+
+    /** Records sent entries, which may exceed the grant. Credit that a full window left unused expires above one chunk. */
+    void consumeBytes(long byteCount) {
+        creditBytes = Math.min(creditBytes - (double) byteCount, settings.chunkBytes());
+    }
+
+    /** Makes the next grant start a new schedule. */
+    void resetSchedule() {
+        deadlineMillis = NOT_STARTED;
+    }
+}
