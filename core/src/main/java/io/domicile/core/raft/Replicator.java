@@ -201,6 +201,9 @@ final class Replicator {
             sampledLastIndex = log.getLastIndex();
             nextSampleMillis = nowMillis + LAG_SAMPLE_MILLIS;
             readySinceMillis = caughtUp ? readySinceMillis : NOT_READY;
+            if (!transport.isReachable(replica)) {
+                pacer.resetSchedule();
+            }
         }
         if ((probing || quorumIndex < nextIndex - 1) && replyTimer.isExpired(nowMillis, getBacklogMillis())) {
             probing = true;
