@@ -91,32 +91,6 @@ class RecordCacheTest {
     }
 
     @Test
-    void readsAheadTheUnchangedRecordsThatWereReadForAnotherCustomer() {
-        openStores(1 << 20);
-        List<StoredRecord> records = Stream.of("account", "balance", "card", "name", "unread")
-                .map(key -> StoredRecord.newBuilder()
-                        .setKey(ByteString.copyFromUtf8(key))
-                        .setVersion(1)
-                        .build())
-                .toList();
-        DIGESTS.forEach(digest -> applyMutations(digest, records));
-        simulated.awaitCallback(store::checkpoint);
-        applyMutations(
-                DIGESTS.getLast(),
-                List.of(records.get(1).toBuilder().setVersion(2).build()));
-        records.subList(0, 4).forEach(record -> compareRecord(DIGESTS.getFirst(), record.getKey()));
-
-        List<Long> missCounts = new ArrayList<>();
-        for (StoredRecord record : records) {
-            long initialCount = store.getCacheCounts().missCount();
-            compareRecord(DIGESTS.getLast(), record.getKey());
-            missCounts.add(store.getCacheCounts().missCount() - initialCount);
-        }
-
-        assertThat(missCounts).containsExactly(1L, 1L, 0L, 0L, 1L);
-    }
-
-    @Test
     void answersAfterAWriteAndACheckpointWithoutAllocation() {
         openStores(1 << 20);
         Digest digest = DIGESTS.getFirst();
@@ -162,9 +136,6 @@ class RecordCacheTest {
         simulated = new SimulatedStore(
                 1, new SegmentStoreSettings(64 << 10, 4096, 256, 16 << 10, 4, 64 << 10, capacityBytes));
         store = simulated.openStore();
-        while (store.isCold()) {
-            store.loadRecords(() -> {}, () -> {});
-        }
         model = new ModelRecordStore(Runnable::run);
     }
 

@@ -18,16 +18,11 @@ import java.util.Arrays;
  * <p>The payload of a record is its version (8 bytes) and its value, or empty if the key is absent.
  */
 public final class RecordCache implements AutoCloseable {
-    private static final int THRASHING_BYTES_PER_READ = 512;
-
     private final WorkQueue populationQueue;
     private final EntryTable table;
     private final KeyFilters keyFilters;
     private final NewestRecords newestRecords;
     private final byte[] payload;
-    private long lapBytes;
-    private long lapReadCount;
-    private boolean isThrashing;
 
     /** Takes ownership of {@code populationQueue}, whose thread touches the cache's memory before the shard does. */
     public RecordCache(int capacityBytes, WorkQueue populationQueue) {
@@ -36,7 +31,6 @@ public final class RecordCache implements AutoCloseable {
         keyFilters = new KeyFilters(table);
         newestRecords = new NewestRecords(table);
         payload = new byte[table.getMaxContentBytes()];
-        lapBytes = table.getLapBytes();
     }
 
     public KeyFilters getKeyFilters() {
@@ -49,20 +43,6 @@ public final class RecordCache implements AutoCloseable {
 
     public CachePrefetch createPrefetch() {
         return new CachePrefetch(table);
-    }
-
-    public boolean mayHaveEntries(Customer customer) {
-        return table.mayHaveEntries(customer);
-    }
-
-    /** Returns whether few reads were served during the ring's last lap, given the number of all reads so far. */
-    public boolean isThrashing(long readCount) {
-        if (table.getLapBytes() != lapBytes) {
-            isThrashing = table.getLapBytes() - lapBytes > (readCount - lapReadCount) * THRASHING_BYTES_PER_READ;
-            lapBytes = table.getLapBytes();
-            lapReadCount = readCount;
-        }
-        return isThrashing;
     }
 
     /** Returns the {@code keyHash} of the other methods. */

@@ -32,7 +32,6 @@ public final class RecordReader implements AutoCloseable {
     private final HeaderCache headerCache;
     private final RecordCache cache;
     private final LayerReader layers;
-    private final ReadAhead readAhead;
     private final DamageTracker damage;
     private final ExtentReader extentReader;
     private final SalvageReader salvageReader;
@@ -58,7 +57,6 @@ public final class RecordReader implements AutoCloseable {
         this.headerCache = headerCache;
         this.cache = cache;
         layers = new LayerReader(buffer, extentReader);
-        readAhead = new ReadAhead(buffer, extentReader, cache);
         this.damage = damage;
         this.extentReader = extentReader;
         this.salvageReader = salvageReader;
@@ -159,20 +157,11 @@ public final class RecordReader implements AutoCloseable {
     private boolean loadRecord(
             Customer customer, Slice key, int keyHash, KeyFilters.Result filtered, RecordView target) {
         missCount++;
-        boolean hasFilter = filtered != KeyFilters.Result.NO_FILTER;
-        if (!cache.mayHaveEntries(customer)
-                && readAhead.tryAdmitPass(customer, readCount)
-                && readAhead.cacheRecords(customer) > 1) {
-            // The metadata of the runs is in the CPU cache now, but will not be at the customer's first write.
-            layers.buildKeyFilter(customer, cache);
-            hasFilter = true;
-        }
         if (layers.readRecord(customer, key, filtered != KeyFilters.Result.UNCHANGED, target)) {
-            readAhead.rememberKey(keyHash);
             cache.putRecord(customer, target, keyHash);
             return true;
         }
-        if (!hasFilter) {
+        if (filtered == KeyFilters.Result.NO_FILTER) {
             layers.buildKeyFilter(customer, cache);
         } else if (filtered == KeyFilters.Result.MAY_EXIST) {
             target.getKey().wrap(key);
