@@ -44,6 +44,40 @@ With both caches emptied, as after a takeover, the first 2,000 reads cost 5 to 1
 Comparing keys and checking UTF-8 eight bytes at a time, with a branchless search of a bucket, gave 1.07 to 1.13 µs against
 1.09 to 1.15 in five alternating periods, and no gain after a sleep. It was not kept.
 
+## In the product
+
+**The budget is missed.** With nine nodes at 300,000 operations/s and a region loss, `bench` reported 5.6 µs per read on
+`1933628` and 5.2 on `8261cee`. That figure also holds the decoding, prefetching and routing of writes, the polls of moves,
+and the encryption of full TLS records. A profile of the second run divides that time as follows:
+
+| Part | Steady | A survivor in the outage |
+|---|---|---|
+| Staged loads, about 17 cache lines per read | 25% | 19% |
+| Misses of the record cache | 14% | 27% |
+| Sending the response, with TLS | 14% | 11% |
+| Decoding | 10% | 8% |
+| Polls of moves | 4% | 4% |
+| Validation, routing, cache hits and encoding | 33% | 31% |
+
+The same code costs about twice as much in a node as in the loop above. The probable cause is that sockets, TLS and other
+processes displace its code and data between two small batches; a sleep alone already adds half. Few samples were in code
+that C2 had not compiled: 2.5%.
+
+## Read-ahead lost
+
+Commit `02cf8b8` cached, at a customer's first miss, the keys that had been read for other customers, in one pass over its runs.
+By estimate a pass would cost three misses and save eight. These are µs per read after the caches were emptied, in five
+alternating periods of the same loop on a busy 32-core machine:
+
+| Reads since | With read-ahead | Without |
+|---|---|---|
+| 0 to 16,000 | 12.7-16.0 | 5.2-7.7 |
+| 32,000 to 80,000 | 6.6-8.3 | 4.0-6.1 |
+| 160,000 to 320,000 | 2.8-3.3 | 3.1-3.7 |
+| 320,000 to 640,000 | 1.8-2.4 | 2.5-2.7 |
+
+It adds work when a survivor has the least time. Limited to one pass per eight lookups, it still lost early and gained less.
+
 ## Wrong guesses
 
 - **The lines that a write's request loads would still be cached at its commit.** They were not, and writing through cost the
