@@ -17,10 +17,16 @@ record ForeignRecord(String jurisdiction, Location location, CustomerSummary sum
 
     /** Returns the attempts by which the customer has arrived here. Attempt 0 is its creation. */
     IntStream streamArrivals() {
-        return IntStream.concat(
-                        listDepartures().stream().mapToInt(MoveSummary::getArrivalAttempt),
-                        isResident() ? IntStream.of(summary.getGeneration()) : IntStream.empty())
-                .distinct();
+        IntStream.Builder attempts = IntStream.builder();
+        listDepartures().forEach(move -> attempts.add(move.getArrivalAttempt()));
+        if (isResident()) {
+            attempts.add(summary.getGeneration());
+        }
+        // The records of this arrival were lost, but a later move or erasure still waits for its source.
+        if (summary.getArrivalAttempt() > 0) {
+            attempts.add(summary.getArrivalAttempt());
+        }
+        return attempts.build().distinct();
     }
 
     /** Returns whether the customer was created here. A move that a recovery has reconstructed does not show that. */

@@ -159,6 +159,8 @@ final class InventoryResponder {
                 .setEpoch(placement.getEpoch())
                 .setGeneration(header.getGeneration())
                 .setSettledAttempt(placement.getSettledAttempt())
+                .setArrivalAttempt(
+                        placement.getLost() || Customers.isResident(header) ? placement.getArrivalAttempt() : 0)
                 .setResidence(placement.getResidence())
                 .setLocationAttempt(location.attempt())
                 .setLocationNodeId(border.findReplica(location.jurisdiction(), digest, 0));

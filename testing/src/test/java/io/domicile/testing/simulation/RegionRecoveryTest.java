@@ -148,6 +148,44 @@ class RegionRecoveryTest {
         });
     }
 
+    /** The source's restored state has the move as undecided, or not at all. Only the destination knows its outcome. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void restoredSourceFinishesMoveWhoseDestinationLostTheCustomer(boolean sourceKnowsMove) {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
+            List<SimulatedDisk.Snapshot> snapshotsBeforeMove = takeSnapshots(script);
+            script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
+            int attempt = script.startMove(EU, US);
+            List<SimulatedDisk.Snapshot> snapshots = sourceKnowsMove ? takeSnapshots(script) : snapshotsBeforeMove;
+            script.getNode(EU, 2).holdDown(true);
+            script.healLinks();
+            script.waitForMove(attempt, MoveState.MOVE_STATE_ERASING);
+
+            Runnable endDestinationLoss = restoreSnapshots(script, US, destinationSnapshots, true);
+            RecoveryOperator operator = script.cluster.getRecoveryOperator(US);
+            operator.start();
+            script.runForMillis(OBSERVATION_MILLIS);
+            assertThat(operator.lostCustomers)
+                    .containsExactly(new MoveId(script.customer.digest(), attempt).toString());
+            Runnable endSourceLoss = restoreSnapshots(script, snapshots, true);
+            script.getNode(EU, 2).release();
+            script.recoverJurisdiction(EU, endSourceLoss);
+            endDestinationLoss.run();
+
+            Response erasure = script.call(
+                    US,
+                    script.customer
+                            .createRequest()
+                            .setStartMove(StartMove.getDefaultInstance())
+                            .build());
+            script.waitForMoveReport(
+                    US, MoveId.parse(erasure.getMove().getMoveId()).attempt(), MoveState.MOVE_STATE_DONE);
+            assertThat(script.cluster.nodes).noneMatch(node -> node.getDevice().containsMarker(script.customer));
+            script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
+        });
+    }
+
     @Test
     void refusesIdOfCustomerWhoWasCreatedAndMovedAfterSnapshot() {
         FaultScript.runWithoutCustomer(script -> {
