@@ -30,6 +30,9 @@ public final class Flusher {
     /** Below this many blocks, the size ratio alone bounds what overwrites leave in a customer's oldest run. */
     private static final int LARGE_RUN_BLOCKS = 32;
 
+    /** By default, this many steps exceed the largest value. */
+    private static final int MAX_ABSORBED_STEPS = 8;
+
     private static final int PREFETCH_COUNT = 16;
 
     /** A run that replaces the customer's extents from {@code firstIndex} on. */
@@ -105,7 +108,8 @@ public final class Flusher {
     /** A large change may absorb as much as its own size, which saves writing an overwritten value twice. */
     private long computeMaxInputBytes(Changes changes) {
         SegmentStoreSettings settings = storage.settings();
-        return settings.extentBytes() + 2 * Math.min(changes.estimateEncodedBytes(), settings.stepBytes());
+        return settings.extentBytes()
+                + 2 * Math.min(changes.estimateEncodedBytes(), (long) MAX_ABSORBED_STEPS * settings.stepBytes());
     }
 
     private Runnable writeCustomer(Changes changes, ExtentReader reader) {
