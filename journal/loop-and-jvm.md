@@ -21,6 +21,7 @@ phase between reads and writes. Elapsed time alone would have counted preemption
 | Cycles of 500 µs in place of 300; by node | Loop 0.52 cores against 0.56. Read p50 rose by 0.1 ms. | 300 to 500 µs, by the number of ready sockets |
 | A core per loop, with all other threads elsewhere; switched every 8 s | Loops 1.56, 1.57, 1.70 and 1.66 cores, against 1.66 to 1.89. Waiting was 0.02 cores without it, and the tails did not differ. | Not built: two clusters on one machine would choose the same cores |
 | Background threads at nice 10; the same run | Commit threads waited 0.03 and 0.09 cores, against 0.05 and 0.09. | Not built |
+| Spinning through pauses of up to 200 µs; through all pauses; by node, at 80,000/s | Loop 0.64; 0.90 cores against 0.59. Write p50 5.5; 4.8 ms against 5.5. No p99 improved. | Not used |
 | Netty's pooled allocator; by node | Loop 0.57 cores against 0.56 | Not used |
 | Encrypting at the flush, below `SslHandler` | Not timed alone. The handler's wrapping outside the engine had been 5% of the cycle's cost. | Kept |
 | Sending due delayed frames before and after the pause; a time slice of 1 ms | Not timed alone | Kept |
@@ -60,6 +61,10 @@ had 175 ms in the window of the first group. Other changes lie between those two
 
 Two versions did nothing useful, and their tests passed. The first started only after a replay had applied entries, but replay applies none.
 In the second, one idle sample started the ramp's clock, so all groups returned at once when the warm-up ended.
+
+In three runs, `eu-1`'s read p99 doubled 30 s after it had taken its first group. We suspected the cold cache and the heap's growth, but the loop neither
+blocked nor had long steps then. The applications stay in the next region until the node is ready, so after 30 s the homes began to follow them.
+A simulator test reproduced the re-homes. Homes now stay while a shard takes its groups back.
 
 Lower inlining and unrolling limits, by node: the loop took 0.57 cores against 0.55, and the compiler 0.03 against 0.08.
 

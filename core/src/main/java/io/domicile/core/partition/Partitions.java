@@ -70,6 +70,17 @@ public final class Partitions implements Heartbeats.Groups {
         return find(localShard.getTopology().getPartition(digestHigh, digestLow));
     }
 
+    /** Returns whether another region leads a group whose home is this shard's region. */
+    public boolean hasHomeGroupLedElsewhere() {
+        for (RaftGroup group : groups) {
+            Topology.Replica leader = group.getHome() == localShard.getRegion() ? group.getRemoteLeader() : null;
+            if (leader != null && leader.region() != group.getHome()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Flushes the groups that asked for it. Returns whether one has a leadership that no heartbeat has claimed yet. */
     public boolean flushGroups() {
         boolean hasUnclaimedLeader = false;

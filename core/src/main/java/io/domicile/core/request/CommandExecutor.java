@@ -159,6 +159,10 @@ public final class CommandExecutor {
         }
     }
 
+    void setFailingBack(boolean failingBack) {
+        homeAdvisor.setFailingBack(failingBack);
+    }
+
     /** Re-homes the customer if its traffic has moved. The request that triggers it waits, and is then redirected. */
     private boolean followTraffic(OwnedCustomer customer, RequestView request) {
         if (!request.hasClientRegion()

@@ -14,7 +14,8 @@ import java.util.List;
 /**
  * Notices a customer whose requests have all come from one other region for a while. A single request from elsewhere
  * starts the count again, so a customer who is used from two regions stays. Only a leader in the home region counts, so
- * the traffic of a dead region moves nobody.
+ * the traffic of a dead region moves nobody. Nor does it count while its region takes its groups back, because the
+ * region's applications return only once it is ready.
  */
 final class HomeAdvisor {
     private static final int MIN_REQUESTS = 8;
@@ -36,6 +37,7 @@ final class HomeAdvisor {
     private final LocalShard localShard;
     private final ShardSettings settings;
     private final LocalClock clock;
+    private boolean isFailingBack;
 
     /** By the low half of the digest, so that a lookup reads one array. A collision can only misplace a home. */
     private final Long2ObjectLinkedOpenHashMap<Streak> streaks = new Long2ObjectLinkedOpenHashMap<>();
@@ -50,6 +52,13 @@ final class HomeAdvisor {
         this.clock = clock;
     }
 
+    void setFailingBack(boolean failingBack) {
+        isFailingBack = failingBack;
+        if (failingBack) {
+            streaks.clear();
+        }
+    }
+
     /** Overlaps the cache misses that {@link #observeRequest} would have for a batch. */
     void prefetchStreaks(List<RequestView> batch) {
         for (int index = 0; index < batch.size(); index++) {
@@ -61,7 +70,8 @@ final class HomeAdvisor {
     boolean observeRequest(OwnedCustomer customer, int clientRegion) {
         Placement placement = customer.getPlacement();
         Streak streak = streaks.remove(customer.getDigestLow());
-        if (clientRegion == placement.getHome()
+        if (isFailingBack
+                || clientRegion == placement.getHome()
                 || localShard.getRegion() != placement.getHome()
                 || placement.getPinned()) {
             return false;

@@ -135,6 +135,7 @@ public final class RequestHandler {
 
     public void tick() {
         relay.tick();
+        executor.setFailingBack(partitions.hasHomeGroupLedElsewhere());
     }
 
     /** Returns the answer to a request that is refused or addresses the shard, or null. */

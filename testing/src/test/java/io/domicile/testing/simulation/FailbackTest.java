@@ -103,7 +103,7 @@ class FailbackTest {
         });
     }
 
-    private static SimulatedNode restartFirstRegion(FaultScript script) {
+    static SimulatedNode restartFirstRegion(FaultScript script) {
         SimulatedNode home = script.getNode(EU, 0);
         home.holdDown(false);
         script.runForMillis(2_000);
@@ -113,7 +113,7 @@ class FailbackTest {
     }
 
     /** Sends 1,000 reads per second to {@code node}. */
-    private static void runUnderLoad(FaultScript script, SimulatedNode node, long durationMillis) {
+    static void runUnderLoad(FaultScript script, SimulatedNode node, long durationMillis) {
         for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis++) {
             script.askNode(node, script.createGet("key"));
             script.runForMillis(1);

@@ -61,6 +61,23 @@ class HomeFollowingTest {
         });
     }
 
+    @Test
+    void customerStaysWhileItsRegionTakesItsGroupsBack() {
+        FaultScript.run(script -> {
+            SimulatedNode home = FailbackTest.restartFirstRegion(script);
+            FailbackTest.runUnderLoad(script, home, 24_000);
+            home.findShard(0).setWarmingUp(true);
+
+            for (long endMillis = script.getNowMillis() + FOLLOW_MILLIS + 5_000; script.getNowMillis() < endMillis; ) {
+                script.startCall(findRemoteClient(script), script.createGet("key"));
+                FailbackTest.runUnderLoad(script, home, 500);
+            }
+
+            assertThat(script.countLedGroups(home)).isEqualTo(FaultScript.PARTITION_COUNT);
+            assertThat(getHome(script)).isZero();
+        });
+    }
+
     private static SimulatedClient findRemoteClient(FaultScript script) {
         return script.cluster.listClients(EU).stream()
                 .filter(client -> client.machine.region != 0)
