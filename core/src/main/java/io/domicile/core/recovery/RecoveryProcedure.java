@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,10 +82,15 @@ public final class RecoveryProcedure {
                 .map(report -> report.status().getRecovery().getIncarnation())
                 .distinct()
                 .count();
+        // A replica that restarted or lags reports a finished reconciliation until it learns the leader's commit index.
+        Map<GroupId, Long> reconciledTerms = streamGroups(reports)
+                .filter(group -> group.getLeading() && !group.getReconciling())
+                .collect(Collectors.toMap(GroupId::new, GroupStatus::getTerm, Math::max));
         // The replicas of a new cluster are untrusted too, until they have met.
         return incarnationCount > 1
                 || streamGroups(reports)
-                        .anyMatch(group -> group.getReconciling()
+                        .anyMatch(group -> (group.getReconciling()
+                                        && group.getTerm() > reconciledTerms.getOrDefault(new GroupId(group), -1L))
                                 || (group.getElectable()
                                         && (group.getTerm() > 0 || group.getRecovering())
                                         && untrustedRegions

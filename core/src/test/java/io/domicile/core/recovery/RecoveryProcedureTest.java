@@ -8,6 +8,8 @@ import io.domicile.protocol.wire.RecoveryStatus;
 import io.domicile.protocol.wire.ShardStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecoveryProcedureTest {
     private final RecoveryProcedure procedure = new RecoveryProcedure(List.of(), List.of());
@@ -26,6 +28,36 @@ class RecoveryProcedureTest {
         List<Report> reports = List.of(createReport(0, 0, 1), createReport(1, 0, 0));
 
         assertThat(procedure.planOrder(reports).getIncarnation()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "true,false,5,false",
+        "true,false,6,false",
+        "true,false,4,true",
+        "true,true,5,true",
+        "false,false,5,true"
+    })
+    void reconcilingReplicaNeedsRunUnlessCurrentLeaderHasFinished(
+            boolean isPeerLeading, boolean isPeerReconciling, long peerTerm, boolean expectedNeeded) {
+        List<Report> reports = List.of(
+                createReport(0, GroupStatus.newBuilder().setTerm(5).setReconciling(true)),
+                createReport(
+                        1,
+                        GroupStatus.newBuilder()
+                                .setTerm(peerTerm)
+                                .setLeading(isPeerLeading)
+                                .setReconciling(isPeerReconciling)));
+
+        assertThat(RecoveryProcedure.isNeeded(reports)).isEqualTo(expectedNeeded);
+    }
+
+    private static Report createReport(int region, GroupStatus.Builder group) {
+        return new Report(
+                region,
+                "eu-" + (region + 1),
+                region,
+                ShardStatus.newBuilder().addGroups(group.setElectable(true)).build());
     }
 
     private static Report createReport(int region, int partition, int incarnation) {

@@ -95,11 +95,6 @@ final class Monitor {
         return jurisdictionsWithGaps.contains(jurisdiction);
     }
 
-    /** Every replica has applied the changes that closed the gaps of lost entries. */
-    void forbidSequenceGaps() {
-        jurisdictionsWithGaps.clear();
-    }
-
     void addDevice(Device device) {
         devices.add(device);
     }

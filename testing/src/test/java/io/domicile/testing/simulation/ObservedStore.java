@@ -21,7 +21,7 @@ import java.util.function.Predicate;
 /**
  * Shows every header that a replica applies or installs to {@code observer}. Each of them is committed.
  *
- * @param allowsGaps true once a test has destroyed committed changes
+ * @param allowsGaps true once a test has destroyed committed changes, so that a change may stand for lost ones
  */
 record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> observer, BooleanSupplier allowsGaps)
         implements RecordStore {
@@ -30,7 +30,7 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
         Digest digest = change.getDigest();
         CustomerHeader header = change.getHeader().toMessage();
         boolean clear = change.isClear();
-        checkOrder(digest, header, clear);
+        checkOrder(digest, header, clear, allowsGaps.getAsBoolean() ? change.getLostChangeCount() : 0);
         observer.accept(digest, header);
         delegate.apply(change);
     }
@@ -46,7 +46,7 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
 
             @Override
             public void install(CustomerHeader header) {
-                checkOrder(digest, header, true);
+                checkOrder(digest, header, true, 0);
                 observer.accept(digest, header);
                 delegateImport.install(header);
             }
@@ -208,16 +208,16 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
      * Only a change that replaces all records, or one to damaged records, may skip sequence numbers. None may go back,
      * and only a repair may stay at the same one.
      */
-    private void checkOrder(Digest digest, CustomerHeader header, boolean replacesRecords) {
+    private void checkOrder(Digest digest, CustomerHeader header, boolean replacesRecords, long lostChangeCount) {
         CustomerHeader previous = delegate.getHeader(digest);
         boolean damaged = delegate.isCustomerDamaged(digest);
         long nextSequence = previous == null ? 1 : previous.getSequence() + (damaged && replacesRecords ? 0 : 1);
         Environment.require(
-                replacesRecords || damaged || allowsGaps.getAsBoolean()
+                replacesRecords || damaged
                         ? header.getSequence() >= nextSequence
-                        : header.getSequence() == nextSequence,
+                        : header.getSequence() == nextSequence + lostChangeCount,
                 Invariant.ONE_HOME,
                 () -> "a replica applies sequence " + header.getSequence() + " of " + digest + ", expected "
-                        + nextSequence);
+                        + (nextSequence + lostChangeCount));
     }
 }

@@ -3,6 +3,7 @@ package io.domicile.testing.simulation;
 import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.ForcedRebuild;
+import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Request;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import java.util.ArrayList;
@@ -83,6 +84,11 @@ final class RecoveryOperator {
         reports.forEach(
                 report -> lostCustomers.addAll(report.status().getRecovery().getLostCustomersList()));
         if (!RecoveryProcedure.isNeeded(reports)) {
+            if (reports.stream()
+                    .flatMap(report -> report.status().getGroupsList().stream())
+                    .anyMatch(GroupStatus::getReconciling)) {
+                return;
+            }
             cluster.environment.addCount("recoveries_finished", procedure == null ? 0 : 1);
             procedure = null;
             recoveryListener.run();

@@ -127,7 +127,7 @@ final class Simulation {
         liveness.awaitService();
         liveness.awaitEqualReplicas();
         liveness.awaitSettledCluster();
-        cluster.monitor.forbidSequenceGaps();
+
         for (Customer customer : cluster.monitor.customers) {
             PlacementTracker tracker = cluster.monitor.getTracker(customer);
             if (tracker.hasLostHistory() && tracker.getOwner() != TrackedMove.NOWHERE) {
