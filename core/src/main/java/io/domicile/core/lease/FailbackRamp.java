@@ -12,8 +12,7 @@ import java.util.List;
  * costs several times more, and all groups at once would saturate the shard. The first groups drive the compiler with a
  * fraction of the traffic. A shard with little load takes every group at once.
  *
- * <p>The ramp pauses while this shard is busier than a node that leads one of its groups, for example because it still
- * catches up in other groups.
+ * <p>The ramp pauses while this shard is busier than a node that leads one of its groups.
  */
 final class FailbackRamp {
     /** A compiler thread is busy for 15 to 25 s after a node starts under load. */
@@ -21,6 +20,9 @@ final class FailbackRamp {
 
     /** The home region is the best leader for its clients, so a shard that stays busy gets its groups all the same. */
     private static final long MAX_PAUSE_MILLIS = 60_000;
+
+    /** From this age of the process, a group that has not caught up no longer delays the ramp. */
+    private static final long MAX_CATCH_UP_MILLIS = 90_000;
 
     private static final int MIN_PAUSE_UTILIZATION_PERCENT = 50;
     private static final long SAMPLE_MILLIS = 500;
@@ -42,6 +44,7 @@ final class FailbackRamp {
     private long idleMillis;
     private boolean loaded;
     private boolean isHostWarmingUp;
+    private boolean awaitsCatchUp = true;
 
     private long pausedMillis;
 
@@ -72,16 +75,19 @@ final class FailbackRamp {
 
     /**
      * Returns whether the shard prefers not to lead {@code group} yet. The ramp starts with the first call after the
-     * host's warm-up, so the caller asks only about groups that have caught up.
+     * host has warmed up and all groups have caught up. The caller asks only about a group that has.
      *
      * @param leaderPercent the utilization of the shard that leads {@code group}
      */
     boolean isPostponed(RaftGroup group, List<RaftGroup> allGroups, int localPercent, int leaderPercent) {
-        if (loaded && isHostWarmingUp) {
+        long nowMillis = clock.getNowMillis();
+        awaitsCatchUp = awaitsCatchUp
+                && nowMillis < MAX_CATCH_UP_MILLIS
+                && allGroups.stream().anyMatch(each -> each.getLeader() == null && !each.isCaughtUpFollower());
+        if (loaded && (isHostWarmingUp || awaitsCatchUp)) {
             startMillis = NOT_STARTED;
             return true;
         }
-        long nowMillis = clock.getNowMillis();
         startMillis = startMillis == NOT_STARTED ? nowMillis : startMillis;
         if (!isRunning()) {
             return false;

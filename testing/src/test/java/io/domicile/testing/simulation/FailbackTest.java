@@ -87,6 +87,21 @@ class FailbackTest {
     }
 
     @Test
+    void loadedNodeStartsItsRampOnlyWhenAllGroupsHaveCaughtUp() {
+        FaultScript.run(script -> {
+            SimulatedNode home = restartFirstRegion(script);
+            Machine leader = script.getNode(EU, 2).machine;
+            script.cutLinks((from, to) -> from == leader && to == home.machine);
+
+            runUnderLoad(script, home, 35_000);
+            assertThat(script.countLedGroups(home)).isZero();
+            script.healLinks();
+            runUnderLoad(script, home, 3_000);
+            assertThat(script.countLedGroups(home)).isEqualTo(1);
+        });
+    }
+
+    @Test
     void stoppingNodePrefersWarmSuccessorButUsesAnyReadyOne() {
         FaultScript.run(script -> {
             SimulatedNode home = restartFirstRegion(script);
