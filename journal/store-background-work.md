@@ -31,6 +31,9 @@ profile is flat afterwards. Its largest item, 22%, is the kernel's first touch o
 
 The last step pays for the larger log, which adds up to 0.25 to the ratio on a node of `bank`.
 
+Overwrites of 4 MiB values reached 79 operations/s, against 104 for `02d99eb`, while the merger rewrote each new value.
+Merging it in its checkpoint gave 98.
+
 Not in the product, each against 1,701 B, 2.25 runs and 1.86:
 
 | Variant | Result |
