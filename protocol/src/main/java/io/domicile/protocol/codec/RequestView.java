@@ -25,6 +25,12 @@ public final class RequestView {
     /** Bounds the objects that {@link #toMessage} can allocate. A request with more operations is malformed. */
     public static final int MAX_DECODED_OPERATIONS = 1 << 18;
 
+    /**
+     * Bounds the other fields of a command. Each can become an object of 80 bytes, for every request of a batch and before
+     * the sender's role is checked.
+     */
+    private static final int MAX_COMMAND_FIELDS = 1 << 14;
+
     private static final Parser<Request> PARSER = DiscardUnknownFieldsParser.wrap(Request.parser());
     private static final int OPERATION_TAG = (Transaction.OPERATIONS_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
 
@@ -281,10 +287,14 @@ public final class RequestView {
         if (hasScan()) {
             scan.mergeFields(reader);
         }
+        int fieldCount = 0;
         while (reader.hasRemaining()) {
             int tag = reader.readTag();
             if (tag == OPERATION_TAG && hasTransaction()) {
                 readOperation();
+            } else if (++fieldCount > MAX_COMMAND_FIELDS) {
+                throw new MalformedMessageException(
+                        "command " + getCommandCase() + " has more than " + MAX_COMMAND_FIELDS + " fields");
             } else {
                 reader.skipField(tag);
             }
