@@ -16,6 +16,8 @@ import javax.net.ssl.SSLException;
 final class TlsRecordWriter {
     static final int MAX_PLAINTEXT_BYTES = 16 << 10;
 
+    private static final byte[] ZEROS = new byte[MAX_PLAINTEXT_BYTES];
+
     private record Buffers(ByteBuffer plaintext, ByteBuffer ciphertext) {}
 
     private static final FastThreadLocal<Buffers> BUFFERS = new FastThreadLocal<>() {
@@ -56,6 +58,8 @@ final class TlsRecordWriter {
             }
         } catch (SSLException e) {
             tlsContext.fireExceptionCaught(e);
+        } finally {
+            buffers.plaintext().clear().put(ZEROS, 0, byteCount);
         }
     }
 
