@@ -27,6 +27,9 @@ phase between reads and writes. Elapsed time alone would have counted preemption
 | Sending due delayed frames before and after the pause; a time slice of 1 ms | Not timed alone | Kept |
 | A status lists moves only on request | Not timed alone. In an outage, each status had described up to 1,000 moves on the loop. | Kept |
 
+**The limit of 5 server cores at 30,000 operations/s was missed:** nine nodes with 60,000 customers used 5.8, in one run beside builds. Cycles took 1.9 cores, at 2,200
+per shard and second, and the device had 23,000 writes/s. A longer cycle at that load would also delay a few callers who wait for each answer.
+
 Emulating delay at the receiver would need the sender's clock, and emulated delays also run between machines.
 
 ## Collector and heap
@@ -64,9 +67,12 @@ In the second, one idle sample started the ramp's clock, so all groups returned 
 
 In three runs, `eu-1`'s read p99 doubled 30 s after it had taken its first group. We suspected the cold cache and the heap's growth, but the loop neither
 blocked nor had long steps then. The applications stay in the next region until the node is ready, so after 30 s the homes began to follow them.
-A simulator test reproduced the re-homes. Homes now stay while a shard takes its groups back.
+A simulator test reproduced the re-homes. Homes now stay while a shard takes its groups back. In one run each, the late windows fell from about 15 ms to
+about 11, with 6 to 9 ms in the other regions. In that last run the node still lacked groups 105 s after its restart, with its loop 66% busy. So the ramp now pauses
+from 80% instead of 50%; that change was not timed.
 
 Lower inlining and unrolling limits, by node: the loop took 0.57 cores against 0.55, and the compiler 0.03 against 0.08.
+At 100,000/s they took 0.64 against 0.63, and 0.04 against 0.08.
 
 JDK 25's AOT cache was not measured. It stores profiles but no compiled code, so it would not reduce the compiler's work. It also needs a
 training run for each build and JDK; one such run recorded 75 MB per node.

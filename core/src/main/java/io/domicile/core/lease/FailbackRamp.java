@@ -24,7 +24,9 @@ final class FailbackRamp {
     /** From this age of the process, a group that has not caught up no longer delays the ramp. */
     private static final long MAX_CATCH_UP_MILLIS = 90_000;
 
-    private static final int MIN_PAUSE_UTILIZATION_PERCENT = 50;
+    /** Short cycles keep a shard 70% busy long before it is saturated. */
+    private static final int MIN_PAUSE_UTILIZATION_PERCENT = 80;
+
     private static final long SAMPLE_MILLIS = 500;
 
     /** Requests and applied entries per second, from which the shard counts as loaded. */
