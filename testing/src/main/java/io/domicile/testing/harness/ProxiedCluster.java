@@ -20,7 +20,8 @@ import java.util.function.Consumer;
 
 /** A local cluster that logs at the most verbose level, and whose topology addresses all belong to a proxy. */
 final class ProxiedCluster implements AutoCloseable {
-    private static final int SHARD_COUNT = 2;
+    /** Divided among the first nodes of a region, because all nodes share one machine. */
+    private static final int SHARDS_PER_REGION = 2;
 
     /** Short enough that ordinary faults sometimes start a replacement too. */
     private static final int DEAD_NODE_DELAY_SECONDS = 8;
@@ -39,7 +40,11 @@ final class ProxiedCluster implements AutoCloseable {
     static ProxiedCluster create(Path root, int nodesPerRegion, TrafficChecker checker, Consumer<String> progress)
             throws IOException {
         ProxiedCluster cluster = new ProxiedCluster(
-                LocalCluster.create(root, LocalOptions.createOnFreePorts(nodesPerRegion, true), SHARD_COUNT, progress),
+                LocalCluster.create(
+                        root,
+                        LocalOptions.createOnFreePorts(nodesPerRegion, true),
+                        Math.ceilDiv(SHARDS_PER_REGION, nodesPerRegion),
+                        progress),
                 checker);
         ClusterDirectory directory = cluster.processes.getDirectory();
         for (Topology.Location location : directory.topology().listRegions()) {
