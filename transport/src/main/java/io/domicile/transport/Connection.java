@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** An authenticated connection whose handshake is complete. Only its event loop may use it. */
 public final class Connection {
     /** The version of the handshake and of every frame that follows it. */
-    public static final int FORMAT_VERSION = 2;
+    public static final int FORMAT_VERSION = 3;
 
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(512 << 10, 1 << 20);
 
