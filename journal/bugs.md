@@ -157,7 +157,7 @@ Most were reported against `e201a4f`; the others are gaps in the first fixes. Th
 | The scrubber reported intact staged copies as different. | A chunk after a cancelled freeze reset the watermark to 0, and only some replicas had dropped the expired records. | The watermark of a stream never falls. | Simulator: 2 of 100,000 seeds (9546, 93077); `REPLICAS_AGREE` checks it |
 | An unreadable sector in a log or manifest stopped the node at every start. | Every read error was fatal. | It is overwritten, and is damage if it may have held records. | `SegmentedLogTest` |
 | With two full disks, writes hung, leaders resigned, and reads failed. | Followers refused admitted entries, and clients repeated the refusal. | Admitted entries commit in preallocated space, and the refusal ends the call. | `FullDiskTest` |
-| A node could not restart on a full volume, or could not vote afterwards. | The start wrote files, and its checkpoint copied more than the log had room for. | The files have fallbacks, and the checkpoint waits. | `FullDiskTest`, `TopologyHolderTest`, `NativeLibrariesTest` |
+| A node could not restart on a full volume, or could not vote afterwards. | The start wrote files, and its checkpoint copied more than the log had room for. | The files have fallbacks, and the checkpoint waits. | `FullDiskTest`, `TopologyHolderTest`, `HealthyClusterIT` |
 | In another locale, a full disk stopped the node. | ENOSPC was recognized by its English message. | The C library supplies the message. | `FileDiskTest`, in the locale of the run |
 | With one node's wall clock wrong by 10 s, a move that had waited in a paused node took a customer abroad after a later pin. | Two leaders compared their own wall clocks. | A leader whose clock differs from both peers' by over 1 s uses the median. | `WrongClockTest` |
 | `region recover` said that all given erasures hold, although a node had found one undone in another restored jurisdiction. | The node only logged it. | The command lists those, and says to locate the others. | `RegionRecoveryTest` |
@@ -180,7 +180,7 @@ Each test was seen to fail without its fix.
 | A keyed creation that was repeated after a move got `customer_exists`. | Only the issuer accepts a creation, and its stored result had left with the customer. | A move from the issuer keeps the key's digest, the home and the epoch in the tombstone. | `RetryTest` |
 | The transfer example, and with it one harness run, failed with `no client for jurisdiction`. | `CustomerRouter` followed the stale hint in an isolated replica's retryable error. | It follows such a hint only where it has a client. | `TransferIT` |
 | After an upgrade from 0.1.0, no erasure finished for minutes, and then writes failed. | The scrubber marked each segment without a parity as damaged, and checkpoints and purges waited until none was. | Nothing waits for that rewrite, and a purge no longer waits for the cleaner at all. | `SegmentStoreCorruptionTest` |
-| A node with a 497 MB log ran out of a 700 MiB heap at its start. | The whole log was applied in one batch, so the store held a second copy, and the first checkpoint kept every entry until it had copied it. | The log is compacted during a batch, and the first truncation waits until the entries are applied. | `LongLogRestartTest` |
+| A node with a 497 MB log ran out of a 700 MiB heap at its start. | The whole log was applied in one batch, so the store held a second copy, and the first checkpoint kept every entry until it had copied it. | The log is applied only as fast as checkpoints save it, and the first truncation waits for that. | `LongLogRestartTest` |
 | After a recovery, a restart made the intact disks of new nodes count as old. | A shard without a partition has no peer to learn the incarnation from, and its witness knew a higher one. | A shard without state is older than no incarnation. | `ForeignWitnessTest` |
 | The signed `started_at` of a move that a recovery reconstructed was later than its cutover, and its `destination_home` was always the first region. | The recovery used its own time, and the default region. | The status and the receipt omit both fields. | `RegionRecoveryTest` |
 | After an irreversible upgrade, Maven kept the old client. | Both releases were `0.1.0-SNAPSHOT`. | The version is 0.2.0, and changes with every format. | `ProjectVersionIT` |
@@ -189,10 +189,31 @@ The simulator had missed the repeated payment, because it stopped checking a cus
 survivor. It now runs a second history after the recovery, and a survivor may keep running. Without the fix, seeds 8603 and
 11097 of the first 15,000 then fail with `APPLIED_TWICE`.
 
-Two failures were faults of the tests:
+These failures were faults of the tests or of their machine:
 
 - 38 of 20,000 seeds failed at `72cc064` because the simulator's own call of `getStatus` met an injected read error. Its
   inspections are now outside the injection.
 - The `--membership` harness run reported `file_residency` at `72cc064`. The harness took a backup of a draining node, the
   node erased and released two partitions, and the harness restored the backup. Moves rightly did not wait for that node.
   The harness's exemption for what it restores now includes the customers that the node no longer had.
+- The same run failed `liveness` at `c1dd872`. Lost leaderships rose from about 200 to 2,000 per minute, in all three
+  jurisdictions. The harness had just been given two shards per node, the load average was 30 on eight cores, and
+  the host withheld 3,770 CPU seconds in all. Starvation is inferred from that, not reproduced. The run has one shard per node again.
+
+## Found during the rewrite of the data path, and in daily use
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| After two recoveries, the erasure of a lost customer never finished. | The destination's summary omitted the arrival whose records it had lost, so the restored source aborted or forgot that move, and never settled it. | The summary names that arrival, and the source finishes the move. | Simulator: seed 15136; `RegionRecoveryTest` |
+| `region recover` accepted a healthy jurisdiction just after a node restarted. | Until it learns the commit index, the replica reports the finished reconciliation in its log as running. | That report does not count if a leader of at least its term has finished. | Simulator seed 13352 at `db113cf`; `RecoveryProcedureTest` |
+| One request of 23 MiB, from any client, took 972 MiB of heap. | Only a transaction's fields were counted before decoding. A recovery order with 12 M empty disks was decoded before the role check. | Every command has a limit on its fields. | `RequestViewTest` |
+| 30 s into a failback, customers of the returning region were re-homed to the next one. | The node led their groups already, while its applications stayed away until it was ready. | Homes do not follow traffic while another region leads one of the shard's home groups. | `HomeFollowingTest.customerStaysWhileItsRegionTakesItsGroupsBack` |
+| `join()` in a callback hung other threads' calls past their timeouts. | It blocked the thread that completes calls and times them out. | The client's futures throw there. | `DomicileClientTest` |
+| A generated Java client threw on `"receipt": null`. | Generator 7.14 validates a required object without a null check. | The field is optional in the schema. | `OpenApiTest` |
+| A receipt that a Python client had saved failed verification. | Times were compared as text. | They are compared as instants. | `ReceiptCommandTest` |
+| Every write failed while `status` and the log named no problem. | They used a fixed 64 MiB, and shards stop earlier. | Both report the shard's own decision. | `FullDiskTest`, `ShardReportsTest` |
+| A new node raised the alert to replace its disk. | Only `--bootstrap` formatted the logs, and an unformatted log counts as damaged. | Every new directory gets formatted logs. | `DataDirectoryTest` |
+| After an interrupted `--bootstrap`, a jurisdiction stayed `recovering`. | The label, which is written first, counted as a finished format. | A directory without data is formatted again. | `DeployCommandsTest` |
+| A valid payment got 400 after a pause in its body. | The timeout was reported as `invalid_argument`. | It is `unavailable`. | `HttpConnectionTest` |
+| A node did not start with a full temporary directory in Docker. | The fallback for native libraries was `/dev/shm`, which is `noexec` there. | They are loaded from `lib/`. | `HealthyClusterIT` |
+| Each `bench` run had a latency spike in its first seconds. | The generator took new branches at time 0, so the JVM discarded its compiled request path; its heap also still grew. | The warm-up has phase boundaries, and the heap is touched first (`client-cpu.md`). | None; seen in the JVM's deoptimization log |
