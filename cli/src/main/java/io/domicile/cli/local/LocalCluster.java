@@ -36,6 +36,9 @@ import java.util.function.Supplier;
  */
 public final class LocalCluster {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    /** Longer, because each poll takes CPU time from the starting nodes. */
+    private static final Duration START_POLL_INTERVAL = Duration.ofMillis(200);
+
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(60);
@@ -128,7 +131,7 @@ public final class LocalCluster {
         List<NodeProcess> nodes = listMembers(listProcesses());
         for (Topology.Jurisdiction jurisdiction : getDirectory().topology().jurisdictions()) {
             try (DomicileClient client = waitForClient(jurisdiction, nodes)) {
-                waitForPending("jurisdiction " + jurisdiction.name(), START_TIMEOUT, () -> {
+                waitForPending("jurisdiction " + jurisdiction.name(), START_TIMEOUT, START_POLL_INTERVAL, () -> {
                     requireAlive(nodes);
                     JurisdictionHealth health = JurisdictionHealth.fetch(client).join();
                     if (health.needsRecovery()) {
@@ -151,7 +154,7 @@ public final class LocalCluster {
     /** Nodes that share few cores can listen long before they finish a handshake within the client's timeout. */
     private DomicileClient waitForClient(Topology.Jurisdiction jurisdiction, List<NodeProcess> nodes) {
         CompletableFuture<DomicileClient> client = new CompletableFuture<>();
-        waitForPending("jurisdiction " + jurisdiction.name(), START_TIMEOUT, () -> {
+        waitForPending("jurisdiction " + jurisdiction.name(), START_TIMEOUT, START_POLL_INTERVAL, () -> {
             requireAlive(nodes);
             try {
                 client.complete(openClient(jurisdiction.regions().getFirst().name(), Role.ADMIN));
@@ -317,7 +320,7 @@ public final class LocalCluster {
                     launched.add(node);
                 }
             });
-            waitForPending("nodes to listen", START_TIMEOUT, () -> {
+            waitForPending("nodes to listen", START_TIMEOUT, START_POLL_INTERVAL, () -> {
                 requireAlive(selected);
                 return listNodes(selected, node -> !Ports.isListening(node.readListenAddress()));
             });
@@ -334,13 +337,13 @@ public final class LocalCluster {
     }
 
     private void waitForNodes(String subject, List<NodeProcess> selected, Predicate<NodeProcess> isPending) {
-        waitForPending(subject, SIGNAL_TIMEOUT, () -> listNodes(selected, isPending));
+        waitForPending(subject, SIGNAL_TIMEOUT, POLL_INTERVAL, () -> listNodes(selected, isPending));
     }
 
     /** Polls until {@code pending} is empty, and reports its elements as progress and on a timeout. */
-    private void waitForPending(String subject, Duration timeout, Supplier<List<String>> pending) {
+    private void waitForPending(String subject, Duration timeout, Duration interval, Supplier<List<String>> pending) {
         ProgressThrottle throttle = new ProgressThrottle(progress);
-        boolean finished = Polling.waitUntil(timeout, POLL_INTERVAL, () -> {
+        boolean finished = Polling.waitUntil(timeout, interval, () -> {
             List<String> items = pending.get();
             if (!items.isEmpty()) {
                 throttle.reportProgress(() -> "waiting for " + subject + ": " + String.join(", ", items));

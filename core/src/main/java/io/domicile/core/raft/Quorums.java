@@ -28,7 +28,12 @@ public final class Quorums {
     }
 
     public static boolean isVoter(Membership membership, int replicaId) {
-        return listVoters(membership).stream().anyMatch(voter -> voter.getReplicaId() == replicaId);
+        for (int index = 0; index < membership.getVotersCount(); index++) {
+            if (membership.getVoters(index).getReplicaId() == replicaId) {
+                return true;
+            }
+        }
+        return membership.hasIncoming() && membership.getIncoming().getReplicaId() == replicaId;
     }
 
     /** Returns the membership that a change in progress leads to. */

@@ -37,6 +37,9 @@ public final class DamageTracker {
     }
 
     public List<Digest> listCustomers(Digest first, Digest last, int limit) {
+        if (damagedDigests.isEmpty()) {
+            return List.of();
+        }
         return damagedDigests.subSet(first, true, last, true).stream()
                 .limit(limit)
                 .toList();
