@@ -20,8 +20,11 @@ import java.util.function.Consumer;
 
 /** A local cluster that logs at the most verbose level, and whose topology addresses all belong to a proxy. */
 final class ProxiedCluster implements AutoCloseable {
+    private static final int REGION_COUNT = 9;
+    private static final int CORES_PER_REGION = Runtime.getRuntime().availableProcessors() / REGION_COUNT;
+
     /** Divided among the first nodes of a region, because all nodes share one machine. */
-    private static final int SHARDS_PER_REGION = 2;
+    private static final int SHARDS_PER_REGION = Math.clamp(CORES_PER_REGION, 1, 2);
 
     /** Short enough that ordinary faults sometimes start a replacement too. */
     private static final int DEAD_NODE_DELAY_SECONDS = 8;
