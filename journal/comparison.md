@@ -1,7 +1,7 @@
 # Comparing with RheaKV and etcd
 
 The target is 5 times RheaKV's `kv` operations per server CPU second. The ratio was 1.05 at `7e67a02` (1.06, 1.05 and 0.92 by
-round), to which the sections below refer, and is 1.5 to 1.6 at `1ff30ee`. The method and the hardware are in [docs/comparison.md](../docs/comparison.md).
+round), to which the first four sections refer, 1.5 to 1.6 at `1ff30ee`, and 1.9 at `7174196` after a longer warm-up. The method and the hardware are in [docs/comparison.md](../docs/comparison.md).
 
 ## Design
 
@@ -83,4 +83,91 @@ with 2 shards, 69,700 with 1, 67,400 with 1 and 4,096 requests outstanding, and 
 - Domicile's runs vary more than RheaKV's: 69,300 to 99,000 on one machine within ten minutes.
 - The YCSB binding loaded 1,000 rows and ran 2,000 operations, and every read passed its integrity check.
 
-In `docs/comparison.md`, the medians of alternating runs are from `1ff30ee`, and the times of single requests from `98d27b1`.
+Medians of alternating runs at `1ff30ee`, on two other machines than those of the third comparison. etcd had 1,024 requests outstanding.
+
+| Machine | Store | Operations/s | Per server CPU second | Server cores | Get p50 / p99, ms | Put p50 / p99, ms |
+|---|---|---|---|---|---|---|
+| A | Domicile | 444,100 (385,100-464,100) | 81,700 (71,800-84,300) | 5.4 | 30 / 165 | 39 / 177 |
+| A | Domicile, Parallel GC, 1 shard per node | 414,700 (411,400-445,100) | 96,200 (96,200-103,700) | 4.3 | 31 / 140 | 39 / 150 |
+| A | RheaKV 1.3.15, in memory, 1 group | 225,400 (219,800-226,400) | 50,000 (48,000-52,800) | 4.4 | 72 / 157 | 50 / 165 |
+| A | etcd 3.4.16 | 11,400 (11,300-12,200) | 2,140 (2,090-2,210) | 5.5 | 51 / 307 | 40 / 276 |
+| B | Domicile | 435,900 (356,600-522,300) | 78,900 (69,300-99,000) | 5.4 | 32 / 144 | 41 / 158 |
+| B | RheaKV, in memory, 1 group | 237,600 (236,700-249,600) | 54,100 (53,500-57,200) | 4.4 | 69 / 136 | 46 / 125 |
+| B | RheaKV, RocksDB, 3 groups | 209,900 (181,200-228,000) | 40,600 (36,300-46,300) | 5.0 | 81 / 153 | 55 / 125 |
+
+Single requests at `98d27b1`, in ms, one run. In the first pass, a put of 4 MiB took 131 ms (Java client) and 344 ms (HTTP).
+
+| Request | Java client | HTTP | Command line |
+|---|---|---|---|
+| get, 256 B | 0.20 | 0.49 | 750 |
+| get, 4 MiB | 4.7 | 21 | 910 |
+| put, 256 B | 1.8 | 2.1 | 920 |
+| put, 4 MiB | 27 | 36 | 990 |
+| transaction, 2 puts of 128 B | 1.8 | 2.1 | 840 |
+| transaction, 128 puts of 32 KiB | 28 | 47 | 1,010 |
+| scan, 10 records of 128 B | 0.24 | 0.72 | 820 |
+| scan, 5,000 records of 128 B | 3.0 | 12 | 920 |
+
+## Third comparison
+
+`docs/comparison.md` has the figures of `7174196`, with the rewritten data path. With the usual warm-up of 25 s **there was no gain:**
+1.50, 1.32 and 1.54 times RheaKV by round. Each node's `heap` thread was still moving 3.7 GiB to huge pages, at 0.2 cores, until about
+70 s after the start. After 75 s the ratio is 1.9. Compilation has more time then too; the two effects were not separated.
+
+RheaKV failed all three runs with that warm-up, so it keeps 25 s, with which all nine runs succeeded. One driver logged a request timeout, and
+another an exhausted callback pool. The third log was not read.
+
+Three alternating runs against the release, on a third machine, with 75 s of warm-up for both. The gain is 1.3 times.
+
+| Build | Operations/s | Per server CPU second | Get p99, ms |
+|---|---|---|---|
+| `02d99eb` | 409,700; 404,100; 387,600 | 74,200; 72,700; 70,600 | 108; 124; 191 |
+| `7174196` | 429,400; 428,600; 442,800 | 94,200; 96,900; 95,700 | 59; 54; 58 |
+
+An operation costs 10 µs, and 5 times RheaKV needs 4. In 8 s of `perf` on warm nodes, the shards had 66% of the samples, the record store 15%,
+log commits 13%, garbage collection 3% and the compiler 2%. The kernel had 29% across all threads, led by context switches. The driver's two
+threads were about 90% busy in one sample, and the shards 47%, so a faster driver might give larger batches. That was not measured.
+
+## Regression runs: `7174196` against `02d99eb`
+
+Each comparison alternates the builds on one 8-core virtual machine, with a new cluster of nine nodes per run. Each build uses its own client and generator.
+
+Single requests in ms, `02d99eb` / `7174196`, as the median of three runs of `InterfaceTimer`:
+
+| Request | Java client | HTTP | Command line |
+|---|---|---|---|
+| get, 256 B | 0.21 / 0.19 | 0.50 / 0.52 | 860 / 800 |
+| get, 4 MiB | **5.8 / 6.5** | 23 / 22 | 1,000 / 850 |
+| put, 256 B | 1.6 / 1.6 | 2.6 / 2.6 | 810 / 710 |
+| put, 4 MiB | 30 / 27 | 38 / 36 | 950 / 860 |
+| put, 4 MiB, first pass | **43 / 53** | 84 / 86 | 1,060 / 970 |
+| transaction, 2 puts of 128 B | 1.3 / 1.2 | 2.0 / 1.6 | 870 / 810 |
+| transaction, 128 puts of 32 KiB | 28 / 27 | 51 / 50 | 1,060 / 970 |
+| scan, 10 records of 128 B | 0.20 / 0.21 | 0.44 / 0.52 | 760 / 800 |
+| scan, 5,000 records of 128 B | 3.0 / 2.8 | 12 / 10 | 870 / 870 |
+
+In the two bold cells, every run of `7174196` was slower than every run of `02d99eb`. The cause was not investigated.
+
+In the following runs the nodes had 6 cores and emulated delays, and the generator had 2. No run had a violation. **No run of either build
+passed,** because all exceeded the latency limits. Latencies are over the floor. `bank-moves` had 30,000 customers, and 40 s each of warm-up and
+measurement; 165 moves/s is 550 scaled from 20 cores to 6. The account had 30 s of each.
+
+| Load | Figure | `02d99eb` | `7174196` |
+|---|---|---|---|
+| `bank-moves`, 165 moves/s | `done` p99, s | 3.9; 3.4; 9.0 | 2.9; 3.0; 2.9 |
+| | Stall p99, ms | 840; 573; 2,671 | 313; 340; 309 |
+| | Write p99, ms | 231; 198; 1,278 | 22; 32; 20 |
+| `bank-moves`, 550 moves/s, which saturates 6 cores | `done` p50 / p99, s | 29 / 66 | 11 / 66; 5.9 / 36 |
+| 20,000 payments/s on one account | Goodput per second | 19,882; 18,641; 19,924 | 19,938; 19,997; 19,982 |
+| | Misses | 4,043; 41,176; 0 | 0; 0; 0 |
+| | Write p99, ms | 1,188; 10,027; 342 | 483; 65; 299 |
+| `merchant`, no miss in any run | Write p99, ms | 144; 73; 237 | 170; 62; 73 |
+| | Server CPU seconds | 159; 147; 153 | 137; 137; 141 |
+| | Steal, cores | 0.03; 0.03; 0.11 | 0.37; 0.30; 0.20 |
+| | First move, s, estimated from the progress lines | 29; 36; 38 | 29; 38; 31 |
+| | Second move, s, which outlasted the load | 13.8; 14.0; none | None started |
+| `merchant` for 60 s, one run | Each measured move to `done`, s | 30 | 38 and 19 |
+
+- The merchant's first move started in the warm-up, which the report leaves out, so four of the six runs of 30 s reported no move at all.
+- Destinations are random and the moves are few, so these runs do not show which build moves the merchant faster.
+- The cause of the higher steal (0.99 against 0.18 cores in the runs of 60 s) was not found.
