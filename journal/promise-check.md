@@ -2,8 +2,65 @@
 
 A model that wrote neither the product nor its first tests listed the promises ([docs/promises.md](../docs/promises.md)),
 extended the fault harness, and ran it. Another such model repeated the check after the later changes. The bugs are in
-[bugs.md](bugs.md). Each run had an 8-core virtual machine with 32 GiB, except those of e181db5, which had 8 cores of a
-shared 32-core one.
+[bugs.md](bugs.md). Unless stated, each run had an 8-core virtual machine with 32 GiB, except those of e181db5, which had
+8 cores of a shared 32-core one.
+
+## The check after the rewrite of the data path
+
+A model that wrote none of the code checked `be31b0d` and then `bf13917` with power cuts. **It found no violation.** Two
+hits of the byte search on `be31b0d` have only an inferred cause. No later commit was run.
+
+### Method
+
+| Part | What ran |
+|---|---|
+| Cluster | Nine 4-core virtual machines with one node of two shards each, ext4 and emulated delays. `memory_mib` was 256 in `eu`, 1,024 in `us` and 64 in `br`, for frequent checkpoints. |
+| Background load | `bench` with 15,000 `bank` customers at 40,000 operations/s, a third of them writes. In the runs of `bf13917`, each node's first shard wrote 1.4 to 3 GB of log through under 160 MiB of files, and 65 to 241 store segments through at most 18 files. |
+| Recorded load | A driver on the Java client, which is not in the repository, with 900 customers. Each had two writers and a reader, and was re-homed, moved or erased about every 15 s. A transaction incremented a counter, and inserted, overwrote and deleted records of up to 900 KB, under an idempotency key. |
+| History check | The counter orders a customer's writes. Every read and scan must equal the replayed state in bytes and versions, in real-time order. Unknown outcomes and some acknowledged writes were repeated with their keys. In each history of `bf13917`, the checker reported all four planted violations. |
+| Byte search | A scanner that shares no code with the product read all files of each node in a loop, in 0.4 to 1.1 s per pass (medians), and after each cut before the restart. A marker is a hit if it is read before its move began, or after the client saw `done` or `aborted`. The last pass found every resident. |
+| Random faults | Power cuts of one node or a whole jurisdiction, also during a recovery; pauses of 2 to 3 s. Every cut dropped the data of a file that was appended to without a sync. |
+| Scripted faults | Cuts of two regions; of all nine nodes; during a catch-up; with disks limited to 600 operations/s; of the two current replicas while the third was isolated, after which only one returned at first. Symmetric, one-way, partial and border partitions. On `bf13917`, a pause of 20 s. |
+
+### Results
+
+| | `be31b0d`, both kinds | `bf13917`, random | `bf13917`, scripted | `bf13917`, no faults |
+|---|---|---|---|---|
+| Power cuts, counted per node | 60 | 55 | 26 | 0 |
+| Recorded calls and move events | 2,932,261 | 2,710,762 | 2,087,982 | 2,743,367 |
+| Acknowledged transactions | 1,099,696 | 1,045,096 | 796,099 | 1,103,470 |
+| Of these, after an unknown outcome | 6,801 | 4,204 | 3,023 | 0 |
+| Moves done; aborted; erasures | 7,010; 1,334; 995 | 6,534; 1,259; 861 | 4,631; 946; 682 | 5,905; 1,199; 867 |
+| Answers that `bench` checked | 21.6 M | 14.3 M | 10.4 M | 13.4 M |
+| Violations in the history and in `bench` | **0** | **0** | **0** | **0** |
+| Search passes; hits; hits shown to be false | 5,182; 2; **0** | 4,510; 2; 2 | 3,560; 1; 1 | 4,663; 2; 2 |
+| Findings of `audit` on nine nodes | 0 | 0 | 0 | Not run |
+
+The last column was meant to have the scripted faults, but their schedule was not started.
+
+**The search's markers were too weak.** In each hit on `bf13917`, a log sector ended five digits into the marker of
+another customer, and the next sector's checksum began with three digits that completed a valid marker. The first run
+saved no bytes. Its two hits fit that cause: each was in one node's log only, and appeared after passes without it, 9 s
+and 153 s after `done`. A marker needs more than two check digits.
+
+| Promise | Evidence |
+|---|---|
+| P1, P3, at most once, atomic transactions and scans, rising versions | The history check with its final scans; `bench` |
+| P2 | The search, and `audit`. No answer came from outside the allowed set, and no `debug` log had a marker. |
+| P4 | The search. Every move finished, and `bench` verified 1,347 receipts. The longest successful write call took 4.51 s. |
+| P5 | No write was sent and acknowledged while two regions were down. The other jurisdictions continued. |
+| Recovery | Every node restarted without an operator, and none exited or logged damage. After a cut of a whole jurisdiction and a restart 2 s later, its write rate took about 15 to 30 s to recover. |
+
+No `bench` run passed its limits. With faults it had misses. Without them, on nodes that shared their cores and disks with the
+scanner, the p99 was 20 ms for reads and 39 ms for writes, and up to 6.7 s for a move from `us` to reach `done`.
+
+### Not covered
+
+- A cut kept direct writes and whatever the kernel had written back, and tore no 4 KiB block. The log uses direct writes,
+  so **these runs cannot show a missing sync of the log**, or a torn sector. Only the simulator and the crash tests do.
+- Cuts were not aimed at a step of a checkpoint. A copy that outlives `done` by less than one pass can escape the search.
+- Network traffic, the HTTP API, the cost of a takeover (P6), and peak load.
+- Empty, old, damaged and full disks; clock faults; changes of nodes; `region recover`; upgrades; bad input; revocation.
 
 ## The check after the edge-case fixes
 
