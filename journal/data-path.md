@@ -1,5 +1,7 @@
 # The data path: what bounds it, and the first steps
 
+This entry ends at `02d99eb`. [The main job](main-job.md) continues it.
+
 The target is `bank-steady` at 500,000 operations/s or more. **It is missed: 100,000/s passes in some runs of 30 s, and
 200,000/s in none.** The flat encoding, the off-heap state and the duty cycle are not built yet.
 

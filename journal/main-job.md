@@ -1,0 +1,60 @@
+# The main job on the new data path
+
+## Problem
+
+`bank` passed at 30,000 operations/s. The aim was 300,000. **It is missed.**
+
+The parts have their own entries, with the gains that were measured alone and the designs that lost:
+[reads](record-cache.md), [writes](write-path.md), [replication](replication-path.md), [catch-up](catch-up.md),
+[log space](log-space-reuse.md), [commits](log-commits.md), [the store](store-background-work.md),
+[the loop and the JVM](loop-and-jvm.md) and [the client](client-cpu.md). They share the hand-written reader and writer of
+`protocol.codec`. No generator of flyweights was tried.
+
+## Every run
+
+Nine nodes on 20 of 32 cores, with 500,000 customers. Machine A is one virtual machine. Each run on B had a new one.
+Latencies are the worst region's p99 over the floor, as read / write. No run had a violation.
+
+| Commit | Machine | Operations/s; seconds | Steal, cores | p99 | Result |
+|---|---|---|---|---|---|
+| `1819ecc` | B | 300,000; 150 | 10.4 | 10 s | Failed: `eu` collapsed in the outage. |
+| `5a5ff4d` | B | 300,000; 150 | 7.5 | 10 s | Failed: `eu-1` took its groups back while it still compiled. |
+| `1933628` | A | 300,000; 200 | 0.6 | 10.3 / 21.1 | Failed. Quiet steady windows had 2.7 / 7.4, and the catch-up up to 175. |
+| `8261cee` | A | 300,000; 200 | 0.8 | 12.5 / 31.6 | Void. With a profiler. |
+| `8261cee` | B | 300,000; 200 | 0.5 | 41 / 52 | Void. Without uncommon traps and with less inlining: a read cost 7.0 µs against 5.2 on A, and the survivors' loops were 93-97% busy. |
+| `941e5cd` | B | 300,000; 200 | 1.2 | 8.8 / 20.6 | Failed. Two shards per node: 34,000 device writes/s, a commit p50 of 1.5 ms against 0.75, and 14.6 cores against 10. |
+| `be31b0d` | B | 180,000; 300 | 1.8 | 9.7 / 26.2 | Void. The steal ended after 80 s. In the other 22 windows, `eu` exceeded a limit in two. |
+| `78af288` | B | 240,000; 300 | 12.4 | 10 s | Failed, with misses. |
+| `bf13917` | B | 180,000; 300 | 13.5 | 10 s | Failed, with misses. |
+| `bf13917` | A | 200,000; 300 | 1.3 | 6.4 / 17.0 | Failed: `done` p99 in `us` was 5.0-5.6 s. The cause is not found. |
+| `bf13917` | A | 200,000; 300 | 0.9 | 6.1 / 15.6 | Void. |
+| `bf13917` | A | 150,000; 300 | 0.6 | 3.9 / 9.9 | **Passed.** |
+| `bf13917` | B | 150,000; 300 | 0.3 | 4.2 / 11.9 | Failed by the 20 s after the restart, in which the write p99 of all requests was 16-19. |
+@ROWS@
+
+In the two runs at 300,000/s on A, the generator had eight cores, and builds ran on four others.
+
+The cost model was the control on B three times. With 15 cores of steal it failed twice, with a write p99 of 104 and 557.
+With 0.1 it reached 1,000,000/s at 2.3 / 6.3, on 6.6 cores. Domicile uses five times its CPU time per operation at 300,000/s.
+
+## Wrong guesses
+
+- Removing allocation would bring the write path near its budget. Allocation fell from 13 KB to 1 KB per operation, but a
+  write fell only from 70-80 µs to 42. The profile is now flat.
+- Reads would cost what they cost in a loop without sockets, 0.8-1.5 µs. In the node they cost 5.2, and 7-8 at 150,000/s,
+  where batches are smaller.
+- A fast catch-up would be the safe one. It took 21 s and stalled the survivors. It now takes 50 of the allowed 60 s.
+- Measurements on reserved cores could share a machine with builds. With autogroup scheduling, `nice` does not apply between
+  sessions, so several changes have no measurement of their own.
+
+## What to try next
+
+1. The 20 s after a restart raise the write p99 in other jurisdictions too, so the cause is probably the disk or the
+   host's page faults. Pace the recovery's reads and the first purge, and measure steal per window.
+2. A survivor's loop is the bound at 300,000/s. In the outage it spends about a quarter of its time in sockets and TLS, and
+   an eighth on cache misses for the customers that it took over. Either move the socket work to a second thread, or build
+   commits that two shards share. Half of the 20 cores are idle.
+3. The fixed cost of 2,000 cycles per second is over a quarter of a core per node.
+4. Find the cause of the rare `done` times of 6-8 s.
+5. A restart with 2 M customers leads after 19.8 s, the index takes 207 B per customer, and reads of 4 MiB values have a
+   p50 of 74 ms against 17 in the store's mixed load. A write that is still in progress allocates.
