@@ -286,8 +286,16 @@ planted bugs.
 
 The run with one node per region passed, with 6,222 finished moves.
 
-**Open:** `bin/fault-test --duration 1800 --seed 208330140 --customers 48 --nodes-per-region 2 --membership` failed with one
+`bin/fault-test --duration 1800 --seed 208330140 --customers 48 --nodes-per-region 2 --membership` failed with one
 violation, `unexpected_error` at 694 s: `TransferWorkload.runMoves` threw `wrong_jurisdiction: no client for jurisdiction br`,
 5.3 s after a fault began to drop the outbound traffic of `eu-2`. No other check failed. The likely cause is in the harness:
 it repeats `startMove` without an idempotency key, through a router that knows only the source, so a repeat after a lost
 response finds that the customer has left. This is inferred from the code and the timing, and has not been reproduced.
+That guess was wrong: the router followed the hint of a retryable error ([bugs](bugs.md)).
+
+## Simulator and harness on the new data path
+
+Seeds 1 to 100,000 pass at `bf13917`. The 31 planted bugs of `bin/test` are revealed there; the 11 rare ones were only compiled.
+
+Two harness runs of 30 minutes pass at `da457e7`, each on eight cores: seed 688725322 with 6,471 finished moves, and seed
+208330140 with `--nodes-per-region 2 --membership` and 6,038. [Bugs](bugs.md) has the two earlier failures of the second.

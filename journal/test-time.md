@@ -44,3 +44,12 @@ A cluster chose random ports that were free at that moment, which includes the p
 | A UDP socket locks each block of 64 TCP ports until the process exits | Chosen. |
 
 The server's unit tests use ephemeral ports, which they now keep bound while the node listens.
+
+## Result
+
+At `079dffc`, in a new clone on an idle 32-core machine with downloaded dependencies and cached releases,
+`bin/test -Pcomparison` took 9 min 15 s, and `.ci/run` 11 min 15 s (one run).
+
+For two cores, the suite was divided among 18 machines at `2fb4b38`: 1,755 tests in 79 minutes of test time. Only
+`FaultHarnessIT` failed, by liveness: nine nodes of two shards and the proxy left 0-4% of the CPU idle. With one shard below
+18 cores, as at `02d99eb`, it passed 4 of 4. Small savings of CPU time in the product alone passed 1 of 4.
