@@ -30,12 +30,28 @@ Latencies are the worst region's p99 over the floor, as read / write. No run had
 | `bf13917` | A | 200,000; 300 | 0.9 | 6.1 / 15.6 | Void. |
 | `bf13917` | A | 150,000; 300 | 0.6 | 3.9 / 9.9 | **Passed.** |
 | `bf13917` | B | 150,000; 300 | 0.3 | 4.2 / 11.9 | Failed by the 20 s after the restart, in which the write p99 of all requests was 16-19. |
-@ROWS@
+| `079dffc` | A | 150,000; 300 | 1.1 | 21.5 / 24.3 | Void. |
 
 In the two runs at 300,000/s on A, the generator had eight cores, and builds ran on four others.
 
 The cost model was the control on B three times. With 15 cores of steal it failed twice, with a write p99 of 104 and 557.
 With 0.1 it reached 1,000,000/s at 2.3 / 6.3, on 6.6 cores. Domicile uses five times its CPU time per operation at 300,000/s.
+
+## Alternation with `02d99eb`
+
+`bank-steady` at 300,000/s for 30 s, with 100,000 customers, on one machine. Each commit ran its own generator.
+
+| Three runs each | `02d99eb` | `f159e55` |
+|---|---|---|
+| Result | Failed; void; failed | Passed; passed; failed |
+| Steal, cores | 0.1; 1.1; 0.3 | 0.03; 0.01; 0.02 |
+| Read p99 of all requests | 3,670; 89; 202 | 3.1; 3.1; 178 |
+| Write p99 | 3,686; 111; 214 | 8.2; 8.0; 200 |
+| Server µs per operation | 55; 55; 55 | 33; 32; 38 |
+| Generator µs per operation | 26; 24; 25 | 15; 15; 17 |
+| Device KB per write | 8.1; 7.5; 7.6 | 5.1; 5.1; 5.1 |
+
+The cause of the new code's third result is not found.
 
 ## Wrong guesses
 
