@@ -46,6 +46,7 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Durability;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.scrub.Scrubber;
@@ -88,6 +89,7 @@ public final class Shard {
     private final LocalClock clock;
     private final Scheduler scheduler;
     private final Counters counters;
+    private final LoopScheduler loopScheduler;
     private final ShardHealth health;
     private final WriteAheadLog log;
     private final RecordStore store;
@@ -135,6 +137,7 @@ public final class Shard {
         localShard = new LocalShard(identity);
         clock = new LocalClock(host.clock(), random);
         counters = new Counters();
+        loopScheduler = new LoopScheduler(clock, counters);
         placementFeed = new PlacementFeed(random);
         durability = new Durability(log, () -> counters.count(Counter.LOG_SYNCS));
         incarnations = new Incarnations(durability);
@@ -293,6 +296,7 @@ public final class Shard {
         partitions.applyDeferredEntries();
         durability.checkProgress(clock.getNowMillis());
         heartbeats.recordTick();
+        loopScheduler.tick();
         health.sampleLoad(clock.getNowMillis(), counters.getCount(Counter.REQUESTS));
         if (session.isSettled()) {
             partitions.getGroups().forEach(RaftGroup::tick);
@@ -326,6 +330,20 @@ public final class Shard {
         heartbeats.flush();
         catchUp.flush();
         peers.flush();
+    }
+
+    /** Returns whether the host must call {@link #runBackgroundWork} once it has sent the output of {@link #flush}. */
+    public boolean hasBackgroundWork() {
+        return loopScheduler.hasReadyTasks();
+    }
+
+    /**
+     * Runs one slice of background work. The host then polls for events without blocking, and flushes again.
+     *
+     * @param spareNanos the time for which the loop would otherwise be idle
+     */
+    public void runBackgroundWork(long spareNanos) {
+        loopScheduler.runSlice(spareNanos);
     }
 
     /**

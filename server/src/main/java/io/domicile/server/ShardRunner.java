@@ -62,6 +62,8 @@ final class ShardRunner implements ShardInput {
     private final long initialLogPosition;
     private final StartupGate startupGate;
     private final Runnable flushTask = this::flushBatch;
+    private final Runnable nextCycleTask = this::requestFlush;
+    private long cycleStartNanos;
     private boolean isFlushPending;
     private boolean closed;
 
@@ -218,6 +220,7 @@ final class ShardRunner implements ShardInput {
     public void requestFlush() {
         if (!isFlushPending && !closed) {
             isFlushPending = true;
+            cycleStartNanos = System.nanoTime();
             // The loop runs the task after it has handled every socket of the current poll.
             loop.execute(flushTask);
         }
@@ -244,10 +247,22 @@ final class ShardRunner implements ShardInput {
             // Cleared before the sockets are flushed, since that can make more requests runnable.
             isFlushPending = false;
             connections.flush();
+            if (shard.hasBackgroundWork()) {
+                runBackgroundWork();
+            }
             meter.endCycle();
         } catch (Throwable error) {
             FatalErrors.haltProcess(error);
         }
+    }
+
+    /** An idle loop spares a whole cycle, and one whose events took half of a cycle spares nothing. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The task cannot fail.
+    private void runBackgroundWork() {
+        long busyNanos = System.nanoTime() - cycleStartNanos;
+        shard.runBackgroundWork(Math.max(0, MAX_POLL_INTERVAL.toNanos() - 2 * busyNanos));
+        // Unlike a task that is executed, a scheduled one runs only after the next poll.
+        loop.schedule(nextCycleTask, 0, TimeUnit.NANOSECONDS);
     }
 
     private boolean deliverFrame(Runnable delivery) {

@@ -33,6 +33,8 @@ import java.util.SplittableRandom;
 
 /** A production shard without files or sockets. It shares no state with the process's real shards. */
 final class MemoryNode implements Network, AutoCloseable {
+    private static final long SPARE_NANOS = 500_000;
+
     private static final int SEGMENT_BYTES = 512 << 10;
     private static final int BUFFER_BYTES = 2 << 20;
     private static final int CACHE_BYTES = 4 << 20;
@@ -86,6 +88,9 @@ final class MemoryNode implements Network, AutoCloseable {
         shard.receiveBatch(
                 requests, () -> requests.forEach(request -> shard.receiveRequest(request, Role.APP, responder)));
         shard.flush();
+        if (shard.hasBackgroundWork()) {
+            shard.runBackgroundWork(SPARE_NANOS);
+        }
     }
 
     ShardStatus getStatus() {

@@ -37,6 +37,8 @@ import java.util.function.Consumer;
 
 /** The host of one production shard, from the start of its process to the end. */
 final class SimulatedShard implements Network {
+    private static final long CYCLE_NANOS = 500_000;
+
     final RecordStore store;
     final WriteAheadLog log;
 
@@ -55,6 +57,7 @@ final class SimulatedShard implements Network {
     private final Set<Integer> knownNodeIds = new HashSet<>();
     private boolean stopped;
     private boolean flushScheduled;
+    private boolean isNextCycleScheduled;
     private int unansweredCount;
 
     SimulatedShard(Cluster cluster, SimulatedNode node, ShardIdentity identity, SplittableRandom random) {
@@ -290,7 +293,7 @@ final class SimulatedShard implements Network {
     private void requestFlush() {
         int maxBatchNanos = cluster.scenario.maxBatchNanos();
         if (maxBatchNanos == 0) {
-            shard.flush();
+            flushShard();
         } else if (!flushScheduled) {
             flushScheduled = true;
             environment.events.scheduleNanos(random.nextInt(maxBatchNanos), () -> machine.runTask(this::flushBatch));
@@ -299,8 +302,23 @@ final class SimulatedShard implements Network {
 
     private void flushBatch() {
         // While the flag is set, execute schedules no further flush.
-        execute(shard::flush);
+        execute(this::flushShard);
         flushScheduled = false;
+    }
+
+    /** Half of the cycles have no spare time, as on a saturated loop. */
+    private void flushShard() {
+        shard.flush();
+        if (shard.hasBackgroundWork() && !isNextCycleScheduled) {
+            isNextCycleScheduled = true;
+            shard.runBackgroundWork(random.nextBoolean() ? CYCLE_NANOS : 0);
+            environment.events.scheduleNanos(CYCLE_NANOS, () -> machine.runTask(this::startNextCycle));
+        }
+    }
+
+    private void startNextCycle() {
+        isNextCycleScheduled = false;
+        execute(() -> {});
     }
 
     private Disk openDirectory(String name) {

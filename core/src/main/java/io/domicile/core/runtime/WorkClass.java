@@ -1,0 +1,28 @@
+package io.domicile.core.runtime;
+
+/** A kind of background work on a shard's loop, with the share of the loop's time that it gets under any load. */
+public enum WorkClass {
+    /** Copies without which a group cannot commit. They get three times as much time as everything else. */
+    QUORUM_RECOVERY(0.75),
+
+    /** Work for which requests wait: the cutover of a move, and the copy of a customer with a gap or with damage. */
+    REQUEST_BLOCKING(0.2),
+
+    /** The loop's part of checkpoints, purges and cleaning. */
+    STORE_MAINTENANCE(0.08),
+
+    /** Catch-up and rebuilds of a replica that no quorum needs. */
+    CATCH_UP(0.1),
+    MOVE(0.05),
+    SCRUB(0.01);
+
+    private final double minShare;
+
+    WorkClass(double minShare) {
+        this.minShare = minShare;
+    }
+
+    double getMinShare() {
+        return minShare;
+    }
+}
