@@ -11,3 +11,6 @@
   other disks therefore do not raise the position that a shard must report.
 - **The trust marker** used a change time, which `chmod` advances. It now uses an inode number and a birth time in directory
   names, whose renewal needs no free space.
+- **The marker of 0.1.0** has only that change time. It stays valid if the anchor keeps its inode and modification time, no
+  inode is younger than its contents, and every inode changed after the last write. One restore passes that too: `cp -a` over
+  the same set of files, from a backup of the last run. Like a block-level rollback, only a peer reveals it.

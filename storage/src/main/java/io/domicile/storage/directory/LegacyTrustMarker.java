@@ -1,13 +1,16 @@
 package io.domicile.storage.directory;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.domicile.storage.disk.PathChecks;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Reads the marker of release 0.1.0: a file with the name, inode number and change time of an empty anchor file. */
 final class LegacyTrustMarker {
@@ -24,16 +27,51 @@ final class LegacyTrustMarker {
     }
 
     boolean isValid() throws IOException {
-        byte[] contents = Files.readAllBytes(directory.resolve(MARKER_NAME));
+        String contents = Files.readString(directory.resolve(MARKER_NAME), StandardCharsets.ISO_8859_1);
         for (Path anchor : listAnchors()) {
-            String description = "anchor=" + anchor.getFileName()
-                    + "\ninode=" + Files.getAttribute(anchor, "unix:ino")
-                    + "\nchange_time=" + Files.getAttribute(anchor, "unix:ctime") + "\n";
-            if (Arrays.equals(contents, description.getBytes(UTF_8))) {
+            String prefix = "anchor=" + anchor.getFileName() + "\ninode=" + Files.getAttribute(anchor, "unix:ino")
+                    + "\nchange_time=";
+            // The anchor is never written, so its modification time is the change time that the marker has.
+            FileTime markerTime = Files.getLastModifiedTime(anchor);
+            if (contents.equals(prefix + readChangeTime(anchor) + "\n")
+                    || (contents.equals(prefix + markerTime + "\n") && hasOnlyNewMetadata(anchor, markerTime))) {
                 return true;
             }
         }
         return false;
+    }
+
+    /**
+     * Tells {@code chown -R} or {@code chmod -R} from a restore. They change every inode after the last write, and create
+     * none. A restore creates inodes with older contents, or leaves those unchanged that its backup lacks.
+     */
+    private boolean hasOnlyNewMetadata(Path anchor, FileTime markerTime) throws IOException {
+        List<Path> paths = new ArrayList<>(List.of(anchor));
+        for (Path shardDirectory : TrustMarker.listEntries(directory, "shard-")) {
+            try (Stream<Path> tree = Files.walk(shardDirectory)) {
+                tree.forEach(paths::add);
+            }
+        }
+        List<FileTime> writeTimes = new ArrayList<>();
+        List<FileTime> changeTimes = new ArrayList<>();
+        boolean hasBirthTimes = false;
+        for (Path path : paths) {
+            BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+            FileTime birthTime = attributes.creationTime();
+            if (birthTime.compareTo(markerTime) > 0
+                    && (attributes.isDirectory() || birthTime.compareTo(attributes.lastModifiedTime()) > 0)) {
+                return false;
+            }
+            // If the file system records no birth time, the JDK returns the modification time.
+            hasBirthTimes |= !birthTime.equals(attributes.lastModifiedTime());
+            writeTimes.add(attributes.lastModifiedTime());
+            changeTimes.add(readChangeTime(path));
+        }
+        return hasBirthTimes && Collections.min(changeTimes).compareTo(Collections.max(writeTimes)) > 0;
+    }
+
+    private static FileTime readChangeTime(Path path) throws IOException {
+        return (FileTime) Files.getAttribute(path, "unix:ctime");
     }
 
     void removeMarker() throws IOException {

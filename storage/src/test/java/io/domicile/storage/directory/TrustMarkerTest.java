@@ -110,6 +110,35 @@ class TrustMarkerTest {
         assertThat(isUntrusted()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"chown -R $(id -u):$(id -g) data", "chmod -R go-rwx data"})
+    void changeOfMetadataBeforeUpgradeKeepsTrust(String command) throws Exception {
+        writeLegacyMarker();
+        runShell("echo entry > data/shard-0/log/segment-1");
+
+        runShell(command);
+
+        assertThat(isUntrusted()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "cp -a data backup, cp -a backup/. data",
+        "cp -a data backup, cp -r backup/. data",
+        "cp -a data backup, rm -r data && cp -a backup data && chmod -R go-rwx data",
+        "cp -al data backup, rm -r data && mv backup data && chmod -R go-rwx data",
+        "tar cf backup.tar data, tar xf backup.tar && chmod -R go-rwx data"
+    })
+    void restoreBeforeUpgradeIsUntrusted(String backupCommand, String restoreCommand) throws Exception {
+        writeLegacyMarker();
+        runShell("echo entry > data/shard-0/log/segment-1 && " + backupCommand);
+        runShell("echo entry > data/shard-0/log/segment-2");
+
+        runShell(restoreCommand);
+
+        assertThat(isUntrusted()).isTrue();
+    }
+
     /** Writes the marker as release 0.1.0 did. */
     private void writeLegacyMarker() throws Exception {
         runShell("rm -rf data/trust* data/anchor-*");
