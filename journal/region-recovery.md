@@ -86,3 +86,22 @@ At 69e4b63, 32,000 seeds with a disaster wherever one is allowed all passed.
 - Random runs do not combine a lossy disaster with changes of membership. They do combine those with copied directories.
 - The lost customers are reported by the process that found them and in its log, not by a replicated list.
 - The duration at full size was not measured. It is at least one log entry per customer and group.
+
+## Witnessed erasures
+
+An erasure crossed no border, so a recovery from old copies brought the customer back unless the operator had its receipt.
+
+| Option | Result |
+|---|---|
+| The witness shard keeps digests in its log, like disk positions | Rejected by reasoning: every checkpoint would copy a list that only grows, and one lost disk would lose it. |
+| `done` waits for a witness | Rejected: an erasure would depend on another jurisdiction. |
+| A mark in the customer's header abroad, sent until one jurisdiction has committed it | Chosen. It is replicated, moves with its partition, and the inventory already pages through headers. It costs one header per erasure in every jurisdiction. |
+
+The mark changes neither residence nor hint, so only a recovery sees it. A third jurisdiction's mark erases a customer only where
+some jurisdiction still has a location for it. Otherwise each recovery would create a tombstone for every erasure ever made abroad.
+
+## A restart after a recovery
+
+After a restart, a replica's commit index is that of its last checkpoint, which can lie inside a finished reconciliation. We first
+excused such a replica only if a leader had finished, which left out the time before the election. Now only a leader whose log
+lacks the finishing entry makes a run necessary. Two trusted regions always elect one.

@@ -122,6 +122,8 @@ final class OperatorCommands {
                 .setTerm(group.getTerm())
                 .setRecovering(group.isRecovering())
                 .setReconciling(group.isReconciling())
+                .setEndsReconciliation(
+                        group.isReconciling() && !group.getMembership().getReconciling())
                 .setElectable(group.isElectable())
                 .setAppliedIndex(partition.getAppliedIndex(group));
         Leader leadership = group.getLeader();

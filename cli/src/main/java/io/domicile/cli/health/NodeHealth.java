@@ -1,5 +1,6 @@
 package io.domicile.cli.health;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.domicile.client.ShardReport;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
@@ -63,6 +64,11 @@ public record NodeHealth(
                 node.state() == Topology.NodeState.DRAINING,
                 topology.countVotingReplicas(node.id()),
                 (int) groups.stream().filter(GroupStatus::getLeading).count());
+    }
+
+    @JsonIgnore
+    public boolean isUnreachable() {
+        return state.equals(UNREACHABLE);
     }
 
     public boolean isUp() {

@@ -8,6 +8,7 @@ import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Polling;
 import io.domicile.cli.console.ProgressThrottle;
 import io.domicile.cli.health.JurisdictionHealth;
+import io.domicile.cli.health.NodeHealth;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.ShardReport;
 import io.domicile.core.recovery.RecoveryProcedure;
@@ -16,13 +17,16 @@ import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One run of {@code region recover}. Repeating an interrupted run completes it. */
 final class RegionRecovery {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(5);
 
     private final Router router;
     private final Console console;
@@ -35,7 +39,10 @@ final class RegionRecovery {
      * @param preview nothing was changed, because {@code --accept-data-loss} was not given
      * @param rebuiltNodes the nodes that had lost state
      * @param possibleLoss empty if the jurisdiction was serving already
+     * @param newestWriteAt the time of the newest write that survives; null if no disk states it
      * @param incarnation 0 in the same case, and in a preview
+     * @param repeatedErasures the erasures in the given files that hold
+     * @param reerasedCustomers the customers who were erased again, by those files or by a witness
      * @param lostCustomers each by its digest, or by the id of the move that brought it
      * @param uncertainErasures the digests of customers whose erasure was ordered with an unknown outcome
      * @param unrepeatedErasures the digests of erased customers whom another jurisdiction has restored
@@ -46,8 +53,10 @@ final class RegionRecovery {
             boolean preview,
             List<String> rebuiltNodes,
             String possibleLoss,
+            @Nullable String newestWriteAt,
             int incarnation,
             int repeatedErasures,
+            int reerasedCustomers,
             List<String> lostCustomers,
             List<String> uncertainErasures,
             List<String> unrepeatedErasures,
@@ -62,10 +71,10 @@ final class RegionRecovery {
             List<String> lines = new ArrayList<>();
             lines.add("Jurisdiction %s serves again. Watch 'status', and retire the destroyed disks in 'disk list'."
                     .formatted(jurisdiction));
-            lines.add(("Customers who had left it were erased there. %d erasures in the given receipts and audit"
-                            + " logs hold there. Any other customer who was erased in the lost time may have reappeared."
-                            + " If another jurisdiction was restored too, give it the same files.")
-                    .formatted(repeatedErasures));
+            lines.add(("Customers who had left it were erased there. %d customers who were erased in the lost time are"
+                            + " erased again. Every erasure that another jurisdiction witnessed holds, and so do %d erasures"
+                            + " in the given receipts and audit logs.")
+                    .formatted(reerasedCustomers, repeatedErasures));
             uncertainErasures.forEach(digest ->
                     lines.add("The erasure of customer " + digest + " has an unknown outcome, and was not repeated."));
             unrepeatedErasures.forEach(digest -> lines.add("Not erased: customer " + digest
@@ -87,9 +96,11 @@ final class RegionRecovery {
 
     /** Returns once every group serves, which can take as long as copying one region. */
     Result recoverRegions(boolean acceptsDataLoss, RecoveryEvidence evidence) {
+        waitForElections();
         JurisdictionReports current = JurisdictionReports.fetch(router, jurisdiction);
         if (isServing(current.health())) {
-            return new Result(jurisdiction, false, List.of(), "", 0, 0, List.of(), List.of(), List.of(), List.of());
+            return new Result(
+                    jurisdiction, false, List.of(), "", null, 0, 0, 0, List.of(), List.of(), List.of(), List.of());
         }
         List<RecoveryProcedure.Report> reports = requireAllNodes(current.reports());
         requireRecoveryNeeded(reports);
@@ -105,10 +116,27 @@ final class RegionRecovery {
                 .map(RecoveryProcedure.Report::nodeName)
                 .distinct()
                 .toList();
-        String possibleLoss = describePossibleLoss(nodeNames, erased.size());
+        String newestWriteAt = RecoveryProcedure.findNewestWriteTime(reports)
+                .map(time -> time.truncatedTo(ChronoUnit.SECONDS).toString())
+                .orElse(null);
+        String possibleLoss = describePossibleLoss(nodeNames, erased.size())
+                + (newestWriteAt == null
+                        ? "\nNo disk states the time of its newest write."
+                        : "\nThe newest surviving write is from " + newestWriteAt + ".");
         if (!acceptsDataLoss) {
             return new Result(
-                    jurisdiction, true, nodeNames, possibleLoss, 0, 0, List.of(), List.of(), List.of(), List.of());
+                    jurisdiction,
+                    true,
+                    nodeNames,
+                    possibleLoss,
+                    newestWriteAt,
+                    0,
+                    0,
+                    0,
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    List.of());
         }
         console.printProgress(possibleLoss);
         RecoveryProcedure procedure = new RecoveryProcedure(
@@ -129,12 +157,29 @@ final class RegionRecovery {
                 false,
                 nodeNames,
                 possibleLoss,
+                newestWriteAt,
                 procedure.getIncarnation(),
-                erased.size() - procedure.listUnrepeatedErasures().size(),
+                erased.size()
+                        - (int) procedure.listUnrepeatedErasures().stream()
+                                .map(Digest::parseHex)
+                                .filter(erased::contains)
+                                .count(),
+                procedure.getReerasedCustomerCount(),
                 procedure.listLostCustomers(),
                 evidence.listUncertain().stream().map(Digest::toString).toList(),
                 procedure.listUnrepeatedErasures(),
                 procedure.listCustomersWithGaps());
+    }
+
+    /** Just after a restart, no leader can say whether the jurisdiction serves or an earlier run is unfinished. */
+    private void waitForElections() {
+        Polling.waitUntil(ELECTION_TIMEOUT, POLL_INTERVAL, () -> {
+            JurisdictionHealth health =
+                    JurisdictionReports.fetch(router, jurisdiction).health();
+            return isServing(health)
+                    || health.needsRecovery()
+                    || health.nodes().stream().anyMatch(NodeHealth::isUnreachable);
+        });
     }
 
     private void runProcedure(RecoveryProcedure procedure, List<ShardReport> firstReports) {
@@ -202,8 +247,8 @@ final class RegionRecovery {
                         + " cluster.json or --audit-logs has it. Moves are reconciled"
                         + " with the other jurisdictions, so the command waits until each of them answers. A customer"
                         + " who arrived in that time is reported as lost."
-                        + " %d erasures from --receipts and --audit-logs are repeated; any other customer who was"
-                        + " erased in that time can reappear.")
+                        + " The erasures that another jurisdiction witnessed are repeated, and so are %d erasures from"
+                        + " --receipts and --audit-logs. Any other customer who was erased in that time can reappear.")
                 .formatted(
                         jurisdiction,
                         nodeNames.isEmpty() ? "two regions" : String.join(", ", nodeNames),

@@ -29,6 +29,11 @@ public final class Moves {
         return move.getState() == MoveState.MOVE_STATE_DONE || move.getState() == MoveState.MOVE_STATE_ABORTED;
     }
 
+    /** Returns whether the leader of the owning group has a step to take. */
+    public static boolean hasUnfinishedMoves(PlacementOrBuilder placement) {
+        return placement.getNeedsWitness() || !placement.getMovesList().stream().allMatch(Moves::isFinished);
+    }
+
     public static boolean isUndecided(Move move) {
         return move.getState() == MoveState.MOVE_STATE_COPYING || move.getState() == MoveState.MOVE_STATE_CUTTING_OVER;
     }
@@ -72,7 +77,7 @@ public final class Moves {
     public static Change.Builder setMoves(Change.Builder change, Placement.Builder placement, Collection<Move> moves) {
         change.getHeaderBuilder()
                 .setPlacement(placement.clearMoves().addAllMoves(moves))
-                .setHasUnfinishedMoves(!moves.stream().allMatch(Moves::isFinished));
+                .setHasUnfinishedMoves(hasUnfinishedMoves(placement));
         return change;
     }
 
@@ -94,7 +99,8 @@ public final class Moves {
                         .setPinned(false)
                         .clearLost()
                         .setHintJurisdiction(move.getDestinationJurisdiction())
-                        .setErased(move.getDestinationJurisdiction().isEmpty()),
+                        .setErased(move.getDestinationJurisdiction().isEmpty())
+                        .setNeedsWitness(move.getDestinationJurisdiction().isEmpty()),
                 move.toBuilder()
                         .setState(MoveState.MOVE_STATE_ERASING)
                         .setEpoch(epoch)

@@ -87,7 +87,7 @@ public final class BorderInbox {
         }
         switch (message.getBodyCase()) {
             case INCARNATION_NOTICE, INVENTORY_QUERY, INVENTORY_REPLY -> recovery.accept(message);
-            case CHUNK_REPLY, DECISION_REPLY -> driver.receiveBorderReply(message);
+            case CHUNK_REPLY, DECISION_REPLY, ERASURE_NOTICE_REPLY -> driver.receiveBorderReply(message);
             case LOCATE_REPLY -> locator.receiveReply(message);
             default -> router.dispatch(new BorderTask(relayed));
         }
@@ -150,7 +150,7 @@ public final class BorderInbox {
                         || Customers.isResident(header)
                         || header.getGeneration() > message.getAttempt();
             }
-            return message.getChunk().getIndex() > 0;
+            return message.hasErasureNotice() || message.getChunk().getIndex() > 0;
         }
 
         @Override
@@ -163,6 +163,7 @@ public final class BorderInbox {
                     return destination.receiveChunk(customer, message);
                 }
                 case DECISION -> destination.receiveDecision(customer, message);
+                case ERASURE_NOTICE -> destination.receiveErasureNotice(customer, message);
                 default -> locator.receiveQuery(customer, message);
             }
             return true;

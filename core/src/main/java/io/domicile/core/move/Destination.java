@@ -12,6 +12,7 @@ import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.ChunkReply;
 import io.domicile.protocol.wire.Decision;
 import io.domicile.protocol.wire.DecisionReply;
+import io.domicile.protocol.wire.ErasureNotice;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveChunk;
 import io.domicile.protocol.wire.MoveDecision;
@@ -66,6 +67,26 @@ final class Destination {
         } else {
             activate(customer, message);
         }
+    }
+
+    /** Adds the sender to the customer's header. Its residence and hint stay, so no request gets another answer. */
+    void receiveErasureNotice(OwnedCustomer customer, BorderMessage message) {
+        String sender = border.getJurisdiction(message.getOriginNodeId());
+        Completion acknowledge = committed -> {
+            if (committed) {
+                border.sendReply(
+                        message, BorderMessage.newBuilder().setErasureNoticeReply(ErasureNotice.getDefaultInstance()));
+            }
+        };
+        if (customer.getPlacement().getErasingJurisdictionsList().contains(sender)) {
+            acknowledge.complete(true);
+            return;
+        }
+        counters.count(Counter.ERASURES_WITNESSED);
+        Change.Builder change = customer.createChange();
+        change.getHeaderBuilder()
+                .setPlacement(customer.getPlacement().toBuilder().addErasingJurisdictions(sender));
+        customer.propose(change, acknowledge);
     }
 
     private void stage(OwnedCustomer customer, BorderMessage message) {

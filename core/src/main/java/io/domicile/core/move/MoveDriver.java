@@ -64,6 +64,9 @@ public final class MoveDriver {
 
         @Nullable
         Transfer transfer;
+
+        @Nullable
+        ErasureAnnouncement announcement;
     }
 
     private final LocalShard localShard;
@@ -176,7 +179,7 @@ public final class MoveDriver {
         }
     }
 
-    /** Processes the destination's answer to a chunk or a decision. */
+    /** Processes another jurisdiction's answer to a chunk, a decision or an erasure notice. */
     public void receiveBorderReply(BorderMessage reply) {
         Digest digest = Border.getDigest(reply);
         Progress progress = progressByCustomer.get(digest);
@@ -186,6 +189,8 @@ public final class MoveDriver {
             progress.transfer.receiveReply(reply.getAttempt(), reply.getChunkReply());
         } else if (reply.hasDecisionReply() && settlement != null) {
             settlement.receiveDecisionReply(reply.getDecisionReply());
+        } else if (reply.hasErasureNoticeReply() && progress != null && progress.announcement != null) {
+            progress.announcement.receiveReply();
         }
         wake(digest);
     }
@@ -302,8 +307,14 @@ public final class MoveDriver {
                 delayMillis = Math.min(delayMillis, settlement.advance(customer, move));
             }
             if (delayMillis == PROPOSED) {
-                break;
+                return PROPOSED;
             }
+        }
+        if (customer.getPlacement().getNeedsWitness()) {
+            if (progress.announcement == null) {
+                progress.announcement = new ErasureAnnouncement(clock, border);
+            }
+            return Math.min(delayMillis, progress.announcement.advanceAnnouncement(customer));
         }
         return delayMillis;
     }

@@ -37,7 +37,7 @@ final class GapRepair {
             header = next.toBuilder()
                     .setSequence(sequence)
                     .setPlacement(placement)
-                    .setHasUnfinishedMoves(!placement.getMovesList().stream().allMatch(Moves::isFinished));
+                    .setHasUnfinishedMoves(Moves.hasUnfinishedMoves(placement));
         } else {
             // The held changes would make a customer of a fragment of its records, so the repair supersedes them all.
             header = previous.toBuilder()

@@ -100,7 +100,7 @@ final class CustomerResolver {
                 .anyMatch(attempt -> attempt == erasure.getAttempt());
         if (hasLeft || hasOtherDestination(erasure)) {
             moves.remove(erasure.getAttempt());
-            placement.clearErased();
+            placement.clearErased().clearNeedsWitness();
             return resolvePlacement(!hasLeft);
         }
         return resolvePlacement(wasErased);

@@ -9,6 +9,7 @@ import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.CustomerSummary;
 import io.domicile.protocol.wire.InventoryQuery;
 import io.domicile.protocol.wire.InventoryReply;
+import io.domicile.protocol.wire.WitnessedErasure;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
 /** Collects, from the three leaders of a partition in every other jurisdiction, the customers of one digest range. */
@@ -32,6 +34,7 @@ final class InventoryPage {
     private final Map<String, BitSet> answeredHomes = new TreeMap<>();
 
     private final NavigableMap<Digest, Map<String, ForeignRecord>> records = new TreeMap<>();
+    private final ProvenErasures erasures = new ProvenErasures(new TreeSet<>(), new TreeSet<>());
     private Digest last;
     private long resendMillis;
 
@@ -63,6 +66,11 @@ final class InventoryPage {
 
     List<Digest> listDigests() {
         return List.copyOf(records.headMap(last, true).keySet());
+    }
+
+    /** Returns the erasures that the other jurisdictions have witnessed. They can extend beyond {@link #getLast}. */
+    ProvenErasures getErasures() {
+        return erasures;
     }
 
     List<ForeignRecord> getRecords(Digest digest) {
@@ -103,6 +111,10 @@ final class InventoryPage {
                                 new ForeignRecord(jurisdiction, location, summary),
                                 (known, next) -> known.summary().getSequence() < summary.getSequence() ? next : known);
             }
+        }
+        for (WitnessedErasure erasure : reply.getErasuresList()) {
+            (erasure.getByRequester() ? erasures.local() : erasures.foreign())
+                    .add(new Digest(erasure.getDigestHigh(), erasure.getDigestLow()));
         }
         homes.set(reply.getHome());
         if (homes.cardinality() == Topology.REGION_COUNT) {

@@ -17,13 +17,15 @@ import io.domicile.protocol.wire.InventoryReply;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveSummary;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.WitnessedErasure;
 import io.domicile.storage.RecordStore;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Tells a recovering jurisdiction what this one has committed about the customers that have taken part in a move.
+ * Tells a recovering jurisdiction what this one has committed about the customers that have taken part in a move,
+ * and which erasures it has witnessed.
  *
  * <p>A leader answers once it has applied everything that it had proposed when the query arrived. The query showed it the
  * new incarnation, so it accepts no further message of the old one, and no move to or from the recovering jurisdiction
@@ -128,6 +130,16 @@ final class InventoryResponder {
                 reply.addCustomers(summary);
                 remainingBytes -= summary.getSerializedSize();
             }
+            List<String> erasingJurisdictions = header.getPlacement().getErasingJurisdictionsList();
+            if (!erasingJurisdictions.isEmpty()) {
+                WitnessedErasure erasure = WitnessedErasure.newBuilder()
+                        .setDigestHigh(entry.digest().high())
+                        .setDigestLow(entry.digest().low())
+                        .setByRequester(erasingJurisdictions.contains(requester))
+                        .build();
+                reply.addErasures(erasure);
+                remainingBytes -= erasure.getSerializedSize();
+            }
             if (remainingBytes <= 0) {
                 last = entry.digest();
                 break;
@@ -136,7 +148,7 @@ final class InventoryResponder {
         return reply.setLastDigestHigh(last.high()).setLastDigestLow(last.low());
     }
 
-    /** Nothing leaves the jurisdiction about a customer who was only created, and perhaps erased, here. */
+    /** A customer who was only created, and perhaps erased, here has no summary. */
     private static boolean hasCrossedBorder(CustomerHeader header) {
         Placement placement = header.getPlacement();
         return !placement.getHintJurisdiction().isEmpty()

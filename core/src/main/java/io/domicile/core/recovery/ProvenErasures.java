@@ -3,5 +3,5 @@ package io.domicile.core.recovery;
 import io.domicile.protocol.Digest;
 import java.util.NavigableSet;
 
-/** The customers of one shard whom an operator has shown to be erased, in this jurisdiction or in another one. */
+/** The customers of one shard whom an operator or a witness has shown to be erased, here or in another jurisdiction. */
 record ProvenErasures(NavigableSet<Digest> local, NavigableSet<Digest> foreign) {}

@@ -192,8 +192,9 @@ final class Reconciliation {
         digests.addAll(complete.listDigests());
         digests.addAll(erasures.foreign().subSet(first, true, complete.getLast(), true));
         digests.addAll(erasures.local().subSet(first, true, complete.getLast(), true));
+        digests.addAll(complete.getErasures().local().tailSet(first));
         for (Digest digest : digests.headSet(complete.getLast(), true)) {
-            reconcileCustomer(digest, complete.getRecords(digest), erasures);
+            reconcileCustomer(digest, complete.getRecords(digest), erasures, complete.getErasures());
         }
         boolean isLast = complete.getLast().equals(localShard.getTopology().getLastDigest(partition.getIndex()));
         cursor = isLast ? null : complete.getLast().getSuccessor();
@@ -225,8 +226,10 @@ final class Reconciliation {
         return arrivals;
     }
 
-    private void reconcileCustomer(Digest digest, List<ForeignRecord> records, ProvenErasures erasures) {
-        boolean wasErased = erasures.local().contains(digest);
+    private void reconcileCustomer(
+            Digest digest, List<ForeignRecord> records, ProvenErasures erasures, ProvenErasures witnessed) {
+        boolean wasErased =
+                erasures.local().contains(digest) || witnessed.local().contains(digest);
         CustomerHeader header = customers.getHeader(digest);
         Change.Builder change = Change.newBuilder()
                 .setDigestHigh(digest.high())
@@ -249,10 +252,14 @@ final class Reconciliation {
                 incarnations.getCurrent(),
                 clock.getWallMillis(),
                 change);
+        boolean isKnown = Location.deduce(header, localShard.getJurisdiction().name()) != null || !records.isEmpty();
         // If no jurisdiction knows an erased customer, this one may be its issuer, and must not create it again.
-        CustomerResolver.Outcome outcome = resolver.resolve(wasErased
-                || ((header.getSequence() > 0 || records.isEmpty())
-                        && erasures.foreign().contains(digest)));
+        boolean wasErasedAbroad = ((header.getSequence() > 0 || records.isEmpty())
+                        && erasures.foreign().contains(digest))
+                || (isKnown
+                        && (witnessed.foreign().contains(digest)
+                                || header.getPlacement().getErasingJurisdictionsCount() > 0));
+        CustomerResolver.Outcome outcome = resolver.resolve(wasErased || wasErasedAbroad);
         String hint = change.getHeader().getPlacement().getHintJurisdiction();
         if (wasErased && !hint.isEmpty()) {
             LOG.warn("{}: erased customer {} is in the restored data of {}; erase it again", localShard, digest, hint);

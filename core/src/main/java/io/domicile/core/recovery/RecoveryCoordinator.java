@@ -48,6 +48,7 @@ public final class RecoveryCoordinator {
     private final Runnable onJoin;
     private final SurvivorRebuild survivorRebuild;
     private final InventoryResponder responder;
+    private final WriteTimeRecorder writeTimeRecorder;
     private final Reconciliation.ReconciliationFactory reconciliationFactory;
     private final Map<Leader, Reconciliation> reconciliations = new LinkedHashMap<>();
     private final Set<String> lostCustomers = new LinkedHashSet<>();
@@ -59,6 +60,9 @@ public final class RecoveryCoordinator {
 
     /** The erasures of the order that started the current incarnation, or null if this process has not received it. */
     private @Nullable ProvenErasures erasures;
+
+    /** The value of {@link Counter#ERASURES_REPEATED} when the current incarnation started. */
+    private long earlierErasureCount;
 
     public RecoveryCoordinator(
             LocalShard localShard,
@@ -83,6 +87,7 @@ public final class RecoveryCoordinator {
         this.partitions = partitions;
         this.customers = customers;
         this.border = border;
+        writeTimeRecorder = new WriteTimeRecorder(localShard, clock, health, incarnations, partitions);
         survivorRebuild = new SurvivorRebuild(localShard, counters, durability);
         responder = new InventoryResponder(
                 localShard, settings, clock, partitions, customers, border, this::hasAllCustomers);
@@ -143,6 +148,7 @@ public final class RecoveryCoordinator {
         incarnations.start(incarnation);
         onJoin.run();
         erasures = null;
+        earlierErasureCount = counters.getCount(Counter.ERASURES_REPEATED);
         lostCustomers.clear();
         unrepeatedErasures.clear();
         customersWithGaps.clear();
@@ -174,6 +180,7 @@ public final class RecoveryCoordinator {
 
     public void tick() {
         responder.tick();
+        writeTimeRecorder.tick();
         Set<Leader> leaders = new LinkedHashSet<>();
         for (Partition partition : partitions.getAll()) {
             for (RaftGroup group : partition.getGroups()) {
@@ -210,6 +217,8 @@ public final class RecoveryCoordinator {
                 .addAllLostCustomers(lostCustomers)
                 .addAllUnrepeatedErasures(unrepeatedErasures)
                 .addAllCustomersWithGaps(customersWithGaps)
+                .setReerasedCustomerCount((int) (counters.getCount(Counter.ERASURES_REPEATED) - earlierErasureCount))
+                .setNewestWriteMillis(incarnations.getNewestWriteMillis())
                 .build();
     }
 

@@ -8,6 +8,7 @@ import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.RecoveryStatus;
 import io.domicile.protocol.wire.ShardStatus;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -60,6 +62,7 @@ public final class RecoveryProcedure {
     private final Set<String> customersWithGaps = new TreeSet<>();
     private final Set<Topology.User> revokedUsers = new LinkedHashSet<>();
     private int incarnation;
+    private int reerasedCustomerCount;
     private boolean isStored;
 
     public RecoveryProcedure(Collection<String> otherJurisdictions, Collection<Digest> erasedDigests) {
@@ -82,21 +85,33 @@ public final class RecoveryProcedure {
                 .map(report -> report.status().getRecovery().getIncarnation())
                 .distinct()
                 .count();
-        // A replica that restarted or lags reports a finished reconciliation until it learns the leader's commit index.
-        Map<GroupId, Long> reconciledTerms = streamGroups(reports)
-                .filter(group -> group.getLeading() && !group.getReconciling())
+        // Only the newest leader knows whether a reconciliation has ended: a replica that restarted or lags still
+        // reports it. A group without a leader elects one by itself, unless two of its regions are untrusted.
+        Map<GroupId, Long> terms = streamGroups(reports)
+                .filter(GroupStatus::getLeading)
                 .collect(Collectors.toMap(GroupId::new, GroupStatus::getTerm, Math::max));
         // The replicas of a new cluster are untrusted too, until they have met.
         return incarnationCount > 1
                 || streamGroups(reports)
-                        .anyMatch(group -> (group.getReconciling()
-                                        && group.getTerm() > reconciledTerms.getOrDefault(new GroupId(group), -1L))
+                        .anyMatch(group -> (group.getLeading()
+                                        && group.getReconciling()
+                                        && !group.getEndsReconciliation()
+                                        && group.getTerm() == terms.getOrDefault(new GroupId(group), 0L))
                                 || (group.getElectable()
                                         && (group.getTerm() > 0 || group.getRecovering())
                                         && untrustedRegions
                                                         .getOrDefault(new GroupId(group), Set.of())
                                                         .size()
                                                 > 1));
+    }
+
+    /** Returns the time of the newest write on any of the disks, unless only an earlier version wrote them. */
+    public static Optional<Instant> findNewestWriteTime(List<Report> reports) {
+        return reports.stream()
+                .map(report -> report.status().getRecovery().getNewestWriteMillis())
+                .filter(millis -> millis > 0)
+                .max(Long::compare)
+                .map(Instant::ofEpochMilli);
     }
 
     /** Adds erasures in other jurisdictions, which no longer know of them if they were restored too. */
@@ -126,6 +141,9 @@ public final class RecoveryProcedure {
             return createOrder(reports);
         }
         requireOrderCoversLosses(reports);
+        reerasedCustomerCount = statuses.stream()
+                .mapToInt(RecoveryStatus::getReerasedCustomerCount)
+                .sum();
         statuses.forEach(status -> lostCustomers.addAll(status.getLostCustomersList()));
         statuses.forEach(status -> unrepeatedErasures.addAll(status.getUnrepeatedErasuresList()));
         statuses.forEach(status -> customersWithGaps.addAll(status.getCustomersWithGapsList()));
@@ -154,6 +172,11 @@ public final class RecoveryProcedure {
     /** Lists the digests of the customers who have lost earlier changes, and may have kept later ones. */
     public List<String> listCustomersWithGaps() {
         return List.copyOf(customersWithGaps);
+    }
+
+    /** Returns how many customers the surviving disks held, and the run has erased again. */
+    public int getReerasedCustomerCount() {
+        return reerasedCustomerCount;
     }
 
     /** Returns the incarnation that the run starts, or 0 if it has not chosen one yet. */

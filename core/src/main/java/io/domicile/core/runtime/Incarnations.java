@@ -76,6 +76,15 @@ public final class Incarnations {
         return isHigher;
     }
 
+    /** Returns the time up to which this disk has the writes, for an operator who considers a recovery; or 0. */
+    public long getNewestWriteMillis() {
+        return state.getNewestWriteMillis();
+    }
+
+    public void setNewestWriteMillis(long wallMillis) {
+        update(state.toBuilder().setNewestWriteMillis(wallMillis));
+    }
+
     public void restore(IncarnationState persisted) {
         state = persisted;
     }

@@ -34,11 +34,12 @@ class RecoveryProcedureTest {
     @CsvSource({
         "true,false,5,false",
         "true,false,6,false",
-        "true,false,4,true",
+        "true,false,4,false",
         "true,true,5,true",
-        "false,false,5,true"
+        "false,true,5,false",
+        "false,false,5,false"
     })
-    void reconcilingReplicaNeedsRunUnlessCurrentLeaderHasFinished(
+    void reconcilingReplicaNeedsRunOnlyIfItsLeaderReconciles(
             boolean isPeerLeading, boolean isPeerReconciling, long peerTerm, boolean expectedNeeded) {
         List<Report> reports = List.of(
                 createReport(0, GroupStatus.newBuilder().setTerm(5).setReconciling(true)),

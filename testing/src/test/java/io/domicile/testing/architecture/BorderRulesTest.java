@@ -25,14 +25,15 @@ class BorderRulesTest {
 
     @Test
     void onlyMoveChunkHasFieldsThatCanHoldContents() {
-        // The two lists of an inventory hold only messages of integers, or their fields would be listed too.
+        // The lists of an inventory hold only messages of integers, or their fields would be listed too.
         assertThat(listVariableLengthFields(BorderMessage.getDescriptor(), ""))
                 .containsExactly(
                         "chunk.mutations",
                         "chunk.mutations.key",
                         "chunk.mutations.value",
                         "inventory_reply.customers",
-                        "inventory_reply.customers.moves");
+                        "inventory_reply.customers.moves",
+                        "inventory_reply.erasures");
     }
 
     @Test

@@ -47,6 +47,7 @@ final class Disaster {
     private final Map<SimulatedShard, Long> joinPositions = new HashMap<>();
     private final List<Loss> lossesByRegion = new ArrayList<>();
     private final List<Customer> erasedCustomers = new ArrayList<>();
+    private final List<Customer> witnessedCustomers = new ArrayList<>();
     private final List<SimulatedNode> isolatedNodes = new ArrayList<>();
     private final List<Runnable> lagEndings = new ArrayList<>();
     private boolean survivorKeepsRunning;
@@ -87,6 +88,11 @@ final class Disaster {
                     && tracker.getOwner() != TrackedMove.NOWHERE
                     && !tracker.isRestoredOutside(jurisdiction)) {
                 return customer + " is back after an erasure that the operator repeated";
+            }
+            if (witnessedCustomers.contains(customer)
+                    && tracker.hasIntactWitness()
+                    && tracker.getOwner() != TrackedMove.NOWHERE) {
+                return customer + " is back after an erasure that another jurisdiction witnessed";
             }
             CustomerHeader header = tracker.getLatestHeader(jurisdiction);
             if (header != null
@@ -187,6 +193,9 @@ final class Disaster {
         RecoveryOperator operator = cluster.getRecoveryOperator(jurisdiction);
         for (Customer customer : customers) {
             CustomerHeader header = cluster.monitor.getTracker(customer).getLatestHeader(jurisdiction);
+            if (header != null && cluster.monitor.getTracker(customer).hasIntactWitness()) {
+                witnessedCustomers.add(customer);
+            }
             if (header != null && header.getPlacement().getErased() && random.nextBoolean()) {
                 erasedCustomers.add(customer);
                 operator.erasedDigests.add(customer.digest());

@@ -77,7 +77,7 @@ final class LivenessChecker {
                         customer,
                         createFullScan(customer),
                         response -> hasFailure(response, FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND));
-            } else if (tracker.getLatestHeader(customer.issuer()) == null) {
+            } else if (tracker.getStoredHeader(customer.issuer()) == null) {
                 expectResponse(
                         cluster.listClients(customer.issuer()).getFirst(),
                         customer,
@@ -216,7 +216,7 @@ final class LivenessChecker {
                 }
             }
             for (int jurisdiction = 0; jurisdiction < Scenario.JURISDICTIONS.size(); jurisdiction++) {
-                CustomerHeader header = tracker.getLatestHeader(jurisdiction);
+                CustomerHeader header = tracker.getStoredHeader(jurisdiction);
                 if (header != null && header.getHasUnfinishedMoves()) {
                     return customer + " has an unfinished move in " + Scenario.JURISDICTIONS.get(jurisdiction);
                 }
@@ -256,7 +256,7 @@ final class LivenessChecker {
     private String findDivergentReplica(Customer customer, int jurisdiction) {
         Topology topology = cluster.scenario.topology();
         int partition = topology.getPartition(customer.digest());
-        CustomerHeader expected = cluster.monitor.getTracker(customer).getLatestHeader(jurisdiction);
+        CustomerHeader expected = cluster.monitor.getTracker(customer).getStoredHeader(jurisdiction);
         List<StoredRecord> firstRecords = null;
         for (Topology.Replica replica : cluster.maps.listReplicas(jurisdiction, partition)) {
             SimulatedNode node = cluster.getNode(replica.nodeId());

@@ -6,6 +6,7 @@ import io.domicile.core.partition.Customers;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
@@ -35,6 +36,9 @@ final class PlacementTracker {
     private final List<MoveListener> listeners;
     private final List<Map<Long, CustomerHeader>> headersBySequence = new ArrayList<>();
     private final CustomerHeader[] latestHeaders = new CustomerHeader[Scenario.JURISDICTIONS.size()];
+    /** Unlike {@link #latestHeaders}, it includes those that only witness an erasure. */
+    private final CustomerHeader[] storedHeaders = new CustomerHeader[Scenario.JURISDICTIONS.size()];
+
     private final NavigableMap<Integer, TrackedMove> movesByAttempt = new TreeMap<>();
     private int owner;
     private int allowedMask;
@@ -48,6 +52,8 @@ final class PlacementTracker {
     private boolean livedAbroad;
     private int unrecoveredMask;
     private int lossMask;
+    private int witnessMask;
+    private int disasterMask;
 
     /** The jurisdictions in which the customer was resident after they had lost state. */
     private int restoredHomeMask;
@@ -89,6 +95,10 @@ final class PlacementTracker {
         return movesByAttempt.get(attempt);
     }
 
+    CustomerHeader getStoredHeader(int jurisdiction) {
+        return storedHeaders[jurisdiction];
+    }
+
     CustomerHeader getLatestHeader(int jurisdiction) {
         return latestHeaders[jurisdiction];
     }
@@ -104,9 +114,17 @@ final class PlacementTracker {
         return (lossMask & mask) != 0 && (restoredHomeMask & ~mask) != 0;
     }
 
+    /** Returns whether a jurisdiction that never lost state has committed the notice of an erasure. */
+    boolean hasIntactWitness() {
+        return (witnessMask & ~disasterMask) != 0;
+    }
+
     /** Forgets the history in {@code jurisdiction}. Until {@link #endLoss}, its headers may contradict the others. */
     void beginLoss(int jurisdiction) {
         int mask = TrackedMove.getJurisdictionMask(jurisdiction);
+        disasterMask |= mask;
+        storedHeaders[jurisdiction] = null;
+        headersBySequence.get(jurisdiction).clear();
         if (hasLostHistory || latestHeaders[jurisdiction] != null || (allowedMask & mask) != 0) {
             // The source can still commit a move on the acknowledgement of a copy that is now lost.
             boolean isPrepared = latestHeaders[jurisdiction] != null
@@ -117,7 +135,6 @@ final class PlacementTracker {
             lossMask |= mask;
             allowedMask = participantMask;
             movesByAttempt.clear();
-            headersBySequence.get(jurisdiction).clear();
             latestHeaders[jurisdiction] = null;
         }
     }
@@ -216,6 +233,15 @@ final class PlacementTracker {
                 Invariant.ONE_HOME,
                 () -> machine + " applies " + describeHeader(header) + ", and another replica "
                         + describeHeader(other));
+        if (header.getPlacement().getErasingJurisdictionsCount() > 0) {
+            witnessMask |= TrackedMove.getJurisdictionMask(jurisdiction);
+        }
+        if (storedHeaders[jurisdiction] == null || header.getSequence() > storedHeaders[jurisdiction].getSequence()) {
+            storedHeaders[jurisdiction] = header;
+        }
+        if (isOnlyWitness(header.getPlacement())) {
+            return;
+        }
         CustomerHeader previous = latestHeaders[jurisdiction];
         if (previous != null && header.getSequence() <= previous.getSequence()) {
             return;
@@ -292,6 +318,16 @@ final class PlacementTracker {
             allowedMask |= TrackedMove.isFinished(each.state) ? 0 : each.getParticipantMask();
         }
         listeners.forEach(listener -> listener.observeMove(move, record, machine));
+    }
+
+    /** Returns whether the placement has only the notice of an erasure, and so says nothing about the location. */
+    private static boolean isOnlyWitness(Placement placement) {
+        return placement.getErasingJurisdictionsCount() > 0
+                && placement.toBuilder()
+                        .clearErasingJurisdictions()
+                        .clearHome()
+                        .build()
+                        .equals(Placement.getDefaultInstance());
     }
 
     private static boolean isDecided(MoveState state) {

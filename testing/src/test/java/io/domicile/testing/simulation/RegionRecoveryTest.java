@@ -5,6 +5,7 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.FailureCode;
@@ -16,6 +17,7 @@ import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.storage.disk.SimulatedDisk;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -235,6 +237,95 @@ class RegionRecoveryTest {
     }
 
     @Test
+    void repeatsWitnessedErasureWithoutOperatorFiles() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script);
+            eraseCustomer(script, EU);
+
+            script.recoverJurisdiction(EU, restoreSnapshots(script, snapshots, true));
+
+            assertThat(getFailureCode(script, EU)).isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
+            script.waitUntil(() -> script.cluster.nodes.stream()
+                    .noneMatch(node -> node.getDevice().containsMarker(script.customer)));
+        });
+    }
+
+    @Test
+    void erasureNeedsNoWitnessAndIsAnnouncedAfterRestart() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script);
+            script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
+            eraseCustomer(script, EU);
+            restartNodes(script);
+            script.healLinks();
+            script.runForMillis(5_000);
+
+            script.recoverJurisdiction(EU, restoreSnapshots(script, snapshots, true));
+
+            assertThat(getFailureCode(script, EU)).isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
+        });
+    }
+
+    /** Only {@code br} knows that {@code us} erased the customer, who is back in the restored data of {@code eu}. */
+    @Test
+    void repeatsWitnessedErasureInEarlierHome() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> sourceSnapshots = takeSnapshots(script);
+            List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            eraseCustomer(script, US);
+            Runnable endSourceLoss = restoreSnapshots(script, sourceSnapshots, true);
+            Runnable endDestinationLoss = restoreSnapshots(script, US, destinationSnapshots, true);
+
+            script.cluster.getRecoveryOperator(US).start();
+            script.recoverJurisdiction(EU, endSourceLoss);
+            endDestinationLoss.run();
+
+            assertThat(getFailureCode(script, EU)).isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
+        });
+    }
+
+    @Test
+    void restoredDisksStateTimeOfTheirNewestWrite() {
+        FaultScript.run(script -> {
+            script.runForMillis(5_000);
+            script.write(EU, "key", "surviving");
+            Instant writeTime =
+                    Instant.ofEpochMilli(script.getNode(EU, 0).machine.clock.getWallMillis());
+            script.runForMillis(5_000);
+            List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script);
+            script.write(EU, "key", "lost");
+
+            restoreSnapshots(script, snapshots, true);
+            script.runForMillis(5_000);
+
+            assertThat(RecoveryProcedure.findNewestWriteTime(
+                                    script.cluster.getRecoveryOperator(EU).listReports())
+                            .orElseThrow())
+                    .isBetween(writeTime.minusMillis(100), writeTime.plusMillis(1_100));
+        });
+    }
+
+    @Test
+    void restartAfterRecoveryNeverLooksLikeUnfinishedRecovery() {
+        FaultScript.run(script -> {
+            script.recoverJurisdiction(EU, restoreSnapshots(script, takeSnapshots(script), true));
+            RecoveryOperator operator = script.cluster.getRecoveryOperator(EU);
+            operator.stop();
+
+            restartNodes(script);
+
+            for (int elapsedMillis = 0; elapsedMillis < 4_000; elapsedMillis += 2) {
+                script.runForMillis(2);
+                assertThat(RecoveryProcedure.isNeeded(operator.listReports()))
+                        .as("%d ms after the restart", elapsedMillis)
+                        .isFalse();
+            }
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    @Test
     void reportsErasureOfCustomerWhomAnotherJurisdictionRestored() {
         FaultScript.run(script -> {
             script.waitForMove(script.startMove(EU, BR), MoveState.MOVE_STATE_DONE);
@@ -404,6 +495,22 @@ class RegionRecoveryTest {
 
             assertThat(script.read(EU, "key")).isEqualTo("old");
         });
+    }
+
+    private static void restartNodes(FaultScript script) {
+        script.cluster.listNodes(EU).forEach(node -> node.holdDown(true));
+        script.cluster.listNodes(EU).forEach(SimulatedNode::release);
+    }
+
+    private static void eraseCustomer(FaultScript script, int jurisdiction) {
+        Response erasure = script.call(
+                jurisdiction,
+                script.customer
+                        .createRequest()
+                        .setStartMove(StartMove.getDefaultInstance())
+                        .build());
+        script.waitForMoveReport(
+                jurisdiction, MoveId.parse(erasure.getMove().getMoveId()).attempt(), MoveState.MOVE_STATE_DONE);
     }
 
     private static void restoreNode(FaultScript script, int region, SimulatedDisk.Snapshot snapshot) {

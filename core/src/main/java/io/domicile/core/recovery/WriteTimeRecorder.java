@@ -1,0 +1,67 @@
+package io.domicile.core.recovery;
+
+import io.domicile.core.partition.Partitions;
+import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.time.LocalClock;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Logs the wall clock after new entries, so that an old disk can state its age. A write itself does no work for this. */
+final class WriteTimeRecorder {
+    private static final long INTERVAL_MILLIS = 1_000;
+
+    private final LocalShard localShard;
+    private final LocalClock clock;
+    private final ShardHealth health;
+    private final Incarnations incarnations;
+    private final Partitions partitions;
+    /** The last index of each group, when it was last caught up. */
+    private Map<RaftGroup, Long> lastIndexes = Map.of();
+
+    private long nextCheckMillis;
+
+    WriteTimeRecorder(
+            LocalShard localShard,
+            LocalClock clock,
+            ShardHealth health,
+            Incarnations incarnations,
+            Partitions partitions) {
+        this.localShard = localShard;
+        this.clock = clock;
+        this.health = health;
+        this.incarnations = incarnations;
+        this.partitions = partitions;
+    }
+
+    /** The entries that a lagging replica receives are old, so only a group that is caught up counts. */
+    void tick() {
+        if (clock.getNowMillis() < nextCheckMillis || !health.hasCapacity()) {
+            return;
+        }
+        nextCheckMillis = clock.getNowMillis() + INTERVAL_MILLIS;
+        Map<RaftGroup, Long> indexes = new HashMap<>();
+        boolean hasNewEntries = false;
+        for (RaftGroup group : partitions.getGroups()) {
+            if (isServingCustomers(group)) {
+                indexes.put(group, group.getLastIndex());
+                hasNewEntries |= group.getLastIndex() > lastIndexes.getOrDefault(group, 0L);
+            } else {
+                indexes.put(group, lastIndexes.getOrDefault(group, group.getLastIndex()));
+            }
+        }
+        lastIndexes = indexes;
+        if (hasNewEntries) {
+            incarnations.setNewestWriteMillis(clock.getWallMillis());
+        }
+    }
+
+    private boolean isServingCustomers(RaftGroup group) {
+        return group.getPartition() != localShard.getTopology().getCatalogPartition()
+                && !group.isRecovering()
+                && !group.isReconciling()
+                && (group.getLeader() != null || group.isCaughtUpFollower());
+    }
+}
