@@ -98,6 +98,7 @@ public final class Shard {
     private final boolean startsUntrusted;
     private final Session session;
     private final WaitList waitList = new WaitList();
+    private final Customers customers;
     private final Peers peers;
     private final Partitions partitions;
     private final LogRetention logRetention;
@@ -146,7 +147,7 @@ public final class Shard {
 
         session = new Session(settings, clock, random, log, durability);
         SteadyClock steadyClock = new SteadyClock(clock, random, durability);
-        Customers customers = new Customers(store, steadyClock);
+        customers = new Customers(store, steadyClock);
         peers = new Peers(localShard, settings, clock, counters, network, log, durability, incarnations, session);
         partitions = new Partitions(localShard, store);
 
@@ -449,6 +450,9 @@ public final class Shard {
         bootstrap.tick();
         holders.tick();
         recovery.admitEmptyDisks();
+        if (customers.pollNewRepair()) {
+            checkpointer.requestPurge();
+        }
         locator.tick();
         requests.tick();
         partitions.getAll().forEach(Partition::fillGaps);

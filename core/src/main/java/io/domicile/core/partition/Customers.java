@@ -34,6 +34,7 @@ public final class Customers {
     private final Map<Digest, OpenImport> imports = new HashMap<>();
 
     private long retainedBytes;
+    private boolean hasNewRepair;
 
     private record OpenImport(int generation, RecordStore.Import records) {}
 
@@ -136,6 +137,13 @@ public final class Customers {
 
     public int countUnrepairableCustomers() {
         return (int) damages.values().stream().filter(Damage::isUnrepairable).count();
+    }
+
+    /** Returns whether damaged records were replaced since the last call. Only a purge overwrites their bytes. */
+    public boolean pollNewRepair() {
+        boolean result = hasNewRepair;
+        hasNewRepair = false;
+        return result;
     }
 
     public Export openExport(Digest digest) {
@@ -271,6 +279,7 @@ public final class Customers {
     /** Drops everything that was derived from the customer's records, which are being replaced. */
     private void forgetRecords(Digest digest) {
         listObservers(digest).forEach(ChangeObserver::close);
+        hasNewRepair |= isDamaged(digest);
         Damage damage = damages.remove(digest);
         if (damage != null) {
             retainedBytes -= damage.getRetainedBytes();

@@ -98,7 +98,7 @@ final class RecordWriter {
     /** Sets changes that hide all earlier records, damaged ones included. */
     private void replacePending(Changes changes) {
         if (changes.customer.damaged) {
-            damage.setDamaged(changes.customer, false);
+            damage.markRepaired(changes.customer);
         }
         Changes replaced = changes.customer.pending;
         if (replaced != null) {

@@ -12,6 +12,7 @@ import io.domicile.storage.segment.format.Bytes;
 import io.domicile.storage.segment.format.Descriptor;
 import io.domicile.storage.segment.format.Extent;
 import io.domicile.storage.segment.format.FooterEntry;
+import io.domicile.storage.segment.format.FooterParity;
 import io.domicile.storage.segment.format.Manifest;
 import io.domicile.storage.segment.format.Segment;
 import java.util.ArrayList;
@@ -67,7 +68,7 @@ public final class SegmentScanner {
 
     private final Map<Finding, Finding> findings = new TreeMap<>(FINDING_ORDER);
     private final Map<Digest, CustomerHeader> headers = new HashMap<>();
-    private final Map<String, Long> committedSegmentIds = new HashMap<>();
+    private final Map<String, Segment> committedSegments = new HashMap<>();
     private final List<UnattributedRange> ranges = new ArrayList<>();
     private long unattributedBytes;
     private long scannedBytes;
@@ -83,7 +84,7 @@ public final class SegmentScanner {
         SegmentScanner scanner = new SegmentScanner();
         Manifest manifest = new ManifestFiles(disk).readManifest(disk.listFiles());
         for (Segment segment : manifest == null ? List.<Segment>of() : manifest.segments()) {
-            scanner.committedSegmentIds.put(SegmentFiles.getFileName(segment.slot), segment.id);
+            scanner.committedSegments.put(SegmentFiles.getFileName(segment.slot), segment);
         }
         for (String fileName : disk.listFiles()) {
             try (DiskFile file = disk.openFile(fileName)) {
@@ -117,8 +118,14 @@ public final class SegmentScanner {
         byte[] bytes = window.bytes;
         long segmentId = Segment.parseId(bytes);
         Manifest manifest = Manifest.decode(bytes);
-        boolean committed = committedSegmentIds.getOrDefault(window.fileName, -1L) == segmentId;
         int offset = segmentId != 0 ? Segment.HEADER_BYTES : 0;
+        Segment segment = committedSegments.get(window.fileName);
+        if (segment != null
+                && window.fileOffset == 0
+                && bytes.length >= segment.sizeBytes
+                && readHeaders(segment, bytes)) {
+            segmentId = segment.id;
+        }
         if (manifest != null) {
             offset = Manifest.computeSizeBytes(manifest.segments().size());
         }
@@ -129,9 +136,7 @@ public final class SegmentScanner {
                 if (entry.getKind() != FooterEntry.KIND_PARITY) {
                     addFinding(new Finding(entry.getDigest(), entry.getGeneration(), false));
                 }
-                if (committed && ownEntry != null && entry.getKind() == FooterEntry.KIND_DESCRIPTOR) {
-                    addHeader(Descriptor.decode(entry));
-                }
+
                 offset += entry.getLengthBytes();
             } else if (Extent.hasValidMetadata(bytes, offset)) {
                 offset = scanExtent(window, offset);
@@ -139,6 +144,22 @@ public final class SegmentScanner {
                 offset = scanWord(window, offset);
             }
         }
+    }
+
+    /** Reads the committed footer as an open does, so that damage loses no header. Returns whether it has an entry. */
+    private boolean readHeaders(Segment segment, byte[] bytes) {
+        byte[] footer = Arrays.copyOfRange(bytes, segment.footerStart, segment.sizeBytes);
+        int parityOffset = Math.max(0, segment.dataEnd - FooterParity.getEntryBytes(segment.sizeBytes));
+        FooterParity parity = FooterParity.decode(Arrays.copyOfRange(bytes, parityOffset, segment.dataEnd), segment);
+        if (parity != null) {
+            parity.repairFooter(footer, segment.footerStart);
+        }
+        List<FooterEntry> entries = new ArrayList<>();
+        FooterEntry.parseFooter(footer, segment.id, entries::add);
+        entries.stream()
+                .filter(entry -> entry.getKind() == FooterEntry.KIND_DESCRIPTOR)
+                .forEach(entry -> addHeader(Descriptor.decode(entry)));
+        return !entries.isEmpty();
     }
 
     /** Attributes the metadata and the blocks up to the first that is not intact, and returns their end offset. */

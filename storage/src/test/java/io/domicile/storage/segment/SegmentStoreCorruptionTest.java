@@ -72,6 +72,36 @@ class SegmentStoreCorruptionTest {
     }
 
     @Test
+    void scanAttributesEveryByteAfterRepair() {
+        ObjIntConsumer<String> damage =
+                (path, offset) -> corruptRange(path, Math.max(0, offset - SECTOR_BYTES), offset);
+
+        int repairedCount = damageEachOffset(9 * STRIDE_BYTES, damage, store -> {
+            verifyWholeStore(store);
+            List<Digest> damaged = listDamagedCustomers(store);
+            for (Digest digest : damaged) {
+                RecordStore.Import repair =
+                        store.beginImport(digest, store.getHeader(digest).getGeneration());
+                repair.add(List.of(SECRET));
+                repair.install(store.getHeader(digest));
+            }
+            simulation.awaitCallback(store::purge);
+            simulation.scheduler.runUntilIdle();
+
+            SegmentScanner.Report report = SegmentScanner.scanDirectory(simulation.openDirectory());
+            assertThat(RecordedWorkload.DIGESTS)
+                    .filteredOn(digest -> store.getHeader(digest) != null)
+                    .isSubsetOf(report.headers().keySet());
+            if (!damaged.isEmpty()) {
+                assertThat(report.unattributedRanges()).isEmpty();
+            }
+            return !damaged.isEmpty();
+        });
+
+        assertThat(repairedCount).isGreaterThan(15);
+    }
+
+    @Test
     void damageBeyondParityNeverYieldsWrongAnswer() {
         ObjIntConsumer<String> damage =
                 (path, offset) -> corruptRange(path, Math.max(0, offset - 3 * SECTOR_BYTES), offset);

@@ -3,7 +3,9 @@ package io.domicile.storage.segment.index;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.storage.segment.file.SalvageReader;
+import io.domicile.storage.segment.file.SegmentLog;
 import io.domicile.storage.segment.format.Segment;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
@@ -24,7 +26,9 @@ public final class DamageTracker {
     private final Set<Segment> damagedSegments = new LinkedHashSet<>();
 
     /** Their footers are intact, so nothing waits for their rewrite. After an upgrade they can be the whole store. */
-    private final Set<Segment> segmentsWithoutParity = new LinkedHashSet<>();
+    private final Set<Segment> segmentsToRewrite = new LinkedHashSet<>();
+
+    private final LongArrayList repairedExtents = new LongArrayList();
 
     public DamageTracker(SalvageReader salvageReader, HeaderCache headerCache, ChangeBuffer buffer) {
         this.salvageReader = salvageReader;
@@ -55,6 +59,13 @@ public final class DamageTracker {
         }
     }
 
+    /** Clears the mark. The next purge overwrites the replaced extents, and the cleaner the dead data around them. */
+    public void markRepaired(Customer customer) {
+        setDamaged(customer, false);
+        buffer.queueErasure(customer);
+        repairedExtents.addElements(repairedExtents.size(), customer.extents);
+    }
+
     public void markCustomer(Customer customer) {
         if (customer.present && !customer.damaged) {
             queueDescriptor(customer);
@@ -83,7 +94,7 @@ public final class DamageTracker {
     }
 
     public void markMissingParity(Segment segment) {
-        segmentsWithoutParity.add(segment);
+        segmentsToRewrite.add(segment);
     }
 
     /** Returns a damaged segment that the cleaner can reclaim now. No step may be in progress. */
@@ -91,18 +102,24 @@ public final class DamageTracker {
         return findUnpinnedSegment(damagedSegments);
     }
 
-    /** Does the same as {@link #findReclaimableSegment} for the segments that lack only their parity. */
-    public @Nullable Segment findSegmentWithoutParity() {
-        return findUnpinnedSegment(segmentsWithoutParity);
+    /** Does the same as {@link #findReclaimableSegment} for the segments whose footers are intact. */
+    public @Nullable Segment findSegmentToRewrite(SegmentLog log) {
+        while (!repairedExtents.isEmpty()) {
+            Segment segment = log.findSegment(repairedExtents.popLong());
+            if (segment != null) {
+                segmentsToRewrite.add(segment);
+            }
+        }
+        return findUnpinnedSegment(segmentsToRewrite);
     }
 
     public boolean isMarked(Segment segment) {
-        return damagedSegments.contains(segment) || segmentsWithoutParity.contains(segment);
+        return damagedSegments.contains(segment) || segmentsToRewrite.contains(segment);
     }
 
     public void forgetSegment(Segment segment) {
         damagedSegments.remove(segment);
-        segmentsWithoutParity.remove(segment);
+        segmentsToRewrite.remove(segment);
     }
 
     private static @Nullable Segment findUnpinnedSegment(Set<Segment> segments) {

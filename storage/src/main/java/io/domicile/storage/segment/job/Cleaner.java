@@ -120,7 +120,7 @@ public final class Cleaner implements Job {
         if (victim == null) {
             Segment sparseSegment = policy.selectVictim();
             scheduler.setDebt(BackgroundWork.CLEANING, policy.getDebt());
-            Segment segment = sparseSegment != null ? sparseSegment : damage.findSegmentWithoutParity();
+            Segment segment = sparseSegment != null ? sparseSegment : damage.findSegmentToRewrite(storage.log());
             return segment == null ? null : () -> listCustomers(segment);
         }
         List<Changes> batch = flusher.freezeChanges(victim.customersToFlush, stepBytes);
