@@ -36,6 +36,7 @@ paths:
         "413": {$ref: "#/components/responses/Error413"}
         "422": {$ref: "#/components/responses/Error422"}
         "429": {$ref: "#/components/responses/Error429"}
+        "500": {$ref: "#/components/responses/Error500"}
         "503": {$ref: "#/components/responses/Error503"}
         "504": {$ref: "#/components/responses/Error504"}
     get:
@@ -97,6 +98,7 @@ paths:
         "413": {$ref: "#/components/responses/Error413"}
         "421": {$ref: "#/components/responses/Error421"}
         "429": {$ref: "#/components/responses/Error429"}
+        "500": {$ref: "#/components/responses/Error500"}
         "503": {$ref: "#/components/responses/Error503"}
         "504": {$ref: "#/components/responses/Error504"}
   /v1/customers/{id}/records/{key}:
@@ -126,6 +128,7 @@ paths:
         "421": {$ref: "#/components/responses/Error421"}
         "422": {$ref: "#/components/responses/Error422"}
         "429": {$ref: "#/components/responses/Error429"}
+        "500": {$ref: "#/components/responses/Error500"}
         "503": {$ref: "#/components/responses/Error503"}
         "504": {$ref: "#/components/responses/Error504"}
     get:
@@ -145,6 +148,7 @@ paths:
         "413": {$ref: "#/components/responses/Error413"}
         "421": {$ref: "#/components/responses/Error421"}
         "429": {$ref: "#/components/responses/Error429"}
+        "500": {$ref: "#/components/responses/Error500"}
         "503": {$ref: "#/components/responses/Error503"}
         "504": {$ref: "#/components/responses/Error504"}
     delete:
@@ -164,6 +168,7 @@ paths:
         "421": {$ref: "#/components/responses/Error421"}
         "422": {$ref: "#/components/responses/Error422"}
         "429": {$ref: "#/components/responses/Error429"}
+        "500": {$ref: "#/components/responses/Error500"}
         "503": {$ref: "#/components/responses/Error503"}
         "504": {$ref: "#/components/responses/Error504"}
   /v1/customers/{id}/transactions:
@@ -190,6 +195,7 @@ paths:
         "421": {$ref: "#/components/responses/Error421"}
         "422": {$ref: "#/components/responses/Error422"}
         "429": {$ref: "#/components/responses/Error429"}
+        "500": {$ref: "#/components/responses/Error500"}
         "503": {$ref: "#/components/responses/Error503"}
         "504": {$ref: "#/components/responses/Error504"}
   /v1/customers/{id}/rehome:
@@ -219,6 +225,7 @@ paths:
         "422": {$ref: "#/components/responses/Error422"}
         "428": {$ref: "#/components/responses/Error428"}
         "429": {$ref: "#/components/responses/Error429"}
+        "500": {$ref: "#/components/responses/Error500"}
         "503": {$ref: "#/components/responses/Error503"}
         "504": {$ref: "#/components/responses/Error504"}
   /v1/customers/{id}/moves:
@@ -250,6 +257,7 @@ paths:
         "422": {$ref: "#/components/responses/Error422"}
         "428": {$ref: "#/components/responses/Error428"}
         "429": {$ref: "#/components/responses/Error429"}
+        "500": {$ref: "#/components/responses/Error500"}
         "503": {$ref: "#/components/responses/Error503"}
         "504": {$ref: "#/components/responses/Error504"}
   /v1/customers/{id}/moves/{move_id}:
@@ -287,6 +295,7 @@ paths:
         "412": {$ref: "#/components/responses/Error412"}
         "413": {$ref: "#/components/responses/Error413"}
         "429": {$ref: "#/components/responses/Error429"}
+        "500": {$ref: "#/components/responses/Error500"}
         "503": {$ref: "#/components/responses/Error503"}
         "504": {$ref: "#/components/responses/Error504"}
   /healthz:
@@ -542,6 +551,12 @@ components:
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
+    Error500:
+      description: The customer's records are damaged on every replica. An operator must restore or erase it.
+      x-codes: [records_damaged]
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
     Error503:
       description: Retry. This attempt had no effect.
       x-codes: [moving, unavailable]
@@ -706,6 +721,7 @@ components:
             - too_large
             - wrong_jurisdiction
             - idempotency_mismatch
+            - records_damaged
             - epoch_required
             - overloaded
             - moving

@@ -110,6 +110,10 @@ public final class BlockingClient {
         return awaitResult(() -> client.eraseCustomer(customerId, options));
     }
 
+    public Placement restoreCustomer(String customerId, List<Operation> puts) {
+        return awaitResult(() -> client.restoreCustomer(customerId, puts));
+    }
+
     public Move getMove(String moveId) {
         return awaitResult(() -> client.getMove(moveId));
     }

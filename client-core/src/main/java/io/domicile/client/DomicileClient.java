@@ -261,6 +261,14 @@ public final class DomicileClient implements AutoCloseable {
         return sendMoveRequest(() -> encoder.encodeMove(customerId, StartMove.newBuilder(), options));
     }
 
+    /**
+     * Atomically replaces all records of a customer whose requests fail with {@code records_damaged}. For any other, it
+     * fails with {@code condition_failed}. The customer's idempotency keys are forgotten. Needs role admin.
+     */
+    public CompletableFuture<Placement> restoreCustomer(String customerId, List<Operation> puts) {
+        return sender.sendRequest(() -> encoder.encodeRestore(customerId, puts), decoder::decodePlacement);
+    }
+
     /** Returns the status of a move whose source is this jurisdiction. Needs role admin. */
     public CompletableFuture<Move> getMove(String moveId) {
         return getMove(moveId, RequestOptions.DEFAULT);

@@ -15,6 +15,8 @@ public enum ErrorCode {
     IDEMPOTENCY_MISMATCH(false),
     /** Send the request again from the hinted jurisdiction, with the same idempotency key. */
     WRONG_JURISDICTION(false),
+    /** The customer's records are damaged on every replica, until an operator restores or erases it. */
+    RECORDS_DAMAGED(false),
     OVERLOADED(true),
     MOVING(true),
     UNAVAILABLE(true),

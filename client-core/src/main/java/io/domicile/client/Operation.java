@@ -80,7 +80,8 @@ public final class Operation {
     }
 
     /** Returns the size of the output of {@link #writeFields}. */
-    int getEncodedBytes() {
+    /** Returns the size of the operation in a request. */
+    public int getEncodedBytes() {
         return encodedBytes;
     }
 

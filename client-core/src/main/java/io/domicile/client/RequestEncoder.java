@@ -11,6 +11,7 @@ import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.Transaction;
@@ -101,6 +102,16 @@ final class RequestEncoder {
                 : beginRequest(customerId, options, fields.getSerializedSize());
         writer.writeFields(fields);
         return writer.getSlice();
+    }
+
+    Slice encodeRestore(String customerId, List<Operation> puts) {
+        RestoreRecords.Builder restore = RestoreRecords.newBuilder().setCustomerId(customerId);
+        for (Operation put : puts) {
+            ProtoWriter writer = new ProtoWriter(put.getEncodedBytes());
+            put.writeFields(writer);
+            restore.addOperations(writer.getSlice().parseMessage(io.domicile.protocol.wire.Operation.parser()));
+        }
+        return encodeCommand(customerId, Request.newBuilder().setRestoreRecords(restore), RequestOptions.DEFAULT);
     }
 
     private ProtoWriter beginRequest(String customerId, RequestOptions options, int commandBytes) {

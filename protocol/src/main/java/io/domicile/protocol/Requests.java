@@ -34,6 +34,7 @@ public final class Requests {
     public static boolean needsResidence(Request request) {
         return request.hasTransaction()
                 || request.hasScan()
+                || request.hasRestoreRecords()
                 || (!request.getIdempotencyKey().isEmpty() && !request.hasCreateCustomer());
     }
 

@@ -86,7 +86,11 @@ public final class ConnectionOptions {
      * a local cluster, whose jurisdictions all share this machine anyway, does it use more than one jurisdiction.
      */
     public Router connectForContents(UnaryOperator<ClientBuilder> configure) {
-        Router router = connect(Role.APP, configure);
+        return connectForContents(Role.APP, configure);
+    }
+
+    public Router connectForContents(Role role, UnaryOperator<ClientBuilder> configure) {
+        Router router = connect(role, configure);
         return findDirectory().filter(ClusterDirectory::isLocal).isPresent()
                 ? router
                 : router.confineToOneJurisdiction();

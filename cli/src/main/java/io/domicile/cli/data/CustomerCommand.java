@@ -4,6 +4,7 @@ import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.operator.MoveCommand;
 import io.domicile.cli.operator.MoveOptions;
+import io.domicile.cli.transfer.CustomerRestorer;
 import io.domicile.client.BlockingClient;
 import io.domicile.client.Contents;
 import io.domicile.client.DomicileException;
@@ -13,18 +14,24 @@ import io.domicile.client.PlacementOptions;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Role;
 import io.domicile.server.json.PlacementJson;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** The {@code customer} commands. */
-@Command(name = "customer", description = "Create, locate, re-home, move and erase customers.")
+@Command(name = "customer", description = "Create, locate, re-home, move, erase and restore customers.")
 public final class CustomerCommand {
     private final Console console;
 
@@ -120,6 +127,20 @@ public final class CustomerCommand {
                     client -> new StartedMove(
                             client, client.eraseCustomer(customer.id, placement.createPlacementOptions())));
             options.printStartedMove(console, started.source(), started.move());
+        }
+    }
+
+    @Command(
+            name = "restore",
+            description = "Replace the records of a customer who is damaged on every replica with those of an export.")
+    void restoreCustomer(
+            @Mixin CustomerOptions customer,
+            @Parameters(index = "1", paramLabel = "FILE", description = "The export; - for stdin.") Path file)
+            throws IOException {
+        try (InputStream export = console.openInput(file);
+                Router router = customer.connection.connectForContents(Role.ADMIN, UnaryOperator.identity())) {
+            long recordCount = new CustomerRestorer(router, customer.id).restoreRecords(export);
+            console.printResult(Map.of("record_count", recordCount), () -> "restored " + recordCount + " records");
         }
     }
 

@@ -215,7 +215,7 @@ public abstract class Call {
 
     final boolean canChangeState() {
         return switch (command) {
-            case ABORT_MOVE, RETIRE_DISK, FORCE_REBUILD -> true;
+            case ABORT_MOVE, RESTORE_RECORDS, RETIRE_DISK, FORCE_REBUILD -> true;
             default -> requestId != null;
         };
     }

@@ -62,6 +62,11 @@ public final class OwnedCustomer {
         recordsLost = lost;
     }
 
+    /** Returns whether the records are damaged on every replica. */
+    public boolean hasLostRecords() {
+        return recordsLost;
+    }
+
     public Digest getDigest() {
         return new Digest(digestHigh, digestLow);
     }

@@ -97,6 +97,8 @@ public final class CommandExecutor {
             return false;
         } else if (!resident && !acceptsWhileAbsent(request.toMessage(), customer.getAppliedHeader())) {
             answerAbsent(customer, request, responses.bindCall(responder, request.getCallId()));
+        } else if (request.hasRestoreRecords()) {
+            return tryRestore(customer, request.toMessage(), responder);
         } else if (resident && followTraffic(customer, request)) {
             return false;
         } else if (!request.isWrite()) {
@@ -126,6 +128,27 @@ public final class CommandExecutor {
         } else {
             responder.accept(response);
         }
+    }
+
+    /** Returns false until every other replica has said whether it can repair the customer. */
+    private boolean tryRestore(OwnedCustomer customer, Request request, Responder caller) {
+        Consumer<Response.Builder> responder = responses.bindCall(caller, request.getCallId());
+        if (!store.isCustomerDamaged(customer.getDigest())) {
+            responder.accept(Failures.create(
+                    FailureCode.FAILURE_CODE_CONDITION_FAILED,
+                    "the customer's records are not known to be damaged, so they were not replaced"));
+        } else if (!customer.hasLostRecords()) {
+            return false;
+        } else if (!customer.admitsContents()) {
+            responder.accept(Failures.createUnavailable("too few replicas have free disk space"));
+        } else {
+            Change.Builder change = customer.createChange();
+            Response response = placements
+                    .restoreRecords(customer, request.getRestoreRecords(), change)
+                    .build();
+            writes.proposeChange(customer, change, response, caller, request.getCallId());
+        }
+        return true;
     }
 
     private static boolean acceptsWhileAbsent(Request request, CustomerHeader header) {

@@ -23,6 +23,7 @@ import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.StoredRecord;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +98,28 @@ final class PlacementCommands {
         change.addMutations(StoredRecord.newBuilder()
                 .setKey(SystemKeys.CUSTOMER_ID)
                 .setValue(ByteString.copyFromUtf8(command.getCustomerId())));
+        return describe(placement);
+    }
+
+    /** Replaces all records in one change, and aborts a move that may have copied the damaged ones. */
+    Response.Builder restoreRecords(OwnedCustomer customer, RestoreRecords command, Change.Builder change) {
+        counters.count(Counter.CUSTOMERS_RESTORED);
+        long version = change.getHeader().getVersion() + 1;
+        Placement placement = customer.getPlacement().toBuilder()
+                .setEpoch(customer.getPlacement().getEpoch() + 1)
+                .build();
+        change.setClear(true).getHeaderBuilder().setVersion(version).setPlacement(placement);
+        command.getOperationsList()
+                .forEach(put -> change.addMutations(StoredRecord.newBuilder()
+                        .setKey(put.getKey())
+                        .setValue(put.getValue())
+                        .setVersion(version)));
+        change.addMutations(
+                StoredRecord.newBuilder().setKey(SystemKeys.CUSTOMER_ID).setValue(command.getCustomerIdBytes()));
+        Move undecided = Moves.findUndecided(placement);
+        if (undecided != null) {
+            Moves.abort(change, placement, undecided);
+        }
         return describe(placement);
     }
 

@@ -304,19 +304,26 @@ public final class RequestHandler {
             }
         }
 
-        /** An erasure, and the status of one, need no records. */
+        /** An erasure, the status of one, and a restore need no records. */
         @Override
         protected boolean needsIntactRecords(CustomerHeader header) {
             Request message = request.toMessage();
-            return !Requests.isErase(message) && !message.hasGetMove() && !message.hasLocate() && !message.hasProbe();
+            return !Requests.isErase(message)
+                    && !message.hasRestoreRecords()
+                    && !message.hasGetMove()
+                    && !message.hasLocate()
+                    && !message.hasProbe();
         }
 
         @Override
         protected void refuseDamaged(CustomerHeader header, boolean unrepairable) {
-            sendResponse(Failures.createUnavailable(
+            sendResponse(
                     unrepairable
-                            ? "the customer's records are damaged on every replica; it can only be erased"
-                            : "the customer's records are damaged, and are being repaired from another replica"));
+                            ? Failures.create(
+                                    FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
+                                    "the customer's records are damaged on every replica; an operator must run 'customer restore' or 'customer erase'")
+                            : Failures.createUnavailable(
+                                    "the customer's records are damaged, and are being repaired from another replica"));
         }
 
         private void sendResponse(Response.Builder response) {

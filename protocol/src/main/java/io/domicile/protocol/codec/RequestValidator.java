@@ -9,7 +9,9 @@ import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.RestoreRecords;
 import org.jspecify.annotations.Nullable;
 
 /** Validates requests. Clients call it before sending, and nodes again on receipt. */
@@ -37,6 +39,7 @@ public final class RequestValidator {
                         : validateCustomerId(
                                 request.toMessage().getCreateCustomer().getCustomerId());
             }
+            case RESTORE_RECORDS -> validateRestore(request.toMessage().getRestoreRecords());
             case REHOME -> validateHome(request.toMessage().getRehome().getHome());
             case START_MOVE -> validateHome(request.toMessage().getStartMove().getDestinationHome());
             case COMMAND_NOT_SET -> reportInvalid("the request has no known command");
@@ -69,6 +72,35 @@ public final class RequestValidator {
         return byteCount > Limits.MAX_TRANSACTION_BYTES
                 ? reportTooLarge("transaction", byteCount, Limits.MAX_TRANSACTION_BYTES)
                 : null;
+    }
+
+    private static @Nullable Failure validateRestore(RestoreRecords restore) {
+        if (restore.getOperationsCount() > Limits.MAX_RESTORED_RECORDS) {
+            return createFailure(
+                    FailureCode.FAILURE_CODE_TOO_LARGE,
+                    "the restore has " + restore.getOperationsCount() + " records; the limit is "
+                            + Limits.MAX_RESTORED_RECORDS);
+        }
+        long byteCount = 0;
+        for (Operation put : restore.getOperationsList()) {
+            if (put.getType() != OperationType.OPERATION_TYPE_PUT
+                    || put.getKey().isEmpty()
+                    || put.hasIfVersion()
+                    || put.getIfAbsent()
+                    || put.getIfPresent()) {
+                return reportInvalid("a restore takes only puts with a key and without a condition");
+            }
+            Failure failure = put.getValue().size() > Limits.MAX_VALUE_BYTES
+                    ? reportTooLarge("value", put.getValue().size(), Limits.MAX_VALUE_BYTES)
+                    : validateKey("record key", Slice.copyOf(put.getKey()));
+            if (failure != null) {
+                return failure;
+            }
+            byteCount += put.getKey().size() + put.getValue().size();
+        }
+        return byteCount > Limits.MAX_TRANSACTION_BYTES
+                ? reportTooLarge("restore", byteCount, Limits.MAX_TRANSACTION_BYTES)
+                : validateCustomerId(restore.getCustomerId());
     }
 
     private static @Nullable Failure validateOperation(OperationView operation) {

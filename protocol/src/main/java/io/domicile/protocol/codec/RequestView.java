@@ -216,6 +216,10 @@ public final class RequestView {
         return commandNumber == Request.PROBE_FIELD_NUMBER;
     }
 
+    public boolean hasRestoreRecords() {
+        return commandNumber == Request.RESTORE_RECORDS_FIELD_NUMBER;
+    }
+
     /** Returns whether the request names a move by its id, which holds the digest but no issuer. */
     public boolean refersToMove() {
         return commandNumber == Request.GET_MOVE_FIELD_NUMBER || commandNumber == Request.ABORT_MOVE_FIELD_NUMBER;
@@ -223,7 +227,10 @@ public final class RequestView {
 
     /** See {@link Requests#needsResidence}. */
     public boolean needsResidence() {
-        return hasTransaction() || hasScan() || (!idempotencyKey.isEmpty() && Requests.needsResidence(toMessage()));
+        return hasTransaction()
+                || hasScan()
+                || hasRestoreRecords()
+                || (!idempotencyKey.isEmpty() && Requests.needsResidence(toMessage()));
     }
 
     public ScanView getScan() {

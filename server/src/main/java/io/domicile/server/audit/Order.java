@@ -37,6 +37,7 @@ public record Order(
                         && request.getExpectedPlacementVersion() != 0
                         && request.getStartMove().getExpectedEpoch() != QUERY_EPOCH)
                 || request.hasAbortMove()
+                || request.hasRestoreRecords()
                 || request.hasRetireDisk()
                 || request.getForceRebuild().getIncarnation() != 0;
     }
@@ -65,6 +66,8 @@ public record Order(
             List<Topology.User> users = selectUnrevoked(
                     Topology.User.decodeAll(request.getForceRebuild().getRevokedUsersList()), topology);
             return new Order("force_rebuild", null, null, null, null, null, disks, users.isEmpty() ? null : users);
+        } else if (request.hasRestoreRecords()) {
+            return new Order("restore", digest.toString(), null, null, null, null, null, null);
         } else if (request.hasAbortMove()) {
             return describeAbort(new MoveId(digest, request.getAbortMove().getAttempt()));
         } else if (request.getStartMove().getDestinationJurisdiction().isEmpty()) {

@@ -76,6 +76,7 @@ final class Responses {
             case RECORD_NOT_FOUND, CUSTOMER_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
             case CUSTOMER_EXISTS, MOVE_IN_PROGRESS -> HttpResponseStatus.CONFLICT;
             case CONDITION_FAILED -> HttpResponseStatus.PRECONDITION_FAILED;
+            case RECORDS_DAMAGED -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
             case IDEMPOTENCY_MISMATCH -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
             case WRONG_JURISDICTION -> HttpResponseStatus.MISDIRECTED_REQUEST;
             case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;

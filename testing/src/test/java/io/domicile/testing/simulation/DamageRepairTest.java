@@ -9,10 +9,13 @@ import com.google.protobuf.ByteString;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Empty;
+import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
@@ -119,6 +122,57 @@ class DamageRepairTest {
             script.waitForMove(MoveId.parse(erasure.getMove().getMoveId()).attempt(), MoveState.MOVE_STATE_DONE);
             assertThat(script.cluster.listNodes(EU))
                     .allMatch(node -> node.findShard(0).getStatus().getDamagedCustomerCount() == 0);
+        });
+    }
+
+    @Test
+    void restoresCustomerOnlyIfItIsDamagedEverywhere() {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            Request restore = script.customer
+                    .createRequest()
+                    .setRestoreRecords(RestoreRecords.newBuilder()
+                            .setCustomerId(script.customer.id())
+                            .addOperations(script.createPut("large", "exported")
+                                    .getTransaction()
+                                    .getOperations(0)))
+                    .build();
+            SimulatedNode leader = script.getNode(EU, 0);
+            storeValue(script);
+            assertThat(script.await(script.askNode(leader, restore))
+                            .getFailure()
+                            .getCode())
+                    .isEqualTo(FailureCode.FAILURE_CODE_CONDITION_FAILED);
+            long oldVersion = script.call(EU, script.createGet("large"))
+                    .getTransaction()
+                    .getResults(0)
+                    .getVersion();
+            script.cluster.listNodes(EU).forEach(node -> damageValue(script, node, false));
+            long startMillis = script.getNowMillis();
+            assertThat(script.call(EU, script.createGet("large")).getFailure().getCode())
+                    .isEqualTo(FailureCode.FAILURE_CODE_RECORDS_DAMAGED);
+            assertThat(script.getNowMillis() - startMillis).isLessThan(1_500);
+
+            assertThat(script.await(script.askNode(leader, restore)).hasPlacement())
+                    .isTrue();
+
+            script.runForMillis(3_000);
+            for (SimulatedNode node : script.cluster.listNodes(EU)) {
+                node.holdDown(true);
+                node.release();
+                script.waitUntilSettled();
+                assertThat(readReplica(script, node, "large")).isEqualTo("exported");
+                assertThat(node.findShard(0).store.getRecord(script.customer.digest(), createKey(script, "key")))
+                        .isNull();
+                assertThat(node.getDevice().disk.listPaths())
+                        .noneMatch(path -> path.startsWith("store-")
+                                && node.getDevice().readFile(path).contains(VALUE.substring(0, 100)));
+            }
+            assertThat(script.await(script.askNode(leader, script.createGet("large")))
+                            .getTransaction()
+                            .getResults(0)
+                            .getVersion())
+                    .isGreaterThan(oldVersion);
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
         });
     }
 
