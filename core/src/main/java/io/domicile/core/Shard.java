@@ -327,7 +327,7 @@ public final class Shard {
             }
         } while (durability.runDueActions() || partitions.applyDueEntries() || waitList.runReady());
         scheduler.poll(counters.getCount(Counter.REQUESTS) + counters.getCount(Counter.ENTRIES_APPLIED));
-        log.flush();
+        durability.flushLog();
         heartbeats.flush();
         catchUp.flush();
         peers.flush();

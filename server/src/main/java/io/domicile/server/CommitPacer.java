@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the mean rate of a busy log's commits, since each one costs two device requests and a padded block whatever
- * its size. After a commit of few records the next starts at once, so a lone writer is not delayed.
+ * its size. After a commit of few records the next starts at once, so a lone writer is not delayed. Records that allow a
+ * delay wait until it ends, or until other records start a commit.
  *
  * <p>Records arrive in one burst per flush. So a commit that is due starts at the next flush, where most of its records
  * have not waited at all. A timer would start it half a cycle of the shard later, on average.
@@ -22,6 +23,11 @@ final class CommitPacer implements CommitCycle {
     static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1_000);
     static final int MIN_RECORD_COUNT = 3;
 
+    /** The thread waits this long for further records, since the end of its task costs the shard a cycle. */
+    static final long IDLE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static final long NOT_REQUESTED = Long.MAX_VALUE;
+
     /** A commit wakes its thread three times, and each time it needs a core at once, for less than this long. */
     private static final Duration TIME_SLICE = Duration.ofNanos(100_000);
 
@@ -29,8 +35,22 @@ final class CommitPacer implements CommitCycle {
     private final LongConsumer commitNanosRecorder;
     private final LongSupplier nanoClock;
     private final LongConsumer parker;
+
+    /** All other times count from this one, so they can be compared. */
+    private final long originNanos;
+
+    /** The earliest time for which a commit of the waiting records was requested. */
+    private volatile long requestedNanos = NOT_REQUESTED;
+
     private long startNanos;
+
+    /** The earliest start of the next commit. */
     private volatile long dueNanos;
+
+    /** The interval after the last commit, and also the longest time for which a due commit waits for a flush. */
+    private volatile long intervalNanos;
+
+    private volatile long parkedUntilNanos;
     private volatile @Nullable Thread parkedThread;
 
     /**
@@ -48,7 +68,7 @@ final class CommitPacer implements CommitCycle {
         this.commitNanosRecorder = commitNanosRecorder;
         this.nanoClock = nanoClock;
         this.parker = parker;
-        dueNanos = nanoClock.getAsLong();
+        originNanos = nanoClock.getAsLong();
     }
 
     @Override
@@ -57,51 +77,78 @@ final class CommitPacer implements CommitCycle {
     }
 
     @Override
+    public void requestCommit(int delayMillis) {
+        long newNanos = getNowNanos() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
+        // If the commit thread resets the value meanwhile, its batch includes these records.
+        if (newNanos < requestedNanos) {
+            requestedNanos = newNanos;
+        }
+    }
+
+    @Override
     public void notifyFlush() {
         unparkIfDue();
     }
 
-    /** Returns whether it has ended the commit thread's wait. */
+    /** Returns whether it has woken the commit thread, either for a commit or to shorten its timeout. */
     boolean unparkIfDue() {
         Thread thread = parkedThread;
-        if (thread == null || nanoClock.getAsLong() - dueNanos < 0) {
+        long commitNanos = Math.max(requestedNanos, dueNanos);
+        if (thread == null
+                || commitNanos == NOT_REQUESTED
+                || (getNowNanos() < commitNanos && parkedUntilNanos <= commitNanos + intervalNanos)) {
             return false;
         }
-        parkedThread = null;
         LockSupport.unpark(thread);
         return true;
     }
 
     @Override
-    public void beginCommit() {
-        startNanos = nanoClock.getAsLong();
+    public void awaitCommit() {
+        long idleEndNanos = getNowNanos() + IDLE_TIMEOUT_NANOS;
+        while (tryPark(idleEndNanos)) {
+            parkedThread = null;
+        }
+        requestedNanos = NOT_REQUESTED;
     }
 
     @Override
-    public boolean finishCommit(int recordCount, boolean hasPendingRecords) {
-        long commitNanos = nanoClock.getAsLong() - startNanos;
-        commitNanosRecorder.accept(commitNanos);
-        boolean isBusy = recordCount >= MIN_RECORD_COUNT;
-        if (!isBusy && !hasPendingRecords) {
+    public void beginCommit() {
+        startNanos = getNowNanos();
+    }
+
+    @Override
+    public boolean finishCommit(int recordCount) {
+        commitNanosRecorder.accept(getNowNanos() - startNanos);
+        wakeLoop.run();
+        intervalNanos = recordCount < MIN_RECORD_COUNT
+                ? 0
+                : Math.min(MAX_INTERVAL_NANOS, recordCount * INTERVAL_NANOS_PER_RECORD);
+        // The time by which this commit was late shortens the next interval, which keeps the mean.
+        dueNanos = startNanos + intervalNanos - Math.clamp(startNanos - dueNanos, 0, intervalNanos);
+        return true;
+    }
+
+    /** Returns false without waiting if a commit is due, or if none has been requested by {@code idleEndNanos}. */
+    private boolean tryPark(long idleEndNanos) {
+        long nowNanos = getNowNanos();
+        long observedNanos = requestedNanos;
+        boolean isRequested = observedNanos != NOT_REQUESTED;
+        long endNanos = isRequested ? Math.max(observedNanos, dueNanos) : idleEndNanos;
+        if (nowNanos >= endNanos) {
             return false;
         }
-        wakeLoop.run();
-        if (isBusy) {
-            long intervalNanos = Math.min(MAX_INTERVAL_NANOS, recordCount * INTERVAL_NANOS_PER_RECORD);
-            // The time by which this commit was late shortens the next interval, which keeps the mean.
-            long delayNanos = intervalNanos - Math.clamp(startNanos - dueNanos, 0, intervalNanos);
-            dueNanos = startNanos + delayNanos;
-            if (commitNanos < delayNanos || !hasPendingRecords) {
-                awaitFlush(delayNanos + intervalNanos - commitNanos);
-            }
+        // No request can need an earlier timeout than this one.
+        long flushTimeoutNanos = dueNanos + intervalNanos;
+        parkedUntilNanos = nowNanos < flushTimeoutNanos ? flushTimeoutNanos : endNanos;
+        parkedThread = Thread.currentThread();
+        if (requestedNanos == observedNanos) {
+            parker.accept(parkedUntilNanos - nowNanos);
         }
         return true;
     }
 
-    /** A spurious return only starts a commit early. */
-    private void awaitFlush(long timeoutNanos) {
-        parkedThread = Thread.currentThread();
-        parker.accept(timeoutNanos);
-        parkedThread = null;
+    private long getNowNanos() {
+        return nanoClock.getAsLong() - originNanos;
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class CommitPacerTest {
@@ -14,26 +15,29 @@ class CommitPacerTest {
     private final CommitPacer pacer =
             new CommitPacer(() -> wakeTimes.add(nowNanos), commitDurations::add, () -> nowNanos, this::parkThread);
 
+    /** The delay of the records that each flush publishes, or null if it publishes none. */
+    private Integer flushedDelayMillis;
+
     @Test
     void neverDelaysSmallCommits() {
-        assertThat(runCommit(100, CommitPacer.MIN_RECORD_COUNT - 1, true)).isTrue();
-        assertThat(runCommit(100, CommitPacer.MIN_RECORD_COUNT - 1, false)).isFalse();
+        runCommit(100, CommitPacer.MIN_RECORD_COUNT - 1);
+        runCommit(100, CommitPacer.MIN_RECORD_COUNT - 1);
 
-        assertThat(nowNanos).isEqualTo(200);
-        assertThat(wakeTimes).containsExactly(100L);
+        assertThat(wakeTimes).containsExactly(100L, 200L);
     }
 
     @Test
     void wakesTheLoopAndThenAwaitsFlushForTwoIntervals() {
-        assertThat(runCommit(100, 1000, false)).isTrue();
+        runCommit(100, 1000);
+        runCommit(0, 1);
 
-        assertThat(nowNanos).isEqualTo(2 * CommitPacer.MAX_INTERVAL_NANOS);
-        assertThat(wakeTimes).containsExactly(100L);
+        assertThat(wakeTimes).containsExactly(100L, 2 * CommitPacer.MAX_INTERVAL_NANOS);
     }
 
     @Test
     void intervalIsProportionalToFewRecords() {
-        runCommit(100, CommitPacer.MIN_RECORD_COUNT, true);
+        runCommit(100, CommitPacer.MIN_RECORD_COUNT);
+        runCommit(0, 1);
 
         assertThat(nowNanos).isEqualTo(2 * CommitPacer.MIN_RECORD_COUNT * CommitPacer.INTERVAL_NANOS_PER_RECORD);
     }
@@ -41,27 +45,70 @@ class CommitPacerTest {
     @Test
     void startsCommitsAtFlushesAndKeepsTheMeanInterval() {
         flushIntervalNanos = CommitPacer.MAX_INTERVAL_NANOS * 7 / 10;
-        for (int count = 1; count <= 20; count++) {
-            runCommit(100, 1000, false);
+        for (int count = 0; count <= 20; count++) {
+            runCommit(100, 1000);
 
             long dueNanos = count * CommitPacer.MAX_INTERVAL_NANOS;
-            assertThat(nowNanos).isEqualTo(Math.ceilDiv(dueNanos, flushIntervalNanos) * flushIntervalNanos);
+            assertThat(nowNanos - 100).isEqualTo(Math.ceilDiv(dueNanos, flushIntervalNanos) * flushIntervalNanos);
         }
     }
 
     @Test
     void addsNoDelayAfterSlowCommit() {
-        assertThat(runCommit(2 * CommitPacer.MAX_INTERVAL_NANOS, CommitPacer.MIN_RECORD_COUNT, true))
-                .isTrue();
+        runCommit(2 * CommitPacer.MAX_INTERVAL_NANOS, CommitPacer.MIN_RECORD_COUNT);
+        runCommit(0, 1);
 
         assertThat(nowNanos).isEqualTo(2 * CommitPacer.MAX_INTERVAL_NANOS);
-        assertThat(commitDurations).containsExactly(nowNanos);
+        assertThat(commitDurations).containsExactly(nowNanos, 0L);
+    }
+
+    @Test
+    void commitsAtTheEndOfTheFirstDelay() {
+        flushIntervalNanos = 700_000;
+        flushedDelayMillis = 3;
+        pacer.requestCommit(3);
+        pacer.awaitCommit();
+
+        assertThat(nowNanos).isEqualTo(TimeUnit.MILLISECONDS.toNanos(3));
+    }
+
+    @Test
+    void recordsWithShorterDelayShortenTheTimeout() {
+        flushIntervalNanos = 1_500_000;
+        flushedDelayMillis = 1;
+        pacer.requestCommit(5);
+        pacer.awaitCommit();
+
+        assertThat(nowNanos).isEqualTo(2_500_000);
+    }
+
+    @Test
+    void recordsWithoutDelayEndTheWait() {
+        flushIntervalNanos = 700_000;
+        flushedDelayMillis = 0;
+        pacer.requestCommit(5);
+        pacer.awaitCommit();
+        assertThat(nowNanos).isEqualTo(flushIntervalNanos);
+
+        pacer.awaitCommit();
+        assertThat(nowNanos).isEqualTo(2 * flushIntervalNanos);
+    }
+
+    @Test
+    void stopsWaitingIfNoRecordsArrive() {
+        flushIntervalNanos = 700_000;
+        pacer.awaitCommit();
+
+        assertThat(nowNanos).isEqualTo(CommitPacer.IDLE_TIMEOUT_NANOS);
     }
 
     private void parkThread(long timeoutNanos) {
         long deadlineNanos = nowNanos + timeoutNanos;
-        while (nowNanos + flushIntervalNanos < deadlineNanos) {
+        while (nowNanos + flushIntervalNanos - nowNanos % flushIntervalNanos < deadlineNanos) {
             nowNanos += flushIntervalNanos - nowNanos % flushIntervalNanos;
+            if (flushedDelayMillis != null) {
+                pacer.requestCommit(flushedDelayMillis);
+            }
             if (pacer.unparkIfDue()) {
                 return;
             }
@@ -69,9 +116,11 @@ class CommitPacerTest {
         nowNanos = deadlineNanos;
     }
 
-    private boolean runCommit(long durationNanos, int recordCount, boolean hasPendingRecords) {
+    private void runCommit(long durationNanos, int recordCount) {
+        pacer.requestCommit(0);
+        pacer.awaitCommit();
         pacer.beginCommit();
         nowNanos += durationNanos;
-        return pacer.finishCommit(recordCount, hasPendingRecords);
+        assertThat(pacer.finishCommit(recordCount)).isTrue();
     }
 }

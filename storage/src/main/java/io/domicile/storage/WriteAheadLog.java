@@ -43,8 +43,16 @@ public interface WriteAheadLog extends AutoCloseable {
      */
     long append(Slice record, long digestHigh, long digestLow, int generation, Slice contentsPrefix, Slice contents);
 
-    /** Passes the appended records to the commit thread, and wakes it if it is idle. It never blocks. */
-    void flush();
+    /**
+     * Passes the appended records to the commit thread, and wakes it if it is idle. It never blocks.
+     *
+     * @param delayMillis how long the commit of these records may wait for further ones
+     */
+    void flush(int delayMillis);
+
+    default void flush() {
+        flush(0);
+    }
 
     /** Returns the position of the last appended record. */
     long getLastPosition();

@@ -22,6 +22,7 @@ public final class GroupStorage implements LogStorage {
     private final GroupIdentity identity;
     private final Durability durability;
     private final EntryRecordWriter entryWriter;
+    private int syncDelayMillis;
 
     GroupStorage(GroupIdentity identity, Durability durability, EntryRecordWriter entryWriter) {
         this.entryWriter = entryWriter;
@@ -64,6 +65,12 @@ public final class GroupStorage implements LogStorage {
     @Override
     public void appendEntry(long index, LogEntry entry) {
         entryWriter.appendEntry(identity, index, PartitionEntry.from(entry));
+        durability.allowDelay(syncDelayMillis);
+    }
+
+    @Override
+    public void setSyncDelayMillis(int delayMillis) {
+        syncDelayMillis = delayMillis;
     }
 
     @Override

@@ -87,6 +87,7 @@ final class Follower {
             claimRound = round;
             replicatedIndex = claim.getReplicatedIndex();
             caughtUp = claim.getCaughtUp();
+            state.setSyncDelayMillis(Math.clamp(claim.getSyncDelayMillis(), 0, SyncDelays.MAX_DELAY_MILLIS));
             committer.advanceCommitIndexInSlices(Math.min(claim.getCommitIndex(), log.getLastIndex()));
             reply.setSupported(!state.isRecovering()).setReady(isCaughtUp());
         }
@@ -177,6 +178,7 @@ final class Follower {
         claimSession = 0;
         unmatchedBaseIndex = 0;
         caughtUp = false;
+        state.setSyncDelayMillis(0);
         support.forgetLeader();
     }
 

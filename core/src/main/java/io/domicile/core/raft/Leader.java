@@ -165,6 +165,7 @@ public final class Leader {
     /** Adds this leadership to a heartbeat for {@code nodeId}, if that node hosts one of its followers. */
     public void addClaim(int nodeId, Heartbeat.Builder heartbeat) {
         claimed = true;
+        state.setSyncDelayMillis(SyncDelays.computeLeaderDelayMillis(replicators.getAll()));
         for (Replicator replicator : replicators.getAll()) {
             if (replicator.getReplica().nodeId() == nodeId) {
                 heartbeat.addClaims(Claim.newBuilder()
@@ -175,6 +176,8 @@ public final class Leader {
                         .setTerm(term)
                         .setCommitIndex(Math.min(log.getCommitIndex(), replicator.getMatchIndex()))
                         .setReplicatedIndex(getReplicatedIndex())
+                        .setSyncDelayMillis(SyncDelays.computeFollowerDelayMillis(
+                                replicator, replicators.getAll(), state.getMembership()))
                         .setCaughtUp(replicator.isCaughtUp()));
             }
         }
@@ -205,6 +208,7 @@ public final class Leader {
 
     void markSteppedDown() {
         steppedDown = true;
+        state.setSyncDelayMillis(0);
     }
 
     /** Processes the answer to a claim of this term. */

@@ -26,6 +26,9 @@ public interface LogStorage {
     /** Appends a record that a restart passes to {@link LogReplayer#replayBase}. */
     void appendBase(LogBase base);
 
+    /** Allows the sync of each later entry to start {@code delayMillis} late. It is 0 at first. */
+    void setSyncDelayMillis(int delayMillis);
+
     /** Passes {@code argument} to {@code action} after this call has returned, once all earlier records are durable. */
     void runWhenDurable(LongConsumer action, long argument);
 

@@ -73,6 +73,10 @@ final class PersistentState implements LogReplayer {
         return storage.isStalled();
     }
 
+    void setSyncDelayMillis(int delayMillis) {
+        storage.setSyncDelayMillis(delayMillis);
+    }
+
     /** Passes the present last index to {@code action} once it is durable. */
     void awaitDurability(LongConsumer action) {
         storage.runWhenDurable(action, log.getLastIndex());

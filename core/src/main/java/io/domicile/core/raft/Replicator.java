@@ -37,6 +37,7 @@ final class Replicator {
     private final HolderAdmission admission;
     private final BacklogPacer pacer;
     private final Append.Builder appendHeader = Append.newBuilder();
+    private final RoundTripEstimator roundTrip = new RoundTripEstimator();
     private long nextIndex;
     private long matchIndex;
 
@@ -109,6 +110,14 @@ final class Replicator {
         return transport.getBacklogMillis(replica);
     }
 
+    long getRoundTripMillis() {
+        return roundTrip.getMillis();
+    }
+
+    boolean isReachable() {
+        return transport.isReachable(replica);
+    }
+
     boolean hasUnsentEntries() {
         return !probing && nextIndex <= log.getLastIndex();
     }
@@ -159,6 +168,7 @@ final class Replicator {
         if (reply.getSupported() && heartbeat.getRound() > lastSupport.getRound()) {
             lastSupport = heartbeat;
         }
+        roundTrip.addSample(clock.getNowMillis() - heartbeat.getSentAtMillis());
         warmingUp = reply.getWarmingUp();
         boolean ready = reply.getReady() && transport.isHealthy(replica);
         readySinceMillis = ready ? Math.min(readySinceMillis, clock.getNowMillis()) : NOT_READY;

@@ -18,6 +18,11 @@ public final class Durability {
     private long lastProgressMillis;
     private boolean stalled;
 
+    /** It equals the last position only if all records since the last flush may wait for {@link #allowedDelayMillis}. */
+    private long delayablePosition;
+
+    private int allowedDelayMillis = Integer.MAX_VALUE;
+
     public Durability(WriteAheadLog log, Runnable onSync) {
         this.onSync = onSync;
         countedPosition = log.getDurablePosition();
@@ -42,6 +47,21 @@ public final class Durability {
                 change.getHeader().getGeneration(),
                 contentsPrefix,
                 contents);
+    }
+
+    /** Allows the sync of the record that was just appended to start {@code delayMillis} late. */
+    public void allowDelay(int delayMillis) {
+        delayablePosition++;
+        allowedDelayMillis = Math.min(allowedDelayMillis, delayMillis);
+    }
+
+    /** Starts the sync of the appended records, as late as all of them allow. */
+    public void flushLog() {
+        long lastPosition = log.getLastPosition();
+        boolean isDelayable = delayablePosition == lastPosition && allowedDelayMillis != Integer.MAX_VALUE;
+        log.flush(isDelayable ? allowedDelayMillis : 0);
+        delayablePosition = lastPosition;
+        allowedDelayMillis = Integer.MAX_VALUE;
     }
 
     /** Runs {@code action} in a later {@link #runDueActions}, in the order of registration. */

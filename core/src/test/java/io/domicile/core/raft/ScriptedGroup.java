@@ -31,6 +31,7 @@ import java.util.stream.Stream;
  * advance MILLIS [ID...]      advances time; the monotonic clock of each ID stops, as on a suspended machine
  * rewind-wall-clock ID MILLIS sets the wall clock back
  * run MILLIS                  repeats advance, tick, heartbeat and stabilize in steps of 10 ms
+ * measure ID NEAR MILLIS FAR MILLIS  a leader exchanges heartbeats until it knows these two round trips
  * propose ID PAYLOAD          appends an entry at a leader
  * step-down ID...             makes a leader a follower
  * finish-reconciliation ID    proposes the end of a reconciliation
@@ -87,6 +88,7 @@ final class ScriptedGroup implements ReplicaDirectory {
             case "advance" -> advanceClocks(numbers.getFirst(), numbers.subList(1, numbers.size()));
             case "rewind-wall-clock" -> getReplica(numbers.get(0)).rewindWallClock(numbers.get(1));
             case "run" -> runSteps(numbers.getFirst() / STEP_MILLIS);
+            case "measure" -> measureRoundTrips(numbers);
             case "propose" -> getReplica(numbers.getFirst()).proposePayload(words.getLast());
             case "cut" -> numbers.stream().skip(1).forEach(id -> network.cutLink(numbers.getFirst(), id));
 
@@ -154,6 +156,7 @@ final class ScriptedGroup implements ReplicaDirectory {
                 group.getRemoteLeader() == null
                         ? "none"
                         : group.getRemoteLeader().id();
+            case "sync-delay" -> replica.getStorage().getSyncDelayMillis();
             case "term" -> state.getTerm();
             case "vote" -> state.getVotedReplicaId() == PersistentState.NO_VOTE ? "none" : state.getVotedReplicaId();
             case "recovering" -> group.isRecovering();
@@ -219,6 +222,17 @@ final class ScriptedGroup implements ReplicaDirectory {
             replicas.forEach(TestReplica::runTimers);
             replicas.forEach(TestReplica::sendHeartbeats);
             stabilizeReplicas(replicas);
+        }
+    }
+
+    private void measureRoundTrips(List<Integer> arguments) {
+        TestReplica leader = getReplica(arguments.getFirst());
+        for (int round = 0; round <= 2 * RoundTripEstimator.WINDOW_SAMPLE_COUNT; round++) {
+            leader.sendHeartbeats();
+            advanceClocks(arguments.get(2), List.of());
+            stabilizeReplicas(List.of(leader, getReplica(arguments.get(1))));
+            advanceClocks(arguments.get(4) - arguments.get(2), List.of());
+            stabilizeReplicas(List.of(leader, getReplica(arguments.get(3))));
         }
     }
 

@@ -19,6 +19,7 @@ final class TestStorage implements LogStorage {
     private int durableCount;
     private int snapshotCount;
     private boolean stalled;
+    private int syncDelayMillis;
 
     /** Makes all records durable, unless the disk is stalled. Returns whether an action was waiting for that. */
     boolean syncRecords() {
@@ -51,6 +52,10 @@ final class TestStorage implements LogStorage {
         stalled = true;
     }
 
+    int getSyncDelayMillis() {
+        return syncDelayMillis;
+    }
+
     void replayRecords(LogReplayer replayer) {
         records.forEach(record -> record.accept(replayer));
     }
@@ -73,6 +78,11 @@ final class TestStorage implements LogStorage {
     @Override
     public void appendBase(LogBase base) {
         records.add(state -> state.replayBase(base));
+    }
+
+    @Override
+    public void setSyncDelayMillis(int delayMillis) {
+        syncDelayMillis = delayMillis;
     }
 
     @Override

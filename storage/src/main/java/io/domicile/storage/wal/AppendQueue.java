@@ -84,11 +84,13 @@ final class AppendQueue {
             addBytes(source.getArray(), source.getOffset(), source.getEndOffset());
         }
 
-        /** Makes everything that was added visible to the consumer. */
-        void publishElements() {
-            if (publishedBytes != writtenBytes) {
-                publishedBytes = writtenBytes;
+        /** Makes everything that was added visible to the consumer, and returns whether any of it is new. */
+        boolean publishElements() {
+            if (publishedBytes == writtenBytes) {
+                return false;
             }
+            publishedBytes = writtenBytes;
+            return true;
         }
 
         /** Returns the size of the elements that the consumer has not released, headers included. */

@@ -79,14 +79,22 @@ final class Committer {
             cycle.prepareThread();
         }
         blockedLimitOffset = NOT_BLOCKED;
-        while (blockedLimitOffset == NOT_BLOCKED && queue.pollElements()) {
+        while (blockedLimitOffset == NOT_BLOCKED && awaitElements(cycle)) {
             cycle.beginCommit();
             int recordCount = commitBatch();
-            if (recordCount > 0 && !cycle.finishCommit(recordCount, queue.pollElements())) {
+            if (recordCount > 0 && !cycle.finishCommit(recordCount)) {
                 break;
             }
         }
         return blockedLimitOffset;
+    }
+
+    /** Returns false if the queue is empty. What the previous batch has left does not wait. */
+    private boolean awaitElements(CommitCycle cycle) {
+        if (!queue.peekElement()) {
+            cycle.awaitCommit();
+        }
+        return queue.pollElements();
     }
 
     private int commitBatch() {

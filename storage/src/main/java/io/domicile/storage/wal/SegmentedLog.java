@@ -172,8 +172,11 @@ public final class SegmentedLog implements WriteAheadLog {
     }
 
     @Override
-    public void flush() {
-        appendQueue.publishElements();
+    public void flush(int delayMillis) {
+        if (appendQueue.publishElements()) {
+            // A larger commit would save nothing, and a sender's window may be waiting for this one.
+            commitCycle.requestCommit(appendQueue.getPendingBytes() < settings.getTransferBytes() ? delayMillis : 0);
+        }
         commitCycle.notifyFlush();
         if (!committerRunning && appendQueue.getPendingBytes() > 0 && blockedEndOffset != manifest.endOffset()) {
             committerRunning = true;

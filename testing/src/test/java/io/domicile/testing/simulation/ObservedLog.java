@@ -78,8 +78,8 @@ final class ObservedLog implements WriteAheadLog {
     }
 
     @Override
-    public void flush() {
-        delegate.flush();
+    public void flush(int delayMillis) {
+        delegate.flush(delayMillis);
     }
 
     @Override
