@@ -188,7 +188,8 @@ public final class Shard {
         catchUp = new CatchUp(
                 localShard, settings, clock, random, counters, health, store, partitions, customers, checkpointer);
         scrubber = new Scrubber(localShard, settings, clock, random, counters, store, partitions, customers);
-        Router router = new Router(settings, clock, counters, partitions, customers, waitList, heartbeats);
+        Router router =
+                new Router(settings, clock, counters, partitions, customers, waitList, heartbeats, loopScheduler);
         border = new Border(localShard, counters, network, incarnations);
         witnesses = new Witnesses(
                 localShard,

@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Keys are ordered as unsigned bytes. A store may drop a record whose nonzero {@code expires_at_millis} is at most
  * its customer's {@code watermark_millis}, and may return it until then.
  *
+ * <p>A <em>delta</em> is the records and deletions whose version exceeds that of an earlier header, its base. This
+ * requires that each mutation has a version above that of the preceding header, and that a key's expiry time never
+ * falls. No delta spans a mutation of version 0.
+ *
  * <p>A customer whose records fail a checksum or cannot be read becomes <em>damaged</em>. It keeps its header and accepts
  * changes, but reads of its records throw {@link DamagedCustomerException} until a change clears them or an import
  * replaces them. The mark is part of the customer's state, so a checkpoint makes it durable.
@@ -86,8 +90,10 @@ public interface RecordStore extends AutoCloseable {
      * Visits the records that have the scan's prefix and follow its {@code after_key} in its direction, until {@code
      * visitor} returns false. It omits the keys in which byte 0xFF follows the prefix, and therefore the system's keys.
      * The visitor may modify the view, but must not call the store.
+     *
+     * @return false if the scan was interrupted because it met many deletion markers. A repetition gets further.
      */
-    void scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor);
+    boolean scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor);
 
     /** Hints that these requests, which may be invalid, are about to run. It has no visible effect, and does no I/O. */
     default void prefetchRequests(List<RequestView> requests) {}
@@ -127,6 +133,26 @@ public interface RecordStore extends AutoCloseable {
             Predicate<StoredRecord> visitor);
 
     /**
+     * Visits records from {@code fromKey} on in ascending order, until {@code visitor} returns false or the work equals a
+     * copy of about {@code maxScannedBytes}. It may end without a visit. The visitor must not call the store.
+     *
+     * @param minVersion 0 for all records; otherwise it selects the records and deletions of at least this version
+     * @return the key at which the scan continues, or null after the last key
+     */
+    @Nullable
+    ByteString scanSlice(
+            Digest digest, ByteString fromKey, long minVersion, long maxScannedBytes, Predicate<RecordView> visitor);
+
+    /**
+     * Returns whether {@link #scanSlice} finds the whole delta from the header of {@code baseSequence}. It can become false
+     * between two slices, when the store drops deletion markers.
+     */
+    boolean hasDelta(Digest digest, long baseSequence);
+
+    /** Sets whether the store keeps the deletion markers that only a delta needs. Initially it does not. */
+    void setRetainsDeletions(boolean retainsDeletions);
+
+    /**
      * Atomically sets the header and applies the mutations, in order. The header of the view is the customer's whole
      * header. A change that raises the generation is always {@link ChangeView#isClear}.
      */
@@ -145,6 +171,15 @@ public interface RecordStore extends AutoCloseable {
 
     /** Starts an import. A customer has at most one, which the caller ends before the generation passes it. */
     Import beginImport(Digest digest, int generation);
+
+    /** Returns false if the customer is absent or damaged, or has a large import that awaits a checkpoint. */
+    boolean acceptsDelta(Digest digest);
+
+    /**
+     * Starts an import of the present generation that keeps the records that it does not mutate. The customer {@link
+     * #acceptsDelta}. Until the installation, its changes clear nothing and mutate only keys that the import does too.
+     */
+    Import beginDeltaImport(Digest digest);
 
     /**
      * Removes the customers from {@code first} to {@code last} inclusive, headers too. None has an open import. The next

@@ -72,7 +72,7 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
-    public void scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
+    public boolean scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
         ByteString prefix = scan.getPrefix().toByteString();
         ByteString toKey = prefix.concat(ByteString.copyFrom(new byte[] {SYSTEM_KEY_PREFIX}));
         scanRecords(new Digest(digestHigh, digestLow), prefix, toKey, scan.getReverse(), record -> {
@@ -80,6 +80,7 @@ public final class ModelRecordStore implements RecordStore {
             boolean isSkipped = !scan.getAfterKey().isEmpty() && (scan.getReverse() ? order >= 0 : order <= 0);
             return isSkipped || visitor.test(RecordView.copyOf(record));
         });
+        return true;
     }
 
     @Override
@@ -156,6 +157,10 @@ public final class ModelRecordStore implements RecordStore {
 
     @Override
     public Import beginImport(Digest digest, int generation) {
+        return createImport(digest, true);
+    }
+
+    private Import createImport(Digest digest, boolean clear) {
         List<StoredRecord> stagedMutations = new ArrayList<>();
         return new Import() {
             @Override
@@ -165,7 +170,7 @@ public final class ModelRecordStore implements RecordStore {
 
             @Override
             public void install(CustomerHeader header) {
-                apply(digest, header, true, stagedMutations);
+                apply(digest, header, clear, stagedMutations);
             }
 
             @Override
@@ -173,6 +178,41 @@ public final class ModelRecordStore implements RecordStore {
                 stagedMutations.clear();
             }
         };
+    }
+
+    @Override
+    public @Nullable ByteString scanSlice(
+            Digest digest, ByteString fromKey, long minVersion, long maxScannedBytes, Predicate<RecordView> visitor) {
+        long scannedBytes = 0;
+        for (StoredRecord record :
+                getIntactRecords(digest).tailMap(fromKey, true).values()) {
+            scannedBytes += record.getSerializedSize();
+            if ((record.getVersion() >= minVersion && !visitor.test(RecordView.copyOf(record)))
+                    || scannedBytes >= maxScannedBytes) {
+                return record.getKey().concat(ByteString.copyFrom(new byte[1]));
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public boolean hasDelta(Digest digest, long baseSequence) {
+        return false;
+    }
+
+    @Override
+    public void setRetainsDeletions(boolean retainsDeletions) {
+        // It has no deltas.
+    }
+
+    @Override
+    public boolean acceptsDelta(Digest digest) {
+        return customers.containsKey(digest) && !isCustomerDamaged(digest);
+    }
+
+    @Override
+    public Import beginDeltaImport(Digest digest) {
+        return createImport(digest, false);
     }
 
     @Override

@@ -34,6 +34,7 @@ public final class OwnedCustomer {
 
     private final HeaderView nextHeader = new HeaderView();
     private boolean hasNextHeader;
+    private boolean needsNextStep;
 
     @SuppressWarnings("NullAway.Init") // The router calls readState and tryAcquire before it passes the object on.
     OwnedCustomer() {}
@@ -65,6 +66,17 @@ public final class OwnedCustomer {
     /** Returns whether the records are damaged on every replica. */
     public boolean hasLostRecords() {
         return recordsLost;
+    }
+
+    /** Makes a task that returns false run again as soon as the loop has time, without waiting for a change. */
+    public void requestNextStep() {
+        needsNextStep = true;
+    }
+
+    boolean takeStepRequest() {
+        boolean wasRequested = needsNextStep;
+        needsNextStep = false;
+        return wasRequested;
     }
 
     public Digest getDigest() {

@@ -7,6 +7,8 @@ import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.LoopScheduler;
+import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
@@ -14,6 +16,7 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** The one place that decides whether this replica is a customer's accepting home. */
@@ -28,6 +31,11 @@ public final class Router {
     private final Customers customers;
     private final WaitList waitList;
     private final Heartbeats heartbeats;
+
+    /** The tasks that have ended one step of a long piece of work. */
+    private final ArrayDeque<RoutedTask> steppingTasks = new ArrayDeque<>();
+
+    private final LoopScheduler.Task stepRunner;
 
     /** By a hash of the group: a leader that had its lease at some time during the running batch. */
     private final @Nullable Leader[] leaseHolders = new Leader[Long.SIZE];
@@ -44,7 +52,9 @@ public final class Router {
             Partitions partitions,
             Customers customers,
             WaitList waitList,
-            Heartbeats heartbeats) {
+            Heartbeats heartbeats,
+            LoopScheduler loopScheduler) {
+        stepRunner = loopScheduler.createTask(WorkClass.REQUEST_BLOCKING, this::runNextStep);
         this.settings = settings;
         this.clock = clock;
         this.counters = counters;
@@ -111,11 +121,29 @@ public final class Router {
             deferTask(task, group);
         } else if (!isLoaded(task)) {
             deferTask(task, task);
-        } else if (!tryExecute(task, leader)) {
-            deferTask(task, task.getDigest());
-        } else {
+        } else if (tryExecute(task, leader)) {
             partition.countWork();
+        } else if (customer.takeStepRequest()) {
+            deferStep(task);
+        } else {
+            deferTask(task, task.getDigest());
         }
+    }
+
+    private void deferStep(RoutedTask task) {
+        counters.count(Counter.SCANS_INTERRUPTED);
+        if (tryAdmitWait(task)) {
+            steppingTasks.add(task);
+            stepRunner.wakeTask();
+        }
+    }
+
+    private boolean runNextStep() {
+        RoutedTask task = steppingTasks.poll();
+        if (task != null) {
+            resume(task);
+        }
+        return !steppingTasks.isEmpty();
     }
 
     /** Returns false if the task must wait for the customer's next change or its repair. */
@@ -181,16 +209,23 @@ public final class Router {
     }
 
     private void deferTask(RoutedTask task, Object key) {
+        if (tryAdmitWait(task)) {
+            waitList.add(key, () -> resume(task));
+        }
+    }
+
+    /** Refuses the task, and returns false, if too many are waiting. */
+    private boolean tryAdmitWait(RoutedTask task) {
         if (task.waitingSinceMillis < 0) {
             task.waitingSinceMillis = clock.getNowMillis();
             task.prepareToWait();
         }
-        if (waitList.getSize() >= settings.maxPendingRequests()) {
+        if (waitList.getSize() + steppingTasks.size() >= settings.maxPendingRequests()) {
             counters.count(Counter.REQUESTS_SHED);
             task.refuse(task.customer.getAppliedHeader(), true);
-        } else {
-            waitList.add(key, () -> resume(task));
+            return false;
         }
+        return true;
     }
 
     private void resume(RoutedTask task) {

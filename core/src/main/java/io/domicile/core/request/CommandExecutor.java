@@ -102,7 +102,7 @@ public final class CommandExecutor {
         } else if (resident && followTraffic(customer, request)) {
             return false;
         } else if (!request.isWrite()) {
-            reads.executeRead(customer, request, responder);
+            return reads.executeRead(customer, request, responder);
         } else if (residence == Residence.RESIDENCE_FROZEN) {
             return false;
         } else {

@@ -34,6 +34,7 @@ final class CreationResults {
                     .build();
             change.addMutations(StoredRecord.newBuilder()
                     .setKey(SystemKeys.CREATION)
+                    .setVersion(change.getHeader().getVersion() + 1)
                     .setValue(creation.toByteString())
                     .setExpiresAtMillis(change.getMutationsList().getLast().getExpiresAtMillis()));
         } else if (request.hasStartMove() && request.getIssuer().equals(jurisdiction)) {

@@ -165,7 +165,9 @@ final class Deduplicator {
         resultWriter.writeBytes(StoredResult.RESPONSE_FIELD_NUMBER, encodedResponse);
         resultWriter.writeVarint(StoredResult.COUNTER_FIELD_NUMBER, counter);
         record.getValue().wrap(resultWriter.getSlice());
-        record.setMetadata(0, false, header.getWatermarkMillis() + retentionMillis);
+        // A delta selects records by version, and only a successful transaction has raised the header's.
+        long version = header.getVersion() + (failure == null && request.hasTransaction() ? 0 : 1);
+        record.setMetadata(version, false, header.getWatermarkMillis() + retentionMillis);
         return record;
     }
 

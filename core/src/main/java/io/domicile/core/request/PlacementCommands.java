@@ -97,6 +97,7 @@ final class PlacementCommands {
         change.getHeaderBuilder().setPlacement(placement);
         change.addMutations(StoredRecord.newBuilder()
                 .setKey(SystemKeys.CUSTOMER_ID)
+                .setVersion(change.getHeader().getVersion() + 1)
                 .setValue(ByteString.copyFromUtf8(command.getCustomerId())));
         return describe(placement);
     }

@@ -33,17 +33,20 @@ final class ReadExecutor {
         scanPage = new ScanPage(store);
     }
 
-    void executeRead(OwnedCustomer customer, RequestView request, Responder responder) {
+    /** Returns false if the request has done one step of its work, and must run again. */
+    boolean executeRead(OwnedCustomer customer, RequestView request, Responder responder) {
         if (!request.hasTransaction() && !request.hasScan()) {
             sendPlacement(customer.getPlacement(), request, responder);
-            return;
+            return true;
         }
         ProtoWriter response = responses.beginResponse();
         try {
-            if (request.hasScan()) {
-                scanPage.writePage(request, response);
-            } else {
+            if (!request.hasScan()) {
                 evaluateTransaction(customer, request, response);
+            } else if (!scanPage.tryWritePage(request, response)) {
+                responses.discardResponse();
+                customer.requestNextStep();
+                return false;
             }
         } catch (RuntimeException e) {
             responses.discardResponse();
@@ -53,6 +56,7 @@ final class ReadExecutor {
         }
         responses.markResidence(customer.getPlacement());
         responses.sendResponse(responder, request.getCallId());
+        return true;
     }
 
     void sendPlacement(Placement placement, RequestView request, Responder responder) {
@@ -70,7 +74,7 @@ final class ReadExecutor {
     /** Reads the page of the request's scan, and discards it. */
     void tryScan(RequestView request) {
         try {
-            scanPage.writePage(request, responses.beginResponse());
+            scanPage.tryWritePage(request, responses.beginResponse());
         } finally {
             responses.discardResponse();
         }

@@ -23,16 +23,17 @@ final class ScanPage {
         this.store = store;
     }
 
-    /** Writes the result of the request's scan as a field of a {@link Response}. */
-    void writePage(RequestView request, ProtoWriter response) {
+    /** Writes the result of the request's scan as a field of a {@link Response}, or returns false if it must be repeated. */
+    boolean tryWritePage(RequestView request, ProtoWriter response) {
         ScanView scan = request.getScan();
         output = response;
         keysOnly = scan.getKeysOnly();
         remainingCount = scan.getLimit();
         byteCount = 0;
         int resultOffset = output.beginPaddedMessage(Response.SCAN_FIELD_NUMBER);
-        store.scanPrefix(request.getDigestHigh(), request.getDigestLow(), scan, visitor);
+        boolean isComplete = store.scanPrefix(request.getDigestHigh(), request.getDigestLow(), scan, visitor);
         output.endPaddedMessage(resultOffset);
+        return isComplete;
     }
 
     private boolean addRecord(RecordView record) {

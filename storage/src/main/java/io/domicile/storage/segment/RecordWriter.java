@@ -15,6 +15,7 @@ import io.domicile.storage.segment.index.Changes;
 import io.domicile.storage.segment.index.Customer;
 import io.domicile.storage.segment.index.CustomerIndex;
 import io.domicile.storage.segment.index.DamageTracker;
+import io.domicile.storage.segment.index.DeletedRanges;
 import io.domicile.storage.segment.index.HeaderCache;
 import io.domicile.storage.segment.job.Pipeline;
 import io.domicile.storage.segment.job.Spiller;
@@ -33,11 +34,17 @@ final class RecordWriter {
     private final NavigableSet<Digest> unfinishedMoves;
     private final Set<Changes> openImports = new LinkedHashSet<>();
     private final RecordCache cache;
+    private final DeletedRanges deletedRanges;
     private final Spiller spiller;
     private final Pipeline pipeline;
     private final int spillBytes;
 
-    RecordWriter(StoreRecovery.Result recovered, RecordCache cache, Spiller spiller, Pipeline pipeline) {
+    RecordWriter(
+            StoreRecovery.Result recovered,
+            RecordCache cache,
+            DeletedRanges deletedRanges,
+            Spiller spiller,
+            Pipeline pipeline) {
         index = recovered.index();
         headerCache = recovered.headerCache();
         buffer = recovered.buffer();
@@ -45,6 +52,7 @@ final class RecordWriter {
         unfinishedMoves = recovered.unfinishedMoves();
         spillBytes = recovered.storage().settings().stepBytes();
         this.cache = cache;
+        this.deletedRanges = deletedRanges;
         this.spiller = spiller;
         this.pipeline = pipeline;
     }
@@ -56,15 +64,37 @@ final class RecordWriter {
             cache.eraseCustomer(customer);
         }
         if (change.isClear()) {
-            replacePending(buffer.createChanges(customer, change.getHeader().getGeneration(), true));
+            Changes changes = buffer.createChanges(customer, change.getHeader().getGeneration(), true);
+            changes.deltaFloorSequence = change.getHeader().getSequence();
+            replacePending(changes);
         }
         buffer.applyMutations(customer, change);
         cache.applyMutations(customer, change);
+        deletedRanges.applyMutations(customer, change);
         setHeader(customer, change.getHeader());
     }
 
     Import beginImport(Digest digest, int generation) {
         Changes changes = buffer.createChanges(index.findOrAdd(digest), generation, true);
+        openImports.add(changes);
+        return new OpenImport(changes);
+    }
+
+    /** A delta replaces the pending changes, so it starts as their copy. Spilled extents cannot be copied. */
+    boolean acceptsDelta(Digest digest) {
+        Customer customer = index.find(digest);
+        Changes pending = customer == null ? null : customer.pending;
+        return customer != null
+                && customer.present
+                && !customer.damaged
+                && (pending == null || (pending.spillingMemtable == null && pending.spilledExtents.length == 0));
+    }
+
+    Import beginDeltaImport(Digest digest) {
+        if (!acceptsDelta(digest)) {
+            throw new IllegalStateException("Customer " + digest + " accepts no delta");
+        }
+        Changes changes = buffer.copyPending(index.findOrAdd(digest));
         openImports.add(changes);
         return new OpenImport(changes);
     }
@@ -95,9 +125,10 @@ final class RecordWriter {
         openImports.stream().filter(changes -> !changes.memtable.isEmpty()).forEach(spiller::queueSpill);
     }
 
-    /** Sets changes that hide all earlier records, damaged ones included. */
+    /** Changes that hide all earlier records hide damaged ones too. */
     private void replacePending(Changes changes) {
-        if (changes.customer.damaged) {
+        deletedRanges.removeCustomer(changes.customer);
+        if (changes.cleared && changes.customer.damaged) {
             damage.markRepaired(changes.customer);
         }
         Changes replaced = changes.customer.pending;
@@ -128,7 +159,10 @@ final class RecordWriter {
         /** Null once the import has ended, so that a caller's reference retains no contents. */
         private @Nullable Changes changes;
 
+        private boolean hasUnversionedRecord;
+
         OpenImport(Changes changes) {
+            hasUnversionedRecord = changes.memtable.hasUnversionedRecord();
             this.changes = changes;
         }
 
@@ -139,6 +173,7 @@ final class RecordWriter {
                     Change.newBuilder().addAllMutations(mutations).build());
             EncodedRecord.checkSizes(change);
             buffer.addMutations(open, change);
+            hasUnversionedRecord |= open.memtable.hasUnversionedRecord();
             if (open.memtable.getMemoryBytes() >= spillBytes) {
                 spiller.queueSpill(open);
                 pipeline.startNextStep();
@@ -151,6 +186,9 @@ final class RecordWriter {
             cache.eraseCustomer(installed.customer);
             replacePending(installed);
             installed.installed = true;
+            if (installed.cleared || hasUnversionedRecord) {
+                installed.deltaFloorSequence = header.getSequence();
+            }
             setHeader(installed.customer, new HeaderView().copyFrom(header));
         }
 

@@ -21,6 +21,7 @@ import io.domicile.storage.segment.index.ChangeBuffer;
 import io.domicile.storage.segment.index.Customer;
 import io.domicile.storage.segment.index.CustomerIndex;
 import io.domicile.storage.segment.index.DamageTracker;
+import io.domicile.storage.segment.index.DeletedRanges;
 import io.domicile.storage.segment.job.CheckpointJob;
 import io.domicile.storage.segment.job.Cleaner;
 import io.domicile.storage.segment.job.CleaningPolicy;
@@ -102,16 +103,18 @@ public final class SegmentStore implements RecordStore {
                         new SpareAllocator(storage)));
         cache = new RecordCache(storage.settings().recordCacheBytes(), disk.openQueue("cache"));
         prefetcher = new Prefetcher(index, cache.createPrefetch());
+        DeletedRanges deletedRanges = new DeletedRanges();
         reader = new RecordReader(
                 index,
                 recovered.headerCache(),
                 cache,
                 buffer,
+                deletedRanges,
                 damage,
                 storage.shardReader(),
                 storage.salvageReader(),
                 new Loader(disk, storage.files(), storage.shardReader().getSource()));
-        writer = new RecordWriter(recovered, cache, spiller, pipeline);
+        writer = new RecordWriter(recovered, cache, deletedRanges, spiller, pipeline);
         recovered.customers().forEach(merger::considerCustomer);
     }
 
@@ -150,8 +153,8 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
-    public void scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
-        reader.scanPrefix(digestHigh, digestLow, scan, visitor);
+    public boolean scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
+        return reader.scanPrefix(digestHigh, digestLow, scan, visitor);
     }
 
     @Override
@@ -217,6 +220,32 @@ public final class SegmentStore implements RecordStore {
     @Override
     public Import beginImport(Digest digest, int generation) {
         return writer.beginImport(digest, generation);
+    }
+
+    @Override
+    public @Nullable ByteString scanSlice(
+            Digest digest, ByteString fromKey, long minVersion, long maxScannedBytes, Predicate<RecordView> visitor) {
+        return reader.scanSlice(digest, fromKey, minVersion, maxScannedBytes, visitor);
+    }
+
+    @Override
+    public boolean hasDelta(Digest digest, long baseSequence) {
+        return reader.hasDelta(digest, baseSequence);
+    }
+
+    @Override
+    public void setRetainsDeletions(boolean retainsDeletions) {
+        storage.deletionRetention().setEnabled(retainsDeletions);
+    }
+
+    @Override
+    public boolean acceptsDelta(Digest digest) {
+        return writer.acceptsDelta(digest);
+    }
+
+    @Override
+    public Import beginDeltaImport(Digest digest) {
+        return writer.beginDeltaImport(digest);
     }
 
     @Override

@@ -28,6 +28,7 @@ import io.domicile.storage.segment.index.CustomerIndex;
 import io.domicile.storage.segment.index.DamageTracker;
 import io.domicile.storage.segment.index.HeaderCache;
 import io.domicile.storage.segment.index.IndexBuilder;
+import io.domicile.storage.segment.job.DeletionRetention;
 import io.domicile.storage.segment.job.Storage;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.ExtentSource;
@@ -112,7 +113,8 @@ final class StoreRecovery {
                 new ExtentReader(
                         new ExtentSource(files), settings, Math.min(settings.stepBytes(), SHARD_BLOCK_BUFFER_BYTES)),
                 new ExtentReader(new ExtentSource(files), settings, settings.stepBytes()),
-                new ExtentBuilder(settings.blockBytes()));
+                new ExtentBuilder(settings.blockBytes()),
+                new DeletionRetention());
         StoreRecovery recovery = new StoreRecovery(storage, damageMarker, manifest.purgedSegmentId());
         recovery.openSegments(disk, slots);
         recovery.rebuildIndex();
@@ -230,6 +232,7 @@ final class StoreRecovery {
         if (hasAllSegments(descriptor.extents(), segment)) {
             customer.extents = descriptor.extents();
             customer.shadowedBytes = descriptor.shadowedBytes();
+            customer.deltaFloorSequence = descriptor.deltaFloorSequence();
             for (long extent : customer.extents) {
                 log.getSegment(extent).countExtent(extent, 1);
             }

@@ -208,7 +208,7 @@ class SegmentStoreCorruptionTest {
     @Test
     void everyFlippedBitOfFooterEntryIsCorrected() {
         Slice header = Slice.copyOf(createHeader(7, 3).toByteString());
-        Descriptor descriptor = new Descriptor(createDigest(1), 3, header, new long[] {1, 2, 3}, 4, true, true);
+        Descriptor descriptor = new Descriptor(createDigest(1), 3, header, new long[] {1, 2, 3}, 4, 5, true, true);
         byte[] entry = new byte[descriptor.computeLengthBytes()];
         descriptor.writeTo(entry, 0);
         FooterEntry.setChecksum(entry, 0, 9);
@@ -365,13 +365,13 @@ class SegmentStoreCorruptionTest {
     void refusesOtherFormatVersion() {
         workload.run(simulation.openStore());
         byte[] manifest = Manifest.EMPTY.encode();
-        ByteBuffer.wrap(manifest).putInt(12, 3).putInt(4, Bytes.computeChecksum(manifest, 8, manifest.length));
+        ByteBuffer.wrap(manifest).putInt(12, 4).putInt(4, Bytes.computeChecksum(manifest, 8, manifest.length));
         try (DiskFile file = simulation.openDirectory().openFile("manifest-a")) {
             file.write(0, ByteBuffer.wrap(manifest));
             file.sync();
         }
 
-        assertThatThrownBy(simulation::reopenAfterCrash).hasMessageContaining("format version 3");
+        assertThatThrownBy(simulation::reopenAfterCrash).hasMessageContaining("format version 4");
     }
 
     /** Damages one offset of one file at a time, and counts the opened stores for which {@code check} is true. */

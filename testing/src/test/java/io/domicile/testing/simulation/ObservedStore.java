@@ -37,7 +37,10 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
 
     @Override
     public Import beginImport(Digest digest, int generation) {
-        Import delegateImport = delegate.beginImport(digest, generation);
+        return observeImport(digest, delegate.beginImport(digest, generation));
+    }
+
+    private Import observeImport(Digest digest, Import delegateImport) {
         return new Import() {
             @Override
             public void add(List<StoredRecord> mutations) {
@@ -64,8 +67,8 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
-    public void scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
-        delegate.scanPrefix(digestHigh, digestLow, scan, visitor);
+    public boolean scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
+        return delegate.scanPrefix(digestHigh, digestLow, scan, visitor);
     }
 
     @Override
@@ -117,6 +120,32 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     public void scanRecords(
             Digest digest, ByteString fromKey, ByteString toKey, boolean reverse, Predicate<StoredRecord> visitor) {
         delegate.scanRecords(digest, fromKey, toKey, reverse, visitor);
+    }
+
+    @Override
+    public ByteString scanSlice(
+            Digest digest, ByteString fromKey, long minVersion, long maxScannedBytes, Predicate<RecordView> visitor) {
+        return delegate.scanSlice(digest, fromKey, minVersion, maxScannedBytes, visitor);
+    }
+
+    @Override
+    public boolean hasDelta(Digest digest, long baseSequence) {
+        return delegate.hasDelta(digest, baseSequence);
+    }
+
+    @Override
+    public void setRetainsDeletions(boolean retainsDeletions) {
+        delegate.setRetainsDeletions(retainsDeletions);
+    }
+
+    @Override
+    public boolean acceptsDelta(Digest digest) {
+        return delegate.acceptsDelta(digest);
+    }
+
+    @Override
+    public Import beginDeltaImport(Digest digest) {
+        return observeImport(digest, delegate.beginDeltaImport(digest));
     }
 
     @Override

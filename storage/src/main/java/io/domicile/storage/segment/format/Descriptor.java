@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
  * A footer entry that names one complete state of a customer: its header and all its extents. The newest committed
  * descriptor of a customer supersedes all others.
  *
- * <p>Body: shadowed bytes (8), extent count (4), header length (4; -1 for none), flags (4), extent addresses, header.
+ * <p>Body: shadowed bytes (8), extent count (4), header length (4; -1 for none), flags (4), delta floor (8, if
+ * flagged), extent addresses, header.
  *
  * @param generation that of the header, or 0
  * @param encodedHeader a {@link CustomerHeader}; null for a customer that was removed
+ * @param deltaFloorSequence the extents show, by their versions, every key that has changed after this sequence number
  * @param everRemoved the customer was removed once, so its generations have restarted
  * @param damaged the extents do not hold the records that belong to the header
  */
@@ -25,11 +27,13 @@ public record Descriptor(
         @Nullable Slice encodedHeader,
         long[] extents,
         long shadowedBytes,
+        long deltaFloorSequence,
         boolean everRemoved,
         boolean damaged) {
-    private static final int FIXED_BODY_BYTES = 20;
+    private static final int FIXED_BODY_BYTES = 28;
     private static final int EVER_REMOVED = 1;
     private static final int DAMAGED = 2;
+    private static final int HAS_DELTA_FLOOR = 4;
     private static final int NO_HEADER = -1;
 
     public static Descriptor decode(FooterEntry entry) {
@@ -38,16 +42,24 @@ public record Descriptor(
         int extentCount = body.getInt();
         int headerBytes = body.getInt();
         int flags = body.getInt();
+        long deltaFloorSequence = (flags & HAS_DELTA_FLOOR) != 0 ? body.getLong() : 0;
         long[] extents = extentCount == 0 ? Runs.EMPTY : new long[extentCount];
         for (int index = 0; index < extentCount; index++) {
             extents[index] = body.getLong();
         }
+        Slice encodedHeader =
+                headerBytes == NO_HEADER ? null : new Slice().wrap(body.array(), body.position(), headerBytes);
+        if ((flags & HAS_DELTA_FLOOR) == 0 && encodedHeader != null) {
+            deltaFloorSequence =
+                    encodedHeader.parseMessage(CustomerHeader.parser()).getSequence();
+        }
         return new Descriptor(
                 entry.getDigest(),
                 entry.getGeneration(),
-                headerBytes == NO_HEADER ? null : new Slice().wrap(body.array(), body.position(), headerBytes),
+                encodedHeader,
                 extents,
                 shadowedBytes,
+                deltaFloorSequence,
                 (flags & EVER_REMOVED) != 0,
                 (flags & DAMAGED) != 0);
     }
@@ -69,7 +81,8 @@ public record Descriptor(
         body.putLong(shadowedBytes)
                 .putInt(extents.length)
                 .putInt(encodedHeader == null ? NO_HEADER : encodedHeader.getLength());
-        body.putInt((everRemoved ? EVER_REMOVED : 0) | (damaged ? DAMAGED : 0));
+        body.putInt((everRemoved ? EVER_REMOVED : 0) | (damaged ? DAMAGED : 0) | HAS_DELTA_FLOOR)
+                .putLong(deltaFloorSequence);
         for (long extent : extents) {
             body.putLong(extent);
         }

@@ -7,12 +7,12 @@ import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.StoredRecord;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
  * A record or a deletion in its on-disk encoding, as a slice of an array: key length (2 bytes), flags (1),
- * key, version (8), expiry time (8, only if flagged), value.
+ * key, version (8), expiry time (8, only if flagged), value. A deletion ends after its version, or after its key if
+ * the version is 0.
  */
 public final class EncodedRecord {
     private static final int MAX_KEY_BYTES = 0xFFFF;
@@ -65,7 +65,7 @@ public final class EncodedRecord {
     public static int computeLengthBytes(RecordView mutation) {
         int keyEnd = KEY_OFFSET + mutation.getKey().getLength();
         return mutation.isDeleted()
-                ? keyEnd
+                ? keyEnd + (mutation.getVersion() != 0 ? Long.BYTES : 0)
                 : keyEnd
                         + (mutation.getExpiresAtMillis() != 0 ? 2 : 1) * Long.BYTES
                         + mutation.getValue().getLength();
@@ -79,9 +79,11 @@ public final class EncodedRecord {
         target[targetOffset + 1] = (byte) keyBytes;
         target[targetOffset + FLAGS_OFFSET] = (byte) (mutation.isDeleted() ? DELETED : expiring ? EXPIRING : 0);
         mutation.getKey().copyTo(target, targetOffset + KEY_OFFSET);
-        if (!mutation.isDeleted()) {
-            int keyEnd = targetOffset + KEY_OFFSET + keyBytes;
+        int keyEnd = targetOffset + KEY_OFFSET + keyBytes;
+        if (!mutation.isDeleted() || mutation.getVersion() != 0) {
             Bytes.putLong(target, keyEnd, mutation.getVersion());
+        }
+        if (!mutation.isDeleted()) {
             if (expiring) {
                 Bytes.putLong(target, keyEnd + Long.BYTES, mutation.getExpiresAtMillis());
             }
@@ -89,10 +91,11 @@ public final class EncodedRecord {
         }
     }
 
-    public static EncodedRecord encodeDeletion(byte[] key) {
-        ByteBuffer buffer = ByteBuffer.allocate(KEY_OFFSET + key.length);
-        buffer.putShort((short) key.length).put((byte) DELETED).put(key);
-        return new EncodedRecord(buffer.array(), 0, buffer.capacity());
+    /** Returns a deletion with the key and the version of this record, which is not a deletion. */
+    public EncodedRecord toDeletion() {
+        byte[] deletion = Arrays.copyOfRange(bytes, offset, getKeyEnd() + Long.BYTES);
+        deletion[FLAGS_OFFSET] = DELETED;
+        return new EncodedRecord(deletion, 0, deletion.length);
     }
 
     /** Points {@code target} at the record from {@code offset} to {@code endOffset}, which is not a deletion. */
@@ -127,6 +130,22 @@ public final class EncodedRecord {
 
     public int getLengthBytes() {
         return lengthBytes;
+    }
+
+    /** Points {@code target} at a record or a deletion. */
+    public RecordView decodeMutation(RecordView target) {
+        if (!isDeleted()) {
+            return decode(target);
+        }
+        target.getKey().wrap(bytes, offset + KEY_OFFSET, getKeyLength());
+        target.getValue().clear();
+        target.setMetadata(getVersion(), true, 0);
+        return target;
+    }
+
+    public long getVersion() {
+        int keyEnd = getKeyEnd();
+        return keyEnd == offset + lengthBytes ? 0 : Bytes.getLong(bytes, keyEnd);
     }
 
     public boolean isDeleted() {

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * A contiguous, self-describing key range of one run: the unit that is located, copied and erased.
  *
  * <p>Its metadata comes first: a fixed header, a table with each block's end offset, checksum and key end offset, a
- * Bloom filter, and each block's first key. The blocks follow. An instance holds the metadata, and maybe the blocks.
+ * Bloom filter, each block's first key, and since format 3 the highest version (8 bytes). The blocks follow. An
+ * instance holds the metadata, and maybe the blocks.
  */
 public final class Extent {
     static final int MAGIC = 0xD0E87E01;
@@ -105,6 +106,12 @@ public final class Extent {
         int endOffset = offset + getBlockEnd(blockIndex) - getBlockStart(blockIndex);
         return Bytes.getInt(bytes, startOffset + getRowOffset(blockIndex) + ROW_CHECKSUM_OFFSET)
                 == Bytes.computeChecksum(source, offset, endOffset);
+    }
+
+    /** Returns an upper bound of the versions of the records and deletions. */
+    public long getHighestVersion() {
+        int offset = getKeyEnd(getBlockCount() - 1);
+        return offset == getBlockStart(0) ? Long.MAX_VALUE : Bytes.getLong(bytes, startOffset + offset);
     }
 
     public int getFilterBytes() {

@@ -25,6 +25,7 @@ public final class ExtentBuilder {
 
     private int blockOffset;
     private int recordBytes;
+    private long highestVersion;
 
     public ExtentBuilder(int maxBlockBytes) {
         this.maxBlockBytes = maxBlockBytes;
@@ -65,6 +66,7 @@ public final class ExtentBuilder {
         int hashOffset = keyHashes.reserveBytes(Integer.BYTES);
         Bytes.putInt(getArray(keyHashes), hashOffset, record.hashKey());
         recordBytes += computeRecordBytes(record);
+        highestVersion = Math.max(highestVersion, record.getVersion());
     }
 
     /** Ends an extent of at least one record, and returns its length. */
@@ -76,7 +78,7 @@ public final class ExtentBuilder {
     /** Writes the finished extent into a range of zeros. */
     public void writeTo(Digest digest, int generation, byte[] target, int offset) {
         int metadataBytes = getMetadataBytes();
-        int keysOffset = metadataBytes - firstKeys.getLength();
+        int keysOffset = metadataBytes - Long.BYTES - firstKeys.getLength();
         int filterBytes = getFilterBytes();
         Bytes.putInt(target, offset, Extent.MAGIC);
         Bytes.putDigest(target, offset + Extent.DIGEST_OFFSET, digest);
@@ -108,6 +110,7 @@ public final class ExtentBuilder {
         }
         firstKeys.getSlice().copyTo(target, offset + keysOffset);
 
+        Bytes.putLong(target, offset + metadataBytes - Long.BYTES, highestVersion);
         int checksum = Bytes.computeChecksum(target, offset + Extent.DIGEST_OFFSET, offset + metadataBytes);
         Bytes.putInt(target, offset + Extent.CHECKSUM_OFFSET, checksum);
     }
@@ -122,6 +125,7 @@ public final class ExtentBuilder {
         recordEndOffsets.clear();
         blockOffset = 0;
         recordBytes = 0;
+        highestVersion = 0;
     }
 
     private void finishBlock() {
@@ -152,7 +156,8 @@ public final class ExtentBuilder {
         return Extent.HEADER_BYTES
                 + Extent.ROW_BYTES * (rows.size() / INTS_PER_ROW)
                 + getFilterBytes()
-                + firstKeys.getLength();
+                + firstKeys.getLength()
+                + Long.BYTES;
     }
 
     private static byte[] getArray(ProtoWriter buffer) {

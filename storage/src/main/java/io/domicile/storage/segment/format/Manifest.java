@@ -15,11 +15,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record Manifest(long commitNumber, long nextSegmentId, long purgedSegmentId, List<Segment> segments) {
     /** The version of all formats of the store. */
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
 
     public static final Manifest EMPTY = new Manifest(0, 1, 0, List.of());
 
-    /** Version 1 has no {@link FooterParity}, and no flag for a damaged customer. */
+    /**
+     * Version 1 has no {@link FooterParity}, and no flag for a damaged customer. Before version 3, deletions and extents
+     * have no version, and descriptors no delta floor.
+     */
     private static final int OLDEST_FORMAT_VERSION = 1;
 
     private static final int MAGIC = 0xD03A2F01;

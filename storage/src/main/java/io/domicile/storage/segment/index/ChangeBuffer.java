@@ -106,6 +106,18 @@ public final class ChangeBuffer {
         }
     }
 
+    /** Returns a copy of the customer's pending changes, which have spilled nothing. */
+    public Changes copyPending(Customer customer) {
+        Changes pending = customer.hasPendingChanges() ? sortPending(customer) : null;
+        Changes copy = createChanges(customer, customer.generation, pending != null && pending.cleared);
+        if (pending != null) {
+            copy.memtable.copyRecords(pending.memtable);
+            copy.deltaFloorSequence = pending.deltaFloorSequence;
+            dirtyBytes += copy.memtable.getMemoryBytes();
+        }
+        return copy;
+    }
+
     /** Adds mutations to an import. */
     public void addMutations(Changes changes, ChangeView change) {
         insertMutations(changes.memtable, change.getEncodedMutations());

@@ -39,6 +39,9 @@ public final class Changes {
     /** The greatest key of the newest spilled run, which a spill of greater keys extends. */
     public byte @Nullable [] lastSpilledKey;
 
+    /** The lowest base of a delta that spans this layer, apart from {@link Memtable#hasUnversionedRecord}. */
+    public long deltaFloorSequence;
+
     public boolean spillQueued;
     public boolean installed;
     public boolean abandoned;

@@ -60,6 +60,9 @@ public final class Customer {
     /** The size of the records of the oldest run that are known to be shadowed. Only steps use it. */
     public long shadowedBytes;
 
+    /** That of the newest descriptor. */
+    public long deltaFloorSequence;
+
     /** The length and the head of the list of the customer's entries in the record cache. */
     public long cacheEntries;
 
@@ -72,6 +75,7 @@ public final class Customer {
     /** Only the shard's thread uses it. */
     public boolean damaged;
 
+    boolean hasDeletedRanges;
     boolean changeQueued;
     boolean erasureQueued;
 
@@ -112,6 +116,18 @@ public final class Customer {
             }
         }
         cursor.addRuns(extents, 0, extents.length);
+    }
+
+    /** Returns whether the layers show, by their versions, every key that has changed after {@code baseSequence}. */
+    public boolean hasDelta(long baseSequence) {
+        for (Changes layer = getNewestLayer(); layer != null; layer = getOlderLayer(layer)) {
+            if (baseSequence < (layer.memtable.hasUnversionedRecord() ? sequence : layer.deltaFloorSequence)) {
+                return false;
+            } else if (layer.cleared) {
+                return true;
+            }
+        }
+        return baseSequence >= deltaFloorSequence;
     }
 
     private @Nullable Changes getNewestLayer() {

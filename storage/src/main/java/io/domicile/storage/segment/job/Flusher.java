@@ -38,7 +38,7 @@ public final class Flusher {
     /** A run that replaces the customer's extents from {@code firstIndex} on. */
     // Runs are never compared.
     @SuppressWarnings("ArrayRecordComponent")
-    private record NewRun(int firstIndex, long[] extents, long shadowedBytes) {}
+    private record NewRun(int firstIndex, long[] extents, long shadowedBytes, boolean hasDroppedDeletion) {}
 
     private final Storage storage;
     private final ChangeBuffer buffer;
@@ -123,7 +123,12 @@ public final class Flusher {
             replaced = extents;
             extents = changes.spilledExtents;
             shadowedBytes = 0;
+        } else if (changes.spilledExtents.length > 0) {
+            storage.log().changePins(changes.spilledExtents, -1);
+            extents = Runs.concatenate(extents, changes.spilledExtents);
         }
+        long deltaFloorSequence =
+                Math.max(changes.deltaFloorSequence, changes.cleared ? 0 : customer.deltaFloorSequence);
         Digest digest = customer.getDigest();
         HeaderView header = changes.header;
         Memtable memtable = buffer.sortFrozen(changes);
@@ -133,6 +138,9 @@ public final class Flusher {
             replaced = Runs.concatenate(replaced, Arrays.copyOfRange(extents, firstIndex, extents.length));
             extents = Runs.replaceRange(extents, firstIndex, extents.length, run.extents);
             shadowedBytes = firstIndex == 0 ? 0 : run.shadowedBytes;
+            if (run.hasDroppedDeletion || memtable.hasUnversionedRecord()) {
+                deltaFloorSequence = header.getSequence();
+            }
         }
         storage.retireExtents(customer, replaced);
         headerWriter.clear();
@@ -147,6 +155,7 @@ public final class Flusher {
                         header == null ? null : headerWriter.getSlice(),
                         extents,
                         shadowedBytes,
+                        deltaFloorSequence,
                         customer.everRemoved,
                         changes.damaged),
                 replaced);
@@ -184,7 +193,7 @@ public final class Flusher {
                     firstIndex == 0,
                     false);
             writer = storage.startRun(target);
-            return new NewRun(firstIndex, writer.writeRecords(cursor), shadowedBytes);
+            return new NewRun(firstIndex, writer.writeRecords(cursor), shadowedBytes, writer.hasDroppedDeletion());
         } catch (CorruptDataException _) {
             storage.retireExtents(changes.customer, writer == null ? Runs.EMPTY : writer.abandonRun());
             changes.damaged = true;

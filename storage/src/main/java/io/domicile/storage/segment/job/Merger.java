@@ -38,6 +38,9 @@ public final class Merger implements Job {
 
         long[] output = Runs.EMPTY;
 
+        /** The customer's sequence number in the first step that dropped a deletion, or 0. */
+        long deltaFloorSequence;
+
         Merge(Customer customer, int fromIndex, int toIndex) {
             this.customer = customer;
             this.fromIndex = fromIndex;
@@ -198,6 +201,9 @@ public final class Merger implements Job {
         long[] written = writer.finishRun();
         storage.log().changePins(written, 1);
         merge.output = Runs.concatenate(merge.output, written);
+        if (writer.hasDroppedDeletion() && merge.deltaFloorSequence == 0) {
+            merge.deltaFloorSequence = header.getSequence();
+        }
         merge.resumeKey = record == null ? null : record.copyKey();
         return true;
     }
@@ -230,6 +236,7 @@ public final class Merger implements Job {
                         previous.encodedHeader(),
                         extents,
                         shadowedBytes,
+                        Math.max(previous.deltaFloorSequence(), merge.deltaFloorSequence),
                         customer.everRemoved,
                         previous.damaged()),
                 input);

@@ -82,7 +82,11 @@ public final class Spiller implements Job {
         boolean continued = changes.lastSpilledKey != null
                 && Arrays.compareUnsigned(changes.lastSpilledKey, memtable.getFirstKey()) < 0;
         RunWriter.Target target = new RunWriter.Target(
-                changes.customer.getDigest(), changes.generation, 0, changes.spilledExtents.length == 0, continued);
+                changes.customer.getDigest(),
+                changes.generation,
+                0,
+                changes.cleared && changes.spilledExtents.length == 0,
+                continued);
         long[] written = storage.startRun(target).writeRecords(memtable.openCursor(MergingCursor.MIN_KEY, false));
         storage.log().changePins(written, 1);
         if (written.length > 0) {

@@ -26,10 +26,11 @@ public record Storage(
         DiskSpace space,
         ExtentReader shardReader,
         ExtentReader stepReader,
-        ExtentBuilder extentBuilder) {
+        ExtentBuilder extentBuilder,
+        DeletionRetention deletionRetention) {
     /** Starts a run, in a step. The previous one must be finished or abandoned. */
     RunWriter startRun(RunWriter.Target target) {
-        return new RunWriter(log, settings, extentBuilder, target);
+        return new RunWriter(log, settings, extentBuilder, target, deletionRetention.isEnabled());
     }
 
     /** Moves extents from the live data to the customer's dead extents. */
@@ -50,7 +51,9 @@ public record Storage(
         long address = log.appendDescriptor(descriptor, customer.descriptor);
         long[] extents = descriptor.extents();
         customer.shadowedBytes = descriptor.shadowedBytes();
+        long deltaFloorSequence = descriptor.deltaFloorSequence();
         return () -> {
+            customer.deltaFloorSequence = deltaFloorSequence;
             customer.descriptor = address;
             customer.extents = extents;
             shardReader.evictExtents(replacedExtents);

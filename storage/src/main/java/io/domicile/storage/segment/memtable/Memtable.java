@@ -26,6 +26,7 @@ public final class Memtable {
 
     private long encodedBytes;
     private long memoryBytes;
+    private boolean hasUnversionedRecord;
 
     public Memtable(int maxPageBytes) {
         this.maxPageBytes = maxPageBytes;
@@ -42,6 +43,7 @@ public final class Memtable {
             }
         }
         encodedBytes = source.encodedBytes;
+        hasUnversionedRecord = source.hasUnversionedRecord;
     }
 
     /** Removes all records. One page is zeroed and kept for the next ones. */
@@ -53,12 +55,14 @@ public final class Memtable {
         pages.clear();
         encodedBytes = 0;
         memoryBytes = 0;
+        hasUnversionedRecord = false;
     }
 
     /** Adds or replaces a record. */
     public void putRecord(RecordView mutation) {
         int lengthBytes = EncodedRecord.computeLengthBytes(mutation);
         encodedBytes += lengthBytes;
+        hasUnversionedRecord |= mutation.getVersion() == 0;
         if (pages.isEmpty()) {
             addFirstPage(Page.HEADER_BYTES + lengthBytes + Page.SLOT_BYTES).tryPutRecord(-1, mutation);
             return;
@@ -96,6 +100,11 @@ public final class Memtable {
 
     public boolean isEmpty() {
         return pages.isEmpty();
+    }
+
+    /** Returns whether any mutation had version 0, which does not show how old it is. */
+    public boolean hasUnversionedRecord() {
+        return hasUnversionedRecord;
     }
 
     public byte[] getFirstKey() {

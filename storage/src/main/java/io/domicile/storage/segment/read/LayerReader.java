@@ -14,7 +14,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a customer's unsaved changes and runs, below the record cache. It passes on the exceptions of the extent reader. */
@@ -46,27 +45,6 @@ final class LayerReader {
             return false;
         }
         record.decode(target);
-        return true;
-    }
-
-    /** Visits the records with {@code fromKey <= key < toKey}, and returns false if {@code visitor} ended the scan. */
-    boolean scanRecords(
-            Customer customer,
-            byte[] fromKey,
-            byte @Nullable [] toKey,
-            boolean reverse,
-            Predicate<EncodedRecord> visitor) {
-        MergingCursor cursor = new MergingCursor(extentReader, reverse ? toKey : fromKey, reverse);
-        buffer.prepareScan(customer);
-        customer.addSourcesTo(cursor);
-        for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
-            if (reverse ? record.compareKey(fromKey) < 0 : toKey != null && record.compareKey(toKey) >= 0) {
-                return true;
-            }
-            if (!record.isDeleted() && !visitor.test(record)) {
-                return false;
-            }
-        }
         return true;
     }
 

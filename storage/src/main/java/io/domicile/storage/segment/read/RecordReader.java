@@ -18,7 +18,9 @@ import io.domicile.storage.segment.index.ChangeBuffer;
 import io.domicile.storage.segment.index.Customer;
 import io.domicile.storage.segment.index.CustomerIndex;
 import io.domicile.storage.segment.index.DamageTracker;
+import io.domicile.storage.segment.index.DeletedRanges;
 import io.domicile.storage.segment.index.HeaderCache;
+import io.domicile.storage.segment.read.RangeScanner.Outcome;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.ExtentSource.MissException;
 import java.util.Arrays;
@@ -32,6 +34,7 @@ public final class RecordReader implements AutoCloseable {
     private final HeaderCache headerCache;
     private final RecordCache cache;
     private final LayerReader layers;
+    private final RangeScanner scanner;
     private final DamageTracker damage;
     private final ExtentReader extentReader;
     private final SalvageReader salvageReader;
@@ -49,6 +52,7 @@ public final class RecordReader implements AutoCloseable {
             HeaderCache headerCache,
             RecordCache cache,
             ChangeBuffer buffer,
+            DeletedRanges deletedRanges,
             DamageTracker damage,
             ExtentReader extentReader,
             SalvageReader salvageReader,
@@ -57,6 +61,7 @@ public final class RecordReader implements AutoCloseable {
         this.headerCache = headerCache;
         this.cache = cache;
         layers = new LayerReader(buffer, extentReader);
+        scanner = new RangeScanner(buffer, extentReader, deletedRanges);
         this.damage = damage;
         this.extentReader = extentReader;
         this.salvageReader = salvageReader;
@@ -99,20 +104,22 @@ public final class RecordReader implements AutoCloseable {
                 && readLayers(customer, false, () -> loadRecord(customer, key, keyHash, filtered, target));
     }
 
-    public void scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
+    public boolean scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
         Customer customer = findIntactCustomer(digestHigh, digestLow);
         if (customer == null) {
-            return;
+            return true;
         }
         readCount++;
         try {
             if (!scan.startsAtGreatestKey()) {
                 missCount++;
-                readLayers(customer, true, () -> scanPage(customer, scan, visitor));
+                return !readLayers(customer, true, () -> scanPage(customer, scan, visitor) == Outcome.INTERRUPTED);
             } else if (!scanCachedRecords(customer, scan, visitor)) {
                 missCount++;
-                readLayers(customer, true, () -> scanOlderRecords(customer, scan, visitor));
+                return !readLayers(
+                        customer, true, () -> scanOlderRecords(customer, scan, visitor) == Outcome.INTERRUPTED);
             }
+            return true;
         } finally {
             scannedRecord.clear();
         }
@@ -138,13 +145,43 @@ public final class RecordReader implements AutoCloseable {
             readLayers(
                     customer,
                     true,
-                    () -> layers.scanRecords(
-                            customer,
-                            fromKey.toByteArray(),
-                            upperBound,
-                            reverse,
-                            record -> visitor.test(record.decode())));
+                    () -> scanner.scanRecords(
+                                    customer,
+                                    fromKey.toByteArray(),
+                                    upperBound,
+                                    reverse,
+                                    /* isBounded= */ false,
+                                    record -> visitor.test(record.decode()))
+                            == Outcome.END_OF_RANGE);
         }
+    }
+
+    public @Nullable ByteString scanSlice(
+            Digest digest, ByteString fromKey, long minVersion, long maxScannedBytes, Predicate<RecordView> visitor) {
+        Customer customer = findIntactCustomer(digest.high(), digest.low());
+        if (customer == null) {
+            return null;
+        }
+        RecordView view = new RecordView();
+        byte[] @Nullable [] nextKey = new byte[1][];
+        readLayers(customer, true, () -> {
+            nextKey[0] = scanner.scanSlice(
+                    customer,
+                    fromKey.toByteArray(),
+                    minVersion,
+                    maxScannedBytes,
+                    record -> visitor.test(record.decodeMutation(view)));
+            return true;
+        });
+        return nextKey[0] == null ? null : ByteString.copyFrom(nextKey[0]);
+    }
+
+    public boolean hasDelta(Digest digest, long baseSequence) {
+        Customer customer = index.find(digest);
+        if (customer == null || !customer.present || customer.damaged) {
+            return false;
+        }
+        return scanner.hasDelta(customer, baseSequence);
     }
 
     /** Zeroes the buffers that hold what the latest reads have returned. */
@@ -171,7 +208,7 @@ public final class RecordReader implements AutoCloseable {
         return false;
     }
 
-    private boolean scanPage(Customer customer, ScanView scan, Predicate<RecordView> visitor) {
+    private Outcome scanPage(Customer customer, ScanView scan, Predicate<RecordView> visitor) {
         byte[] fromKey = scan.getPrefix().toByteArray();
         byte[] toKey = appendByte(fromKey, RecordStore.SYSTEM_KEY_PREFIX);
         byte[] afterKey = scan.getAfterKey().toByteArray();
@@ -180,8 +217,13 @@ public final class RecordReader implements AutoCloseable {
         } else if (afterKey.length > 0 && !scan.getReverse() && Arrays.compareUnsigned(afterKey, fromKey) >= 0) {
             fromKey = appendByte(afterKey, (byte) 0);
         }
-        return layers.scanRecords(
-                customer, fromKey, toKey, scan.getReverse(), record -> visitor.test(record.decode(scannedRecord)));
+        return scanner.scanRecords(
+                customer,
+                fromKey,
+                toKey,
+                scan.getReverse(),
+                /* isBounded= */ true,
+                record -> visitor.test(record.decode(scannedRecord)));
     }
 
     /** Returns whether the scan has ended. */
@@ -197,17 +239,23 @@ public final class RecordReader implements AutoCloseable {
     }
 
     /** Continues after {@link #scanCachedRecords}, and caches the records of both. */
-    private boolean scanOlderRecords(Customer customer, ScanView scan, Predicate<RecordView> visitor) {
+    private Outcome scanOlderRecords(Customer customer, ScanView scan, Predicate<RecordView> visitor) {
         NewestRecords newest = cache.getNewestRecords();
         byte[] prefix = scan.getPrefix().toByteArray();
         byte[] toKey = newest.getLeastKey(appendByte(prefix, RecordStore.SYSTEM_KEY_PREFIX));
-        boolean complete = layers.scanRecords(customer, prefix, toKey, true, record -> {
-            newest.appendRecord(record);
-            return visitor.test(record.decode(scannedRecord));
-        });
+        Outcome outcome = scanner.scanRecords(
+                customer,
+                prefix,
+                toKey,
+                /* reverse= */ true,
+                /* isBounded= */ true,
+                record -> {
+                    newest.appendRecord(record);
+                    return visitor.test(record.decode(scannedRecord));
+                });
         // A visitor takes one record beyond the limit, to learn whether there are more.
-        newest.finishScan(customer, scan.getPrefix(), scan.getLimit() + 1, complete);
-        return complete;
+        newest.finishScan(customer, scan.getPrefix(), scan.getLimit() + 1, outcome == Outcome.END_OF_RANGE);
+        return outcome;
     }
 
     /** Returns the result of {@code read}, or false if it is a trial that has missed the page cache. */

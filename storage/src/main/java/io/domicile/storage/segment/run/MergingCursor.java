@@ -30,12 +30,18 @@ public final class MergingCursor implements RecordCursor {
     private final byte @Nullable [] startKey;
     private final boolean reverse;
     private long consumedBytes;
+    private long minVersion;
 
     /** Ascends from {@code startKey} inclusive, or descends from it exclusive. A null key is above all keys. */
     public MergingCursor(ExtentReader reader, byte @Nullable [] startKey, boolean reverse) {
         this.reader = reader;
         this.startKey = startKey;
         this.reverse = reverse;
+    }
+
+    /** Lets an ascending cursor omit records below {@code version}. It precedes the addition of sources. */
+    public void setMinVersion(long version) {
+        minVersion = version;
     }
 
     public void addMemtable(Memtable memtable) {
@@ -48,7 +54,17 @@ public final class MergingCursor implements RecordCursor {
     public void addRuns(long[] extents, int fromIndex, int toIndex) {
         for (int runEnd = toIndex; runEnd > fromIndex; ) {
             int runStart = Runs.findRunStart(extents, runEnd);
-            sources.add(new Source(new RunCursor(reader, extents, runStart, runEnd, startKey, reverse)));
+            RecordCursor cursor = minVersion == 0 || startKey == null
+                    ? new RunCursor(reader, extents, runStart, runEnd, startKey, reverse)
+                    : new NewerExtentCursor(
+                            reader,
+                            extents,
+                            runStart,
+                            runEnd,
+                            startKey,
+                            minVersion,
+                            byteCount -> consumedBytes += byteCount);
+            sources.add(new Source(cursor));
             runEnd = runStart;
         }
     }

@@ -14,7 +14,7 @@ public final class RunWriter {
      * The run that is being written.
      *
      * @param watermarkMillis records that expire at or before this time are dropped
-     * @param oldest no older run remains, so deletions shadow nothing and are dropped
+     * @param oldest no older run remains, so deletions and expired records shadow nothing
      * @param continued an earlier writer wrote the run's first extent
      */
     public record Target(Digest digest, int generation, long watermarkMillis, boolean oldest, boolean continued) {}
@@ -24,8 +24,17 @@ public final class RunWriter {
     private final Target target;
     private final LongArrayList addresses = new LongArrayList(1);
     private final ExtentBuilder builder;
+    private final boolean retainsDeletions;
+    private boolean hasDroppedDeletion;
 
-    public RunWriter(SegmentLog log, SegmentStoreSettings settings, ExtentBuilder builder, Target target) {
+    /** Creates a writer. Unless it {@code retainsDeletions}, it drops those of the oldest run. */
+    public RunWriter(
+            SegmentLog log,
+            SegmentStoreSettings settings,
+            ExtentBuilder builder,
+            Target target,
+            boolean retainsDeletions) {
+        this.retainsDeletions = retainsDeletions;
         this.builder = builder;
         this.log = log;
         this.settings = settings;
@@ -34,11 +43,12 @@ public final class RunWriter {
 
     public void addRecord(EncodedRecord source) {
         boolean expired = source.isExpired(target.watermarkMillis);
-        if (target.oldest && (expired || source.isDeleted())) {
+        if (target.oldest && (expired || (source.isDeleted() && !retainsDeletions))) {
+            hasDroppedDeletion |= !expired;
             return;
         }
         // An expired record must still shadow older versions of its key.
-        EncodedRecord record = expired ? EncodedRecord.encodeDeletion(source.copyKey()) : source;
+        EncodedRecord record = expired ? source.toDeletion() : source;
         if (builder.getRecordBytes() + ExtentBuilder.computeRecordBytes(record) > settings.extentBytes()) {
             appendExtent();
         }
@@ -48,6 +58,10 @@ public final class RunWriter {
         } else {
             builder.addRecord(record);
         }
+    }
+
+    public boolean hasDroppedDeletion() {
+        return hasDroppedDeletion;
     }
 
     /** Adds all remaining records of {@code cursor}, and finishes. */
