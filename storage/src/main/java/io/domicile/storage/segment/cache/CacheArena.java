@@ -86,16 +86,23 @@ final class CacheArena {
         return nextPosition - lineCount;
     }
 
+    /** Returns the number of lines from {@code offset} on that can be read without a page fault. */
+    int countPopulatedLines(int offset) {
+        return (populatedBytes - offset) / LINE_BYTES;
+    }
+
     void zeroRange(int offset, int byteCount) {
         bytes.put(offset, ZEROS, 0, byteCount);
     }
 
-    /** Loads lines into the CPU cache, and returns a value that depends on the loads. */
-    long prefetchLines(int offset, int lineCount) {
+    /**
+     * Loads the lines at the first {@code count} offsets into the CPU cache, and returns a value that depends on the loads.
+     * The shorter this loop is, the more of its misses the processor overlaps.
+     */
+    long prefetchLines(int[] offsets, int count) {
         long sum = 0;
-        int endOffset = offset + Math.min(lineCount * LINE_BYTES, populatedBytes - offset);
-        for (int lineOffset = offset; lineOffset < endOffset; lineOffset += LINE_BYTES) {
-            sum += bytes.get(lineOffset);
+        for (int index = 0; index < count; index++) {
+            sum += bytes.get(offsets[index]);
         }
         return sum;
     }

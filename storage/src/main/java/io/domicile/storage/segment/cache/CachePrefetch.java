@@ -13,7 +13,7 @@ public final class CachePrefetch {
 
     private final EntryTable table;
 
-    /** The hash of each lookup, and later its slot. */
+    /** The hash of each lookup. */
     private final long[] lookups = new long[MAX_LOOKUPS];
 
     private int lookupCount;
@@ -57,22 +57,12 @@ public final class CachePrefetch {
 
     /** Returns a value that depends on the loads. */
     public long loadBuckets() {
-        long sum = 0;
-        for (int index = 0; index < lookupCount; index++) {
-            sum += table.prefetchBucket(lookups[index]);
-        }
-        return sum;
+        return table.prefetchBuckets(lookups, lookupCount);
     }
 
     /** Ends the batch, and returns a value that depends on the loads. */
     public long loadEntries() {
-        for (int index = 0; index < lookupCount; index++) {
-            lookups[index] = table.readSlot(lookups[index]);
-        }
-        long sum = 0;
-        for (int index = 0; index < lookupCount; index++) {
-            sum += table.prefetchEntry(lookups[index]);
-        }
+        long sum = table.prefetchEntries(lookups, lookupCount);
         lookupCount = 0;
         return sum;
     }

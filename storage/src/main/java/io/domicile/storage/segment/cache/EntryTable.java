@@ -51,6 +51,7 @@ final class EntryTable {
     /** By size class: how many lines of the entry a lookup loads at once. */
     private static final int[] PREFETCH_LINE_COUNTS = {1, 3, 5, 9, 14, 18, 22, 32};
 
+    private static final int MAX_PREFETCHED_LINES = 2048;
     private static final int MAX_PREFETCHED_FILTER_LINES = 14;
 
     /** Bounds the time of an erasure. A customer that needs more entries starts again with none. */
@@ -64,6 +65,7 @@ final class EntryTable {
     private final ByteBuffer bytes;
     private final int bucketCount;
     private final CRC32C checksum = new CRC32C();
+    private final int[] prefetchOffsets = new int[MAX_PREFETCHED_LINES];
 
     EntryTable(int capacityBytes, WorkQueue populationQueue) {
         bucketCount = Math.max(1, capacityBytes / CAPACITY_PER_TABLE_BYTE / LINE_BYTES);
@@ -154,24 +156,37 @@ final class EntryTable {
         customer.cacheEntries = NO_POSITION;
     }
 
-    /** Takes the first step of a lookup, and returns a value that depends on its load. */
-    long prefetchBucket(long hash) {
-        return bytes.get(getBucketOffset(hash));
+    /** Takes the first step of the lookups of {@code hashes}, and returns a value that depends on its loads. */
+    long prefetchBuckets(long[] hashes, int hashCount) {
+        for (int index = 0; index < hashCount; index++) {
+            prefetchOffsets[index] = getBucketOffset(hashes[index]);
+        }
+        return arena.prefetchLines(prefetchOffsets, hashCount);
     }
 
-    /** Takes the second step. Returns the slot with the hash's tag, or 0. */
-    long readSlot(long hash) {
+    /** Takes the second step. The first line of every entry comes before all others, so that the page walks overlap. */
+    long prefetchEntries(long[] hashes, int hashCount) {
+        int offsetCount = hashCount;
+        for (int index = 0; index < hashCount; index++) {
+            long slot = readSlot(hashes[index]);
+            prefetchOffsets[index] = 0;
+            if (!arena.isEvicted(slot & POSITION_MASK)) {
+                int offset = arena.getOffset(slot & POSITION_MASK);
+                int sizeClass = (int) (slot >>> POSITION_BITS) & (PREFETCH_LINE_COUNTS.length - 1);
+                int lineCount = Math.min(PREFETCH_LINE_COUNTS[sizeClass], arena.countPopulatedLines(offset));
+                prefetchOffsets[index] = offset;
+                for (int line = 1; line < lineCount && offsetCount < prefetchOffsets.length; line++) {
+                    prefetchOffsets[offsetCount++] = offset + line * LINE_BYTES;
+                }
+            }
+        }
+        return arena.prefetchLines(prefetchOffsets, offsetCount);
+    }
+
+    /** Returns the slot with the hash's tag, or 0. */
+    private long readSlot(long hash) {
         int slotOffset = findSlot(hash);
         return slotOffset == NOT_FOUND ? 0 : bytes.getLong(slotOffset);
-    }
-
-    /** Takes the third step, and returns a value that depends on its loads. */
-    long prefetchEntry(long slot) {
-        long position = slot & POSITION_MASK;
-        int sizeClass = (int) (slot >>> POSITION_BITS) & (PREFETCH_LINE_COUNTS.length - 1);
-        return arena.isEvicted(position)
-                ? 0
-                : arena.prefetchLines(arena.getOffset(position), PREFETCH_LINE_COUNTS[sizeClass]);
     }
 
     private int findEntry(Customer customer, Kind kind, Slice key, int keyHash) {
