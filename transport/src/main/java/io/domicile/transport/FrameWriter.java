@@ -7,14 +7,15 @@ import io.netty.util.concurrent.FastThreadLocal;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.function.ObjIntConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Packs a connection's frames into the plaintexts of TLS records. It holds a buffer only while it has unwritten bytes. */
 final class FrameWriter {
     private static final byte BATCH_TAG = 1 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
     private static final int NO_BATCH = -1;
-    private static final int MAX_FREE_BUFFERS = 256;
+    private static final int MAX_FREE_BUFFERS = 1024;
+    private static final byte[] ZEROS = new byte[TlsRecordWriter.MAX_PLAINTEXT_BYTES];
     /** Zeroed buffers. The one that was freed last is still in the CPU cache. */
     private static final FastThreadLocal<ArrayDeque<ByteBuffer>> FREE_BUFFERS = new FastThreadLocal<>() {
         @Override
@@ -23,13 +24,13 @@ final class FrameWriter {
         }
     };
 
-    private final ObjIntConsumer<byte[]> recordWriter;
+    private final Consumer<ByteBuffer> recordWriter;
     private @Nullable ByteBuffer buffer;
     /** The offset in {@link #buffer} of the header of the frame that takes further messages. */
     private int batchOffset = NO_BATCH;
 
-    /** {@code recordWriter} receives an array and the length of the plaintext at its start. */
-    FrameWriter(ObjIntConsumer<byte[]> recordWriter) {
+    /** {@code recordWriter} receives each plaintext in a direct buffer, which is valid during the call. */
+    FrameWriter(Consumer<ByteBuffer> recordWriter) {
         this.recordWriter = recordWriter;
     }
 
@@ -69,18 +70,28 @@ final class FrameWriter {
         if (finished == null) {
             return;
         }
-        discardBuffer();
-        recordWriter.accept(finished.array(), finished.position());
-        Arrays.fill(finished.array(), 0, finished.position(), (byte) 0);
-        ArrayDeque<ByteBuffer> freeBuffers = FREE_BUFFERS.get();
-        if (freeBuffers.size() < MAX_FREE_BUFFERS) {
-            freeBuffers.push(finished.clear());
-        }
+        // The record writer may close the connection, which discards the buffer.
+        buffer = null;
+        batchOffset = NO_BATCH;
+        int byteCount = finished.position();
+        recordWriter.accept(finished.flip());
+        recycleBuffer(finished, byteCount);
     }
 
     void discardBuffer() {
+        if (buffer != null) {
+            recycleBuffer(buffer, buffer.position());
+        }
         buffer = null;
         batchOffset = NO_BATCH;
+    }
+
+    private static void recycleBuffer(ByteBuffer used, int usedBytes) {
+        used.clear().put(0, ZEROS, 0, usedBytes);
+        ArrayDeque<ByteBuffer> freeBuffers = FREE_BUFFERS.get();
+        if (freeBuffers.size() < MAX_FREE_BUFFERS) {
+            freeBuffers.push(used);
+        }
     }
 
     private void appendBytes(Slice bytes) {
@@ -99,7 +110,7 @@ final class FrameWriter {
         }
         finishRecord();
         ByteBuffer free = FREE_BUFFERS.get().poll();
-        buffer = free != null ? free : ByteBuffer.allocate(TlsRecordWriter.MAX_PLAINTEXT_BYTES);
+        buffer = free != null ? free : ByteBuffer.allocateDirect(TlsRecordWriter.MAX_PLAINTEXT_BYTES);
         return buffer;
     }
 }

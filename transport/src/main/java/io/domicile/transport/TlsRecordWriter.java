@@ -16,16 +16,11 @@ import javax.net.ssl.SSLException;
 final class TlsRecordWriter {
     static final int MAX_PLAINTEXT_BYTES = 16 << 10;
 
-    private static final byte[] ZEROS = new byte[MAX_PLAINTEXT_BYTES];
-
-    private record Buffers(ByteBuffer plaintext, ByteBuffer ciphertext) {}
-
-    private static final FastThreadLocal<Buffers> BUFFERS = new FastThreadLocal<>() {
+    private static final FastThreadLocal<ByteBuffer> CIPHERTEXT = new FastThreadLocal<>() {
         @Override
-        protected Buffers initialValue() {
+        protected ByteBuffer initialValue() {
             // The JDK's engine demands room for the largest record that it accepts.
-            return new Buffers(
-                    ByteBuffer.allocateDirect(MAX_PLAINTEXT_BYTES), ByteBuffer.allocateDirect(3 * MAX_PLAINTEXT_BYTES));
+            return ByteBuffer.allocateDirect(3 * MAX_PLAINTEXT_BYTES);
         }
     };
 
@@ -37,29 +32,21 @@ final class TlsRecordWriter {
         engine = ((SslHandler) tlsContext.handler()).engine();
     }
 
-    /** Queues the first {@code byteCount} bytes of {@code array}. A failure goes to the pipeline's handlers. */
+    /** Queues the remaining bytes of {@code plaintext}. A failure goes to the pipeline's handlers. */
     @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports failures to exceptionCaught.
-    void writeRecord(byte[] array, int byteCount) {
-        Buffers buffers = BUFFERS.get();
+    void writeRecord(ByteBuffer plaintext) {
+        ByteBuffer ciphertext = CIPHERTEXT.get();
         try {
-            for (int offset = 0; offset < byteCount && tlsContext.channel().isActive(); ) {
-                SSLEngineResult result = engine.wrap(
-                        buffers.plaintext()
-                                .clear()
-                                .put(array, offset, byteCount - offset)
-                                .flip(),
-                        buffers.ciphertext().clear());
+            while (plaintext.hasRemaining() && tlsContext.channel().isActive()) {
+                SSLEngineResult result = engine.wrap(plaintext, ciphertext.clear());
                 if (result.getStatus() != SSLEngineResult.Status.OK || result.bytesProduced() == 0) {
-                    throw new SSLException("cannot encrypt " + (byteCount - offset) + " bytes: " + result);
+                    throw new SSLException("cannot encrypt " + plaintext.remaining() + " bytes: " + result);
                 }
-                offset += result.bytesConsumed();
                 ByteBuf record = tlsContext.alloc().directBuffer(result.bytesProduced());
-                tlsContext.write(record.writeBytes(buffers.ciphertext().flip()), tlsContext.voidPromise());
+                tlsContext.write(record.writeBytes(ciphertext.flip()), tlsContext.voidPromise());
             }
         } catch (SSLException e) {
             tlsContext.fireExceptionCaught(e);
-        } finally {
-            buffers.plaintext().clear().put(ZEROS, 0, byteCount);
         }
     }
 

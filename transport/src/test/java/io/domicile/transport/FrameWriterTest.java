@@ -7,6 +7,9 @@ import com.google.protobuf.Empty;
 import io.domicile.protocol.codec.Slice;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,11 +33,12 @@ class FrameWriterTest {
                     .getLengthDelimitedList());
         });
         EmbeddedChannel channel = new EmbeddedChannel(decoder);
-        FrameWriter writer = new FrameWriter((array, byteCount) -> {
-            reusedArrays.add(array);
-            int splitOffset = random.nextInt(byteCount);
-            channel.writeInbound(Unpooled.copiedBuffer(array, 0, splitOffset));
-            channel.writeInbound(Unpooled.copiedBuffer(array, splitOffset, byteCount - splitOffset));
+        Set<ByteBuffer> reusedBuffers = Collections.newSetFromMap(new IdentityHashMap<>());
+        FrameWriter writer = new FrameWriter(plaintext -> {
+            reusedBuffers.add(plaintext);
+            int splitOffset = random.nextInt(plaintext.limit());
+            channel.writeInbound(Unpooled.copiedBuffer(plaintext.slice(0, splitOffset)));
+            channel.writeInbound(Unpooled.copiedBuffer(plaintext.position(splitOffset)));
         });
 
         for (int index = 0; index < 2_000; index++) {
@@ -52,8 +56,9 @@ class FrameWriterTest {
         writer.finishRecord();
 
         assertThat(received).isEqualTo(sent);
+        assertThat(reusedBuffers).containsExactly(ByteBuffer.allocate(TlsRecordWriter.MAX_PLAINTEXT_BYTES));
         assertThat(reusedArrays)
-                .hasSize(2)
+                .hasSize(1)
                 .allSatisfy(array -> assertThat(array).isEqualTo(new byte[array.length]));
     }
 }

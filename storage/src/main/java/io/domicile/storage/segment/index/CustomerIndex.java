@@ -1,6 +1,7 @@
 package io.domicile.storage.segment.index;
 
 import io.domicile.protocol.Digest;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -110,15 +111,9 @@ public final class CustomerIndex {
         return customer != null ? customer : addCustomer(new Digest(digestHigh, digestLow));
     }
 
-    /** Takes the first step of a lookup, and returns a value that depends on its loads. */
-    public long prefetchSet(long digestLow) {
-        return cache.prefetchSet(digestLow);
-    }
-
-    /** Takes the step after {@link #prefetchSet}. */
-    public long prefetchEntry(long digestLow) {
-        Customer customer = cache.guessCustomer(digestLow);
-        return customer == null ? 0 : customer.prefetchFields();
+    /** Loads the entries into the CPU cache, and returns a value that depends on the loads. */
+    public long prefetchCustomers(LongArrayList digestLows) {
+        return cache.prefetchCustomers(digestLows.elements(), digestLows.size());
     }
 
     /** Returns the entry that probably has the digest, for use as a hint. */

@@ -19,6 +19,7 @@ final class LookupCache {
     private final long[] tags;
 
     private final @Nullable Customer[] customers;
+    private final @Nullable Customer[] guessedCustomers = new Customer[32];
     private int conflictCount;
 
     /** {@code capacity} is a power of two, and at least {@link #WAY_COUNT}. */
@@ -57,12 +58,26 @@ final class LookupCache {
         customers[set * WAY_COUNT + way] = customer;
     }
 
-    /** Loads the set into the CPU cache, and returns a value that depends on the loads. */
-    long prefetchSet(long digestLow) {
-        int set = selectSet(digestLow);
-        return tags[set]
-                + (customers[set * WAY_COUNT] == null ? 0 : 1)
-                + (customers[set * WAY_COUNT + WAY_COUNT / 2] == null ? 0 : 1);
+    /** Loads the sets and then the entries of {@code count} digests, and returns a value that depends on the loads. */
+    long prefetchCustomers(long[] digestLows, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            int set = selectSet(digestLows[index]);
+            sum += tags[set]
+                    + (customers[set * WAY_COUNT] == null ? 0 : 1)
+                    + (customers[set * WAY_COUNT + WAY_COUNT / 2] == null ? 0 : 1);
+        }
+        for (int start = 0; start < count; start += guessedCustomers.length) {
+            int guessCount = Math.min(count - start, guessedCustomers.length);
+            for (int index = 0; index < guessCount; index++) {
+                guessedCustomers[index] = guessCustomer(digestLows[start + index]);
+            }
+            for (int index = 0; index < guessCount; index++) {
+                Customer customer = guessedCustomers[index];
+                sum += customer == null ? 0 : customer.prefetchFields();
+            }
+        }
+        return sum;
     }
 
     /** Returns the entry that probably has the digest, without reading it. */

@@ -17,6 +17,7 @@ import java.util.List;
 public final class Prefetcher {
     private final CustomerIndex index;
     private final CachePrefetch lookups;
+    private final LongArrayList batchDigestLows = new LongArrayList();
     private final LongList announcedDigestLows = new LongArrayList();
 
     /** For each announced change: the result of {@link CachePrefetch#addChange}, or 0. */
@@ -57,31 +58,21 @@ public final class Prefetcher {
     }
 
     public void prefetchHeaders(LongList digestLows) {
-        long sum = 0;
-        for (int position = 0; position < digestLows.size(); position++) {
-            sum += index.prefetchSet(digestLows.getLong(position));
-        }
-        for (int position = 0; position < digestLows.size(); position++) {
-            sum += index.prefetchEntry(digestLows.getLong(position));
-        }
-        sink = sum;
+        batchDigestLows.addAll(digestLows);
+        sink = index.prefetchCustomers(batchDigestLows);
+        batchDigestLows.clear();
     }
 
     public void prefetchRequests(List<RequestView> requests) {
         for (int position = 0; position < requests.size(); position++) {
             addLookups(requests.get(position));
         }
-        long sum = lookups.loadBuckets();
-        for (int position = 0; position < requests.size(); position++) {
-            sum += index.prefetchSet(requests.get(position).getDigestLow());
-        }
-        for (int position = 0; position < requests.size(); position++) {
-            sum += index.prefetchEntry(requests.get(position).getDigestLow());
-        }
-        sink = sum + lookups.loadEntries();
+        sink = lookups.loadBuckets() + index.prefetchCustomers(batchDigestLows) + lookups.loadEntries();
+        batchDigestLows.clear();
     }
 
     private void addLookups(RequestView request) {
+        batchDigestLows.add(request.getDigestLow());
         for (int position = 0; position < Math.min(request.getOperationCount(), Limits.MAX_OPERATIONS); position++) {
             lookups.addRecord(
                     request.getDigestLow(), request.getOperation(position).getKey());
