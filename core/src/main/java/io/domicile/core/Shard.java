@@ -327,7 +327,7 @@ public final class Shard {
                 heartbeats.requestRound();
             }
         } while (durability.runDueActions() || partitions.applyDueEntries() || waitList.runReady());
-        scheduler.poll(counters.getCount(Counter.REQUESTS) + counters.getCount(Counter.ENTRIES_APPLIED));
+        scheduler.poll(countOperations());
         durability.flushLog();
         heartbeats.flush();
         catchUp.flush();
@@ -371,7 +371,7 @@ public final class Shard {
         }
     }
 
-    /** Reports the share of recent time in which the shard's thread was running, by which survivors share a takeover. */
+    /** Reports the share of recent time that the shard's thread needed, by which survivors share a takeover. */
     public void setUtilization(int percent) {
         heartbeats.setUtilization(percent);
     }
@@ -384,6 +384,11 @@ public final class Shard {
     /** Stops campaigning and hands every leadership over. */
     public void beginShutdown() {
         health.beginShutdown();
+    }
+
+    /** Returns the number of requests and applied entries since the start. */
+    public long countOperations() {
+        return counters.getCount(Counter.REQUESTS) + counters.getCount(Counter.ENTRIES_APPLIED);
     }
 
     public boolean isLeading() {

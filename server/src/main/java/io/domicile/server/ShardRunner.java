@@ -16,12 +16,14 @@ import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.server.audit.RequestAuditor;
 import io.domicile.server.metrics.NodeMetrics;
+import io.domicile.server.metrics.ProcessMeter;
 import io.domicile.server.metrics.ShardMeter;
 import io.domicile.server.net.LinkContext;
 import io.domicile.server.net.ShardConnections;
 import io.domicile.server.net.ShardInput;
 import io.domicile.storage.directory.DataDirectory;
 import io.domicile.transport.Connection;
+import io.domicile.transport.EventLoops;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -61,6 +63,7 @@ final class ShardRunner implements ShardInput {
     private final Shard shard;
     private final long initialLogPosition;
     private final StartupGate startupGate;
+    private final SpinPolicy spinPolicy;
     private final Runnable flushTask = this::flushBatch;
     private final Runnable nextCycleTask = this::requestFlush;
     private long cycleStartNanos;
@@ -79,6 +82,10 @@ final class ShardRunner implements ShardInput {
         shardIndex = links.shardIndex();
         meter = metrics.getShardMeter(shardIndex);
         loop = links.loop();
+        spinPolicy = new SpinPolicy(
+                Runtime.getRuntime().availableProcessors() / topology.shardCount(),
+                ProcessMeter::readCoreWaitNanosOfCurrentThread,
+                System.nanoTime());
         connections = new ShardConnections(links, setup.applyDialOverrides(topology), auditor, metrics, this);
         long memoryBytes = ((long) setup.config.memoryMib() << 20) / setup.topology.shardCount();
         storage = ShardStorage.open(
@@ -190,6 +197,7 @@ final class ShardRunner implements ShardInput {
         postEvent(() -> {
             // Closing the files can take long, and no request may wait for it.
             connections.closeClientConnections();
+            EventLoops.setSpinning(false);
             closed = true;
             storage.close();
         });
@@ -228,7 +236,9 @@ final class ShardRunner implements ShardInput {
 
     private void tick() {
         connections.tick();
-        shard.setUtilization(meter.sampleUtilization(System.nanoTime()));
+        long nowNanos = System.nanoTime();
+        shard.setUtilization(meter.sampleUtilization(nowNanos));
+        EventLoops.setSpinning(spinPolicy.shouldSpin(nowNanos, shard.countOperations()));
         shard.tick();
         startupGate.tick();
     }
@@ -243,6 +253,7 @@ final class ShardRunner implements ShardInput {
             connections.runClientRequests();
             meter.endRequests(System.nanoTime() - startNanos);
             shard.flush();
+            meter.recordWork(System.nanoTime() - startNanos);
             meter.endReplication();
             // Cleared before the sockets are flushed, since that can make more requests runnable.
             isFlushPending = false;
@@ -269,7 +280,9 @@ final class ShardRunner implements ShardInput {
         try {
             if (!closed) {
                 meter.beginPhase();
+                long startNanos = System.nanoTime();
                 delivery.run();
+                meter.recordWork(System.nanoTime() - startNanos);
                 meter.endReplication();
             }
         } catch (MalformedFrameException e) {

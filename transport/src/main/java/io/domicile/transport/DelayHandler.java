@@ -6,6 +6,7 @@ import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.util.concurrent.FastThreadLocal;
+import io.netty.util.concurrent.Ticker;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,6 +34,11 @@ final class DelayHandler extends ChannelOutboundHandlerAdapter {
 
     private final long delayNanos;
     private final ArrayDeque<HeldFrame> heldFrames = new ArrayDeque<>();
+    private Ticker ticker = Ticker.systemTicker();
+
+    /** A copy from the first held frame, so that checking a handler reads one object. */
+    private long oldestDueNanos;
+
     private long heldBytes;
     private boolean isScheduled;
 
@@ -43,11 +49,13 @@ final class DelayHandler extends ChannelOutboundHandlerAdapter {
     /** A loop on a fixed cycle calls this before and after its pause, since its timers run only once per cycle. */
     static void releaseDueFramesOfThread() {
         List<DelayHandler> handlers = ACTIVE_HANDLERS.get();
+        long nowNanos = handlers.isEmpty()
+                ? 0
+                : handlers.get(handlers.size() - 1).ticker.nanoTime();
         for (int index = 0; index < handlers.size(); index++) {
             DelayHandler handler = handlers.get(index);
-            HeldFrame oldest = handler.heldFrames.peek();
-            if (oldest != null) {
-                handler.releaseDueFrames(oldest.context());
+            if (handler.oldestDueNanos - nowNanos <= 0 && !handler.heldFrames.isEmpty()) {
+                handler.releaseDueFrames(handler.heldFrames.element().context());
             }
         }
     }
@@ -57,9 +65,15 @@ final class DelayHandler extends ChannelOutboundHandlerAdapter {
     }
 
     @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        ticker = context.executor().ticker();
+    }
+
+    @Override
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
         ByteBuf frame = (ByteBuf) message;
-        heldFrames.add(new HeldFrame(context, frame, promise, getNanos(context) + delayNanos));
+        heldFrames.add(new HeldFrame(context, frame, promise, ticker.nanoTime() + delayNanos));
+        oldestDueNanos = heldFrames.element().dueNanos();
         heldBytes += frame.readableBytes();
         scheduleRelease(context);
         updateWritability(context);
@@ -85,7 +99,7 @@ final class DelayHandler extends ChannelOutboundHandlerAdapter {
         if (!isScheduled && !heldFrames.isEmpty()) {
             isScheduled = true;
             ACTIVE_HANDLERS.get().add(this);
-            long waitNanos = heldFrames.element().dueNanos() - getNanos(context);
+            long waitNanos = heldFrames.element().dueNanos() - ticker.nanoTime();
             context.executor().schedule(() -> handleTimer(context), waitNanos, TimeUnit.NANOSECONDS);
         }
     }
@@ -98,7 +112,7 @@ final class DelayHandler extends ChannelOutboundHandlerAdapter {
     }
 
     private void releaseDueFrames(ChannelHandlerContext context) {
-        long nowNanos = getNanos(context);
+        long nowNanos = ticker.nanoTime();
         boolean hasReleased = false;
         while (!heldFrames.isEmpty() && heldFrames.element().dueNanos() - nowNanos <= 0) {
             HeldFrame held = heldFrames.remove();
@@ -107,6 +121,9 @@ final class DelayHandler extends ChannelOutboundHandlerAdapter {
             hasReleased = true;
         }
         if (hasReleased) {
+            oldestDueNanos = heldFrames.isEmpty()
+                    ? nowNanos + delayNanos
+                    : heldFrames.element().dueNanos();
             context.flush();
             updateWritability(context);
         }
@@ -118,9 +135,5 @@ final class DelayHandler extends ChannelOutboundHandlerAdapter {
         if (buffer != null && buffer.getUserDefinedWritability(WRITABILITY_INDEX) != isWritable) {
             buffer.setUserDefinedWritability(WRITABILITY_INDEX, isWritable);
         }
-    }
-
-    private static long getNanos(ChannelHandlerContext context) {
-        return context.executor().ticker().nanoTime();
     }
 }

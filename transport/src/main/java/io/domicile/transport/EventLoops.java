@@ -47,6 +47,11 @@ public final class EventLoops {
                         new PollPacer(pollInterval.toNanos(), maxPollInterval.toNanos(), minMeanReadyCount)));
     }
 
+    /** Sets whether the calling paced loop spins instead of sleeping or blocking. */
+    public static void setSpinning(boolean spinning) {
+        PacedIoHandler.setSpinning(spinning);
+    }
+
     /** Returns the type of socket that can be registered with {@code loop}, which may be the application's. */
     static Class<? extends SocketChannel> getSocketChannelType(EventLoop loop) {
         return loop instanceof IoEventLoop ioLoop && ioLoop.isCompatible(NioIoHandle.class)

@@ -4,10 +4,16 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.util.concurrent.locks.LockSupport;
 
 /** Delays the polls of another handler as a {@link PollPacer} decides. */
 final class PacedIoHandler implements IoHandler {
+    private static final FastThreadLocal<PacedIoHandler> HANDLER_OF_THREAD = new FastThreadLocal<>();
+
+    /** A few microseconds, during which the core's other hardware thread runs at nearly full speed. */
+    private static final int SPINS_PER_CLOCK_READING = 128;
+
     private final IoHandler delegate;
     private final PollPacer pacer;
 
@@ -16,22 +22,50 @@ final class PacedIoHandler implements IoHandler {
         this.pacer = pacer;
     }
 
+    /** Makes a poll return at once. */
+    private enum NonBlockingContext implements IoHandlerContext {
+        INSTANCE;
+
+        @Override
+        public boolean canBlock() {
+            return false;
+        }
+
+        @Override
+        public long delayNanos(long currentTimeNanos) {
+            return 0;
+        }
+
+        @Override
+        public long deadlineNanos() {
+            return 0;
+        }
+    }
+
+    static void setSpinning(boolean spinning) {
+        HANDLER_OF_THREAD.get().pacer.setSpinning(spinning);
+    }
+
     @Override
     public int run(IoHandlerContext context) {
         DelayHandler.releaseDueFramesOfThread();
-        long delayNanos = pacer.getDelayNanos(System.nanoTime());
-        if (delayNanos > 0) {
+        long pauseStartNanos = System.nanoTime();
+        long delayNanos = pacer.getDelayNanos(pauseStartNanos);
+        if (pacer.isSpinning()) {
+            spinUntil(pauseStartNanos + delayNanos);
+        } else if (delayNanos > 0) {
             LockSupport.parkNanos(delayNanos);
             DelayHandler.releaseDueFramesOfThread();
         }
         long startNanos = System.nanoTime();
-        int readyCount = delegate.run(context);
+        int readyCount = delegate.run(pacer.isSpinning() ? NonBlockingContext.INSTANCE : context);
         pacer.recordPoll(startNanos, readyCount);
         return readyCount;
     }
 
     @Override
     public void initialize() {
+        HANDLER_OF_THREAD.set(this);
         delegate.initialize();
     }
 
@@ -58,5 +92,14 @@ final class PacedIoHandler implements IoHandler {
     @Override
     public boolean isCompatible(Class<? extends IoHandle> handleType) {
         return delegate.isCompatible(handleType);
+    }
+
+    private static void spinUntil(long endNanos) {
+        while (System.nanoTime() - endNanos < 0) {
+            for (int count = 0; count < SPINS_PER_CLOCK_READING; count++) {
+                Thread.onSpinWait();
+            }
+            DelayHandler.releaseDueFramesOfThread();
+        }
     }
 }

@@ -10,6 +10,9 @@ final class PollPacer {
     /** Each ready socket costs a read, and usually a write in return. This many fit the shortest interval. */
     private static final double SOCKETS_PER_MIN_INTERVAL = 2;
 
+    /** A spinning loop has the time for more polls. This bounds the frames per second that its peers must read. */
+    static final long SPINNING_INTERVAL_NANOS = 250_000;
+
     private final long minIntervalNanos;
     private final long maxIntervalNanos;
     private final double minMeanReadyCount;
@@ -17,7 +20,8 @@ final class PollPacer {
     /** The exponential moving average of ready sockets, over the polls that found any. */
     private double meanReadyCount = 1;
 
-    private long nextPollNanos;
+    private long pollStartNanos;
+    private boolean spinning;
 
     PollPacer(long minIntervalNanos, long maxIntervalNanos, double minMeanReadyCount) {
         this.minIntervalNanos = minIntervalNanos;
@@ -25,19 +29,32 @@ final class PollPacer {
         this.minMeanReadyCount = minMeanReadyCount;
     }
 
-    /** Returns how long the next poll must wait. It is never more than the longest interval. */
+    boolean isSpinning() {
+        return spinning;
+    }
+
+    void setSpinning(boolean spinning) {
+        this.spinning = spinning;
+    }
+
+    /** Returns how long the next poll must wait. */
     long getDelayNanos(long nowNanos) {
         return meanReadyCount < minMeanReadyCount
                 ? 0
-                : Math.max(0, Math.min(maxIntervalNanos, nextPollNanos - nowNanos));
+                : Math.max(0, getIntervalNanos() - Math.abs(nowNanos - pollStartNanos));
     }
 
     void recordPoll(long startNanos, int readyCount) {
-        nextPollNanos = startNanos
-                + Math.min(maxIntervalNanos, (long)
-                        ((double) minIntervalNanos * Math.max(1, meanReadyCount / SOCKETS_PER_MIN_INTERVAL)));
+        pollStartNanos = startNanos;
         if (readyCount > 0) {
             meanReadyCount += (readyCount - meanReadyCount) * SMOOTHING_FACTOR;
         }
+    }
+
+    private long getIntervalNanos() {
+        double factor = Math.max(1, meanReadyCount / SOCKETS_PER_MIN_INTERVAL);
+        return spinning
+                ? SPINNING_INTERVAL_NANOS
+                : Math.min(maxIntervalNanos, (long) ((double) minIntervalNanos * factor));
     }
 }

@@ -42,6 +42,14 @@ class PollPacerTest {
         assertThat(pacer.getDelayNanos(START_NANOS)).isZero();
     }
 
+    @Test
+    void usesFixedIntervalWhileSpinning() {
+        recordPolls(20);
+        pacer.setSpinning(true);
+
+        assertThat(pacer.getDelayNanos(START_NANOS + 100)).isEqualTo(PollPacer.SPINNING_INTERVAL_NANOS - 100);
+    }
+
     private void recordPolls(int readyCount) {
         for (int index = 0; index < 100; index++) {
             pacer.recordPoll(START_NANOS, readyCount);

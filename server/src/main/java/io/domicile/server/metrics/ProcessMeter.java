@@ -50,7 +50,7 @@ public final class ProcessMeter {
                 .build();
     }
 
-    static long readCoreWaitNanosOfCurrentThread() {
+    public static long readCoreWaitNanosOfCurrentThread() {
         return readField(Path.of("/proc/thread-self/schedstat"), SCHEDSTAT_WAIT_INDEX);
     }
 

@@ -35,10 +35,14 @@ public final class ShardMeter {
 
     private static final long UTILIZATION_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+    /** What a saturated loop spends on sockets and timers. One with spare time spends more, on shorter cycles or spinning. */
+    private static final int MIN_OVERHEAD_PERCENT = 20;
+
     private final LongSupplier cpuClock;
     private final AtomicLongArray commitCounts = new AtomicLongArray(COMMIT_BOUNDS_MICROS.length);
     private long utilizationStartNanos = System.nanoTime();
     private long utilizationStartCpuNanos;
+    private long workNanos;
     private int utilizationPercent;
     private long cycleCount;
     private long phaseStartCpuNanos;
@@ -75,12 +79,20 @@ public final class ShardMeter {
         cycleCount++;
     }
 
-    /** Returns the percentage of the last complete sample period in which the shard's thread was running. */
+    /** Adds time that elapsed in the shard's own code. */
+    public void recordWork(long elapsedNanos) {
+        workNanos += elapsedNanos;
+    }
+
+    /** Returns the percentage of the last complete sample period that the shard's thread needed. */
     public int sampleUtilization(long nowNanos) {
         long elapsedNanos = nowNanos - utilizationStartNanos;
         if (elapsedNanos >= UTILIZATION_SAMPLE_NANOS) {
             long cpuNanos = cpuClock.getAsLong();
-            utilizationPercent = Math.clamp(100 * (cpuNanos - utilizationStartCpuNanos) / elapsedNanos, 0, 100);
+            long runningPercent = 100 * (cpuNanos - utilizationStartCpuNanos) / elapsedNanos;
+            utilizationPercent =
+                    Math.clamp(Math.min(runningPercent, 100 * workNanos / elapsedNanos + MIN_OVERHEAD_PERCENT), 0, 100);
+            workNanos = 0;
             utilizationStartNanos = nowNanos;
             utilizationStartCpuNanos = cpuNanos;
         }
