@@ -3,6 +3,7 @@ package io.domicile.server;
 import io.domicile.storage.wal.CommitCycle;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -31,7 +32,6 @@ final class CommitPacer implements CommitCycle {
     /** A commit wakes its thread three times, and each time it needs a core at once, for less than this long. */
     private static final Duration TIME_SLICE = Duration.ofNanos(100_000);
 
-    private final Runnable wakeLoop;
     private final LongConsumer commitNanosRecorder;
     private final LongSupplier nanoClock;
     private final LongConsumer parker;
@@ -40,7 +40,7 @@ final class CommitPacer implements CommitCycle {
     private final long originNanos;
 
     /** The earliest time for which a commit of the waiting records was requested. */
-    private volatile long requestedNanos = NOT_REQUESTED;
+    private final AtomicLong requestedNanos = new AtomicLong(NOT_REQUESTED);
 
     private long startNanos;
 
@@ -53,18 +53,12 @@ final class CommitPacer implements CommitCycle {
     private volatile long parkedUntilNanos;
     private volatile @Nullable Thread parkedThread;
 
-    /**
-     * Both arguments are called on the log's commit thread.
-     *
-     * @param wakeLoop makes the shard flush soon
-     * @param commitNanosRecorder receives the duration of each commit
-     */
-    CommitPacer(Runnable wakeLoop, LongConsumer commitNanosRecorder) {
-        this(wakeLoop, commitNanosRecorder, System::nanoTime, LockSupport::parkNanos);
+    /** {@code commitNanosRecorder} receives the duration of each commit, on the commit thread. */
+    CommitPacer(LongConsumer commitNanosRecorder) {
+        this(commitNanosRecorder, System::nanoTime, LockSupport::parkNanos);
     }
 
-    CommitPacer(Runnable wakeLoop, LongConsumer commitNanosRecorder, LongSupplier nanoClock, LongConsumer parker) {
-        this.wakeLoop = wakeLoop;
+    CommitPacer(LongConsumer commitNanosRecorder, LongSupplier nanoClock, LongConsumer parker) {
         this.commitNanosRecorder = commitNanosRecorder;
         this.nanoClock = nanoClock;
         this.parker = parker;
@@ -80,8 +74,8 @@ final class CommitPacer implements CommitCycle {
     public void requestCommit(int delayMillis) {
         long newNanos = getNowNanos() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
         // If the commit thread resets the value meanwhile, its batch includes these records.
-        if (newNanos < requestedNanos) {
-            requestedNanos = newNanos;
+        if (newNanos < requestedNanos.get()) {
+            requestedNanos.accumulateAndGet(newNanos, Math::min);
         }
     }
 
@@ -93,7 +87,7 @@ final class CommitPacer implements CommitCycle {
     /** Returns whether it has woken the commit thread, either for a commit or to shorten its timeout. */
     boolean unparkIfDue() {
         Thread thread = parkedThread;
-        long commitNanos = Math.max(requestedNanos, dueNanos);
+        long commitNanos = Math.max(requestedNanos.get(), dueNanos);
         if (thread == null
                 || commitNanos == NOT_REQUESTED
                 || (getNowNanos() < commitNanos && parkedUntilNanos <= commitNanos + intervalNanos)) {
@@ -109,7 +103,7 @@ final class CommitPacer implements CommitCycle {
         while (tryPark(idleEndNanos)) {
             parkedThread = null;
         }
-        requestedNanos = NOT_REQUESTED;
+        requestedNanos.set(NOT_REQUESTED);
     }
 
     @Override
@@ -120,7 +114,6 @@ final class CommitPacer implements CommitCycle {
     @Override
     public boolean finishCommit(int recordCount) {
         commitNanosRecorder.accept(getNowNanos() - startNanos);
-        wakeLoop.run();
         intervalNanos = recordCount < MIN_RECORD_COUNT
                 ? 0
                 : Math.min(MAX_INTERVAL_NANOS, recordCount * INTERVAL_NANOS_PER_RECORD);
@@ -132,7 +125,7 @@ final class CommitPacer implements CommitCycle {
     /** Returns false without waiting if a commit is due, or if none has been requested by {@code idleEndNanos}. */
     private boolean tryPark(long idleEndNanos) {
         long nowNanos = getNowNanos();
-        long observedNanos = requestedNanos;
+        long observedNanos = requestedNanos.get();
         boolean isRequested = observedNanos != NOT_REQUESTED;
         long endNanos = isRequested ? Math.max(observedNanos, dueNanos) : idleEndNanos;
         if (nowNanos >= endNanos) {
@@ -142,7 +135,7 @@ final class CommitPacer implements CommitCycle {
         long flushTimeoutNanos = dueNanos + intervalNanos;
         parkedUntilNanos = nowNanos < flushTimeoutNanos ? flushTimeoutNanos : endNanos;
         parkedThread = Thread.currentThread();
-        if (requestedNanos == observedNanos) {
+        if (requestedNanos.get() == observedNanos) {
             parker.accept(parkedUntilNanos - nowNanos);
         }
         return true;

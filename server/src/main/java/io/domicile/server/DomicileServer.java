@@ -74,6 +74,7 @@ public final class DomicileServer implements AutoCloseable {
     private final EventLoopGroup shardLoops;
     private final EventLoopGroup handshakeLoops = EventLoops.createGroup("handshake", 1);
     private final EventLoopGroup httpLoops;
+    private final NodeLogs logs = new NodeLogs();
     private final List<ShardRunner> shards = new ArrayList<>();
     private final CountDownLatch terminated = new CountDownLatch(1);
     private final AtomicReference<String> stopReason = new AtomicReference<>();
@@ -204,11 +205,12 @@ public final class DomicileServer implements AutoCloseable {
                     setup.volume.getFileSystem());
         }
         RequestAuditor auditor = new RequestAuditor(auditLog, holder, this::restoreRevocations);
+        logs.startRecovery(directory, metrics);
         List<CompletableFuture<ShardRunner>> opening = new ArrayList<>();
         for (int index = 0; index < setup.topology.shardCount(); index++) {
             LinkContext links = new LinkContext(shardLoops.next(), index, tls, gossip::requestExchange);
             opening.add(CompletableFuture.supplyAsync(
-                    () -> new ShardRunner(setup, directory, holder.getTopology(), links, auditor, metrics),
+                    () -> new ShardRunner(setup, directory, logs, holder.getTopology(), links, auditor, metrics),
                     links.loop()));
         }
         CompletionException failure = null;
@@ -367,6 +369,7 @@ public final class DomicileServer implements AutoCloseable {
         shards.forEach(ShardRunner::close);
         // A shard that is stuck on its disk may still write, so it keeps the directory's lock until the process exits.
         if (stopLoops(shardLoops, 0)) {
+            logs.close();
             auditLog.close();
             directory.close();
         }

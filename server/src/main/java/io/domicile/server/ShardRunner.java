@@ -74,6 +74,7 @@ final class ShardRunner implements ShardInput {
     ShardRunner(
             NodeSetup setup,
             DataDirectory directory,
+            NodeLogs logs,
             Topology topology,
             LinkContext links,
             RequestAuditor auditor,
@@ -95,7 +96,7 @@ final class ShardRunner implements ShardInput {
                 memoryBytes,
                 setup.deviceSchedule,
                 this::postEvent,
-                new CommitPacer(() -> postEvent(() -> {}), nanos -> metrics.recordCommit(shardIndex, nanos)));
+                logs);
         try {
             shard = new Shard(
                     new ShardIdentity(

@@ -10,11 +10,7 @@ import io.domicile.storage.schedule.DeviceSchedule;
 import io.domicile.storage.schedule.Scheduler;
 import io.domicile.storage.segment.SegmentStore;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
-import io.domicile.storage.wal.LogSettings;
-import io.domicile.storage.wal.SegmentedLog;
 import java.lang.management.ManagementFactory;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 
 /** The log, record store and signing thread of one shard. This is the only class that chooses their implementations. */
@@ -36,30 +32,22 @@ record ShardStorage(WriteAheadLog log, RecordStore store, Scheduler scheduler, W
             long memoryBytes,
             DeviceSchedule deviceSchedule,
             Executor completionExecutor,
-            CommitPacer commitPacer) {
-        FileDisk logDisk =
-                new FileDisk(directory.getLogDirectory(shardIndex), completionExecutor, FatalErrors::haltProcess);
+            NodeLogs logs) {
         FileDisk storeDisk =
                 new FileDisk(directory.getStoreDirectory(shardIndex), completionExecutor, FatalErrors::haltProcess);
         Scheduler scheduler = new Scheduler(deviceSchedule);
         SegmentStoreSettings storeSettings = SegmentStoreSettings.DEFAULT.withCacheBytes(
                 memoryBytes / CACHE_DIVISOR, computeRecordCacheBytes(memoryBytes, shardCount));
-        // The log's recovery mostly waits for the disk, while the store's mostly computes.
-        CompletableFuture<WriteAheadLog> log = CompletableFuture.supplyAsync(
-                () -> SegmentedLog.open(logDisk, LogSettings.DEFAULT, commitPacer, scheduler),
-                Thread.ofPlatform().name("log-recovery")::start);
-        RecordStore store;
+        RecordStore store = SegmentStore.open(storeDisk, storeSettings, scheduler);
         try {
-            store = SegmentStore.open(storeDisk, storeSettings, scheduler);
+            return new ShardStorage(
+                    logs.openStream(shardIndex, completionExecutor, scheduler),
+                    store,
+                    scheduler,
+                    storeDisk.openQueue("signing"));
         } catch (RuntimeException e) {
-            log.thenAccept(WriteAheadLog::close).exceptionally(_ -> null).join();
-            throw e;
-        }
-        try {
-            return new ShardStorage(log.join(), store, scheduler, storeDisk.openQueue("signing"));
-        } catch (CompletionException e) {
             store.close();
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+            throw e;
         }
     }
 

@@ -8,12 +8,11 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class CommitPacerTest {
-    private final List<Long> wakeTimes = new ArrayList<>();
+    private final List<Long> endTimes = new ArrayList<>();
     private final List<Long> commitDurations = new ArrayList<>();
     private long nowNanos;
     private long flushIntervalNanos = Integer.MAX_VALUE;
-    private final CommitPacer pacer =
-            new CommitPacer(() -> wakeTimes.add(nowNanos), commitDurations::add, () -> nowNanos, this::parkThread);
+    private final CommitPacer pacer = new CommitPacer(commitDurations::add, () -> nowNanos, this::parkThread);
 
     /** The delay of the records that each flush publishes, or null if it publishes none. */
     private Integer flushedDelayMillis;
@@ -23,15 +22,15 @@ class CommitPacerTest {
         runCommit(100, CommitPacer.MIN_RECORD_COUNT - 1);
         runCommit(100, CommitPacer.MIN_RECORD_COUNT - 1);
 
-        assertThat(wakeTimes).containsExactly(100L, 200L);
+        assertThat(endTimes).containsExactly(100L, 200L);
     }
 
     @Test
-    void wakesTheLoopAndThenAwaitsFlushForTwoIntervals() {
+    void awaitsFlushForTwoIntervals() {
         runCommit(100, 1000);
         runCommit(0, 1);
 
-        assertThat(wakeTimes).containsExactly(100L, 2 * CommitPacer.MAX_INTERVAL_NANOS);
+        assertThat(endTimes).containsExactly(100L, 2 * CommitPacer.MAX_INTERVAL_NANOS);
     }
 
     @Test
@@ -121,6 +120,7 @@ class CommitPacerTest {
         pacer.awaitCommit();
         pacer.beginCommit();
         nowNanos += durationNanos;
+        endTimes.add(nowNanos);
         assertThat(pacer.finishCommit(recordCount)).isTrue();
     }
 }

@@ -73,7 +73,7 @@ public interface WriteAheadLog extends AutoCloseable {
     void truncate(long position, Runnable onTruncated);
 
     /**
-     * Does the same as {@link #truncate}, then overwrites and reads back every byte that any truncation has removed,
+     * Does the same as {@link #truncate}, then overwrites and reads back all contents that any truncation has removed,
      * before a restart too.
      */
     void truncateAndErase(long position, Runnable onErased);
@@ -85,7 +85,7 @@ public interface WriteAheadLog extends AutoCloseable {
      */
     void eraseContents(Map<Digest, Integer> generations, Runnable onErased);
 
-    /** Returns the size of the durable records that have not been truncated. */
+    /** Returns the size of the durable records that have not been truncated, or the shard's share of the space that they keep from reuse if that is larger. */
     long getSizeBytes();
 
     /** Returns false while the disk is too full for more than the records of a checkpoint. */

@@ -7,6 +7,7 @@ import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig;
 import io.domicile.server.TopologyHolder;
 import io.domicile.storage.directory.DataDirectory;
+import io.domicile.storage.directory.LogDirectory;
 import io.domicile.storage.directory.ReadOnlyDataDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,15 +49,16 @@ final class NodeAudit {
                     : Set.of();
             long scannedBytes = 0;
             long customerCount = 0;
-            for (int index = 0; index < directory.getStamp().shardCount(); index++) {
-                int shardIndex = index;
-                ShardAudit.Result shard = ShardAudit.auditShard(directory, shardIndex, digest -> {
+            for (LogDirectory log : directory.listLogDirectories()) {
+                List<ShardAudit.Result> shards = ShardAudit.auditShards(directory, log, shardIndex -> digest -> {
                     int partition = configured.getPartition(digest);
                     return partitions.contains(partition) && configured.getShard(partition) == shardIndex;
                 });
-                scannedBytes += shard.scannedBytes();
-                customerCount += shard.customerCount();
-                findings.addAll(shard.findings());
+                for (ShardAudit.Result shard : shards) {
+                    scannedBytes += shard.scannedBytes();
+                    customerCount += shard.customerCount();
+                    findings.addAll(shard.findings());
+                }
             }
             String diskId = HexFormat.of().toHexDigits(directory.getDiskId());
             return new AuditReport.NodeReport(
@@ -78,8 +80,8 @@ final class NodeAudit {
     /** Reports what the scanners of the shards do not read. */
     private static List<Finding> findUnexpectedFiles(ReadOnlyDataDirectory directory) throws IOException {
         Set<Path> scannedDirectories = new HashSet<>();
+        directory.listLogDirectories().forEach(log -> scannedDirectories.add(log.path()));
         for (int shardIndex = 0; shardIndex < directory.getStamp().shardCount(); shardIndex++) {
-            scannedDirectories.add(directory.getLogDirectory(shardIndex));
             scannedDirectories.add(directory.getStoreDirectory(shardIndex));
         }
         Set<Path> metadataFiles = new HashSet<>(directory.listMetadataFiles());

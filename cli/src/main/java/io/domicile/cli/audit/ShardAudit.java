@@ -7,6 +7,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.LogRecord;
+import io.domicile.storage.directory.LogDirectory;
 import io.domicile.storage.directory.ReadOnlyDataDirectory;
 import io.domicile.storage.disk.FileDisk;
 import io.domicile.storage.segment.SegmentScanner;
@@ -20,13 +21,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Scans the record store and the write-ahead log of one shard, and checks each customer's data in them. */
 final class ShardAudit {
     record Result(long scannedBytes, long customerCount, List<Finding> findings) {}
 
     private final Path root;
+    private final Path storeDirectory;
+    private final SegmentScanner.Report store;
     private final ResidenceRules rules;
     private final Set<Digest> allowedCustomers = new HashSet<>();
     private final Set<Generation> loggedData = new LinkedHashSet<>();
@@ -39,52 +44,67 @@ final class ShardAudit {
         }
     }
 
-    private ShardAudit(Path root, ResidenceRules rules) {
-        this.root = root;
-        this.rules = rules;
+    private ShardAudit(ReadOnlyDataDirectory directory, int shardIndex, Predicate<Digest> isHeldByShard) {
+        root = directory.getPath();
+        storeDirectory = directory.getStoreDirectory(shardIndex);
+        store = SegmentScanner.scanDirectory(FileDisk.openReadOnly(storeDirectory));
+        rules = new ResidenceRules(isHeldByShard, store.headers());
     }
 
-    static Result auditShard(ReadOnlyDataDirectory directory, int shardIndex, Predicate<Digest> isHeldByShard) {
-        Path storeDirectory = directory.getStoreDirectory(shardIndex);
-        SegmentScanner.Report store = SegmentScanner.scanDirectory(FileDisk.openReadOnly(storeDirectory));
-        ShardAudit audit = new ShardAudit(directory.getPath(), new ResidenceRules(isHeldByShard, store.headers()));
-        long logBytes = audit.checkLog(directory.getLogDirectory(shardIndex));
-        audit.checkStore(storeDirectory, store);
-        audit.unattributedByFile.forEach((file, bytes) -> audit.addUnattributedFinding(
-                file, "%d bytes, the first at offset %d".formatted(bytes.byteCount(), bytes.firstOffset())));
-        return new Result(store.scannedBytes() + logBytes, audit.allowedCustomers.size(), audit.findings);
+    /** Audits the shards that share {@code log}. {@code holdingTests} returns the test for a shard index. */
+    static List<Result> auditShards(
+            ReadOnlyDataDirectory directory, LogDirectory log, IntFunction<Predicate<Digest>> holdingTests) {
+        List<ShardAudit> audits = IntStream.range(log.firstShardIndex(), log.firstShardIndex() + log.shardCount())
+                .mapToObj(index -> new ShardAudit(directory, index, holdingTests.apply(index)))
+                .toList();
+        long logBytes = scanLog(log.path(), audits);
+        return IntStream.range(0, audits.size())
+                .mapToObj(index -> audits.get(index).finishAudit(log.path(), index == 0 ? logBytes : 0))
+                .toList();
     }
 
-    private long checkLog(Path logDirectory) {
+    private static long scanLog(Path logDirectory, List<ShardAudit> audits) {
         LogScanner.Visitor visitor = new LogScanner.Visitor() {
             @Override
-            public void visitRecord(ByteString record, boolean isListed) {
-                try {
-                    addChange(
-                            Entry.parseFrom(LogRecord.parseFrom(record)
-                                            .getEntry()
-                                            .getEntry())
-                                    .getChange(),
-                            isListed);
-                } catch (InvalidProtocolBufferException e) {
-                    addUnattributedFinding(logDirectory, "a record of " + record.size() + " bytes does not decode");
-                }
+            public void visitRecord(int streamIndex, ByteString record, boolean isListed) {
+                selectAudit(streamIndex).addRecord(logDirectory, record, isListed);
             }
 
             @Override
-            public void visitContents(Digest owner, int generation) {
-                loggedData.add(new Generation(owner, generation));
+            public void visitContents(int streamIndex, Digest owner, int generation) {
+                selectAudit(streamIndex).loggedData.add(new Generation(owner, generation));
             }
 
             @Override
             public void visitUnattributed(String fileName, long offset, int lengthBytes) {
-                addUnattributedBytes(logDirectory.resolve(fileName), offset, lengthBytes);
+                audits.getFirst().addUnattributedBytes(logDirectory.resolve(fileName), offset, lengthBytes);
+            }
+
+            /** A segment of another log can have more streams, whose data must not escape the checks. */
+            private ShardAudit selectAudit(int streamIndex) {
+                return audits.get(Math.min(streamIndex, audits.size() - 1));
             }
         };
-        long scannedBytes =
-                new LogScanner(FileDisk.openReadOnly(logDirectory), LogSettings.DEFAULT, visitor).scanDirectory();
+        return new LogScanner(FileDisk.openReadOnly(logDirectory), LogSettings.DEFAULT, visitor).scanDirectory();
+    }
+
+    private Result finishAudit(Path logDirectory, long logBytes) {
         loggedData.forEach(generation -> checkGeneration(logDirectory, generation));
-        return scannedBytes;
+        checkStore();
+        unattributedByFile.forEach((file, bytes) -> addUnattributedFinding(
+                file, "%d bytes, the first at offset %d".formatted(bytes.byteCount(), bytes.firstOffset())));
+        return new Result(store.scannedBytes() + logBytes, allowedCustomers.size(), findings);
+    }
+
+    private void addRecord(Path logDirectory, ByteString record, boolean isListed) {
+        try {
+            addChange(
+                    Entry.parseFrom(LogRecord.parseFrom(record).getEntry().getEntry())
+                            .getChange(),
+                    isListed);
+        } catch (InvalidProtocolBufferException e) {
+            addUnattributedFinding(logDirectory, "a record of " + record.size() + " bytes does not decode");
+        }
     }
 
     private void addChange(Change change, boolean isListed) {
@@ -97,7 +117,7 @@ final class ShardAudit {
         }
     }
 
-    private void checkStore(Path storeDirectory, SegmentScanner.Report store) {
+    private void checkStore() {
         store.findings().stream()
                 .filter(SegmentScanner.Finding::hasRecordData)
                 .forEach(data -> checkGeneration(storeDirectory, new Generation(data.digest(), data.generation())));

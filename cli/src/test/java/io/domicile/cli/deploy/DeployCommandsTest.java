@@ -143,7 +143,8 @@ class DeployCommandsTest {
         }
         try (DataDirectory opened = DataDirectory.open(dataDirectory, stamp, false)) {
             assertThat(opened.isUntrusted()).isFalse();
-            assertThat(opened.getLogDirectory(0).resolve("manifest-1")).exists();
+            assertThat(opened.listLogDirectories().getFirst().path().resolve("manifest-1"))
+                    .exists();
         }
     }
 

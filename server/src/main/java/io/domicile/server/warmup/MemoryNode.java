@@ -24,7 +24,6 @@ import io.domicile.storage.schedule.DeviceSchedule;
 import io.domicile.storage.schedule.Scheduler;
 import io.domicile.storage.segment.SegmentStore;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
-import io.domicile.storage.wal.CommitCycle;
 import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SegmentedLog;
 import java.util.ArrayDeque;
@@ -55,7 +54,7 @@ final class MemoryNode implements Network, AutoCloseable {
         MemoryDisk storeDisk = new MemoryDisk(events::add);
         MemoryDisk logDisk = new MemoryDisk(events::add);
         SegmentedLog.format(logDisk, createLogSettings());
-        log = SegmentedLog.open(logDisk, createLogSettings(), CommitCycle.SINGLE_COMMITS, scheduler);
+        log = SegmentedLog.open(logDisk, createLogSettings(), scheduler);
         store = SegmentStore.open(storeDisk, createStoreSettings(), scheduler);
         shard = new Shard(
                 new ShardIdentity(topology, nodeId, 0, Long.MAX_VALUE - nodeId, false, List.of()),

@@ -8,7 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.domicile.storage.disk.FileDisk;
 import io.domicile.storage.disk.PathChecks;
 import io.domicile.storage.wal.LogSettings;
-import io.domicile.storage.wal.SegmentedLog;
+import io.domicile.storage.wal.SharedLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * label                 the stamp, the disk id and the retired disk ids
  * lock                  held by the running node
  * trust-NONCE/          see TrustMarker
- * shard-N/log/          a write-ahead log
+ * shard-N/log/          a write-ahead log, which the following shards without one share
  * shard-N/store/        a record store
  * </pre>
  */
@@ -257,12 +257,8 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
-    public Path getLogDirectory(int shardIndex) {
-        return getLogDirectory(lock.directory, shardIndex);
-    }
-
-    static Path getLogDirectory(Path directory, int shardIndex) {
-        return directory.resolve("shard-" + shardIndex, "log");
+    public List<LogDirectory> listLogDirectories() {
+        return label.listLogDirectories(lock.directory);
     }
 
     public Path getStoreDirectory(int shardIndex) {
@@ -297,16 +293,19 @@ public final class DataDirectory implements AutoCloseable {
             replaceFile(directory.resolve(LABEL_NAME), label.encodeLabel());
             FileDisk.syncDirectory(directory.resolve(".."));
         }
-        for (int shardIndex = 0; shardIndex < label.stamp().shardCount(); shardIndex++) {
-            Path logDirectory = Files.createDirectories(getLogDirectory(directory, shardIndex));
+        for (LogDirectory log : label.listLogDirectories(directory)) {
+            Files.createDirectories(log.path());
             if (isNew) {
                 // Formatting runs no background work, so neither callback is used.
-                SegmentedLog.format(new FileDisk(logDirectory, Runnable::run, _ -> {}), LogSettings.DEFAULT);
+                SharedLog.format(
+                        new FileDisk(log.path(), Runnable::run, _ -> {}), LogSettings.DEFAULT, log.shardCount());
             }
+        }
+        for (int shardIndex = 0; shardIndex < label.stamp().shardCount(); shardIndex++) {
             Path storeDirectory = Files.createDirectories(getStoreDirectory(directory, shardIndex));
             Files.write(storeDirectory.resolve(STORE_MARKER_NAME), new byte[0]);
             FileDisk.syncDirectory(storeDirectory);
-            FileDisk.syncDirectory(logDirectory.resolve(".."));
+            FileDisk.syncDirectory(storeDirectory.resolve(".."));
         }
         FileDisk.syncDirectory(directory);
     }

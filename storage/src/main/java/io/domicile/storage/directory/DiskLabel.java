@@ -12,13 +12,22 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /** The immutable identity of a data directory, stored as {@code key=value} lines that end with a checksum. */
-record DiskLabel(Stamp stamp, long diskId, List<Long> retiredDiskIds) {
-    static final int FORMAT_VERSION = 1;
+record DiskLabel(Stamp stamp, long diskId, List<Long> retiredDiskIds, int shardsPerLog) {
+    /** In version 1, each shard has its own log. */
+    static final int FORMAT_VERSION = 2;
+
+    /** One thread commits the records of this many shards, and one erases their contents. */
+    private static final int DEFAULT_SHARDS_PER_LOG = 4;
 
     private static final String CHECKSUM_KEY = "checksum=";
+
+    DiskLabel(Stamp stamp, long diskId, List<Long> retiredDiskIds) {
+        this(stamp, diskId, retiredDiskIds, DEFAULT_SHARDS_PER_LOG);
+    }
 
     static DiskLabel readLabel(Path file) throws IOException {
         String text = new String(Files.readAllBytes(file), UTF_8);
@@ -29,9 +38,9 @@ record DiskLabel(Stamp stamp, long diskId, List<Long> retiredDiskIds) {
         Properties fields = new Properties();
         fields.load(new StringReader(text));
         String formatVersion = fields.getProperty("format_version");
-        if (!String.valueOf(FORMAT_VERSION).equals(formatVersion)) {
+        if (!"1".equals(formatVersion) && !String.valueOf(FORMAT_VERSION).equals(formatVersion)) {
             throw new DataDirectoryException(file + " has format version " + formatVersion
-                    + ", but this release reads only version " + FORMAT_VERSION);
+                    + ", but this release reads only versions 1 to " + FORMAT_VERSION);
         }
         return new DiskLabel(
                 new Stamp(
@@ -43,7 +52,17 @@ record DiskLabel(Stamp stamp, long diskId, List<Long> retiredDiskIds) {
                 Arrays.stream(fields.getProperty("retired_disk_ids").split(","))
                         .filter(id -> !id.isEmpty())
                         .map(HexFormat::fromHexDigitsToLong)
-                        .toList());
+                        .toList(),
+                Integer.parseInt(fields.getProperty("shards_per_log", "1")));
+    }
+
+    List<LogDirectory> listLogDirectories(Path directory) {
+        return IntStream.iterate(0, index -> index < stamp.shardCount(), index -> index + shardsPerLog)
+                .mapToObj(index -> new LogDirectory(
+                        directory.resolve("shard-" + index, "log"),
+                        index,
+                        Math.min(shardsPerLog, stamp.shardCount() - index)))
+                .toList();
     }
 
     String encodeLabel() {
@@ -53,6 +72,7 @@ record DiskLabel(Stamp stamp, long diskId, List<Long> retiredDiskIds) {
                 + "\njurisdiction=" + stamp.jurisdiction()
                 + "\nnode=" + stamp.node()
                 + "\nshard_count=" + stamp.shardCount()
+                + "\nshards_per_log=" + shardsPerLog
                 + "\ndisk_id=" + hex.toHexDigits(diskId)
                 + "\nretired_disk_ids="
                 + retiredDiskIds.stream().map(hex::toHexDigits).collect(Collectors.joining(","))

@@ -55,8 +55,8 @@ public final class ReadOnlyDataDirectory implements AutoCloseable {
         return label.diskId();
     }
 
-    public Path getLogDirectory(int shardIndex) {
-        return DataDirectory.getLogDirectory(directory, shardIndex);
+    public List<LogDirectory> listLogDirectories() {
+        return label.listLogDirectories(directory);
     }
 
     public Path getStoreDirectory(int shardIndex) {

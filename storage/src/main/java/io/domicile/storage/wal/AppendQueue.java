@@ -52,6 +52,16 @@ final class AppendQueue {
         consumer = new Consumer(chunk);
     }
 
+    /** Returns whether the consumer has yet to release a published element. Any thread may call it. */
+    boolean hasPublishedElements() {
+        return !isReleased(publishedBytes);
+    }
+
+    /** Returns whether the consumer has released the elements up to a result of {@link Producer#getWrittenBytes}. */
+    boolean isReleased(long byteCount) {
+        return releasedBytes >= byteCount;
+    }
+
     /** The side of the shard's thread. */
     final class Producer {
         private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
@@ -91,6 +101,10 @@ final class AppendQueue {
             }
             publishedBytes = writtenBytes;
             return true;
+        }
+
+        long getWrittenBytes() {
+            return writtenBytes;
         }
 
         /** Returns the size of the elements that the consumer has not released, headers included. */
@@ -141,10 +155,9 @@ final class AppendQueue {
             this.chunk = chunk;
         }
 
-        /** Extends {@link #peekElement} to all elements that are published now, and returns whether there are any. */
-        boolean pollElements() {
+        /** Extends {@link #peekElement} to all elements that are published now. */
+        void pollElements() {
             limitBytes = publishedBytes;
-            return finishedBytes < limitBytes;
         }
 
         /** Makes the first unfinished element the current one, and returns false if there is none. */

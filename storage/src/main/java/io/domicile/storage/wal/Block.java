@@ -9,7 +9,7 @@ import java.util.zip.CRC32C;
  * by those of its contents. No fragment crosses a block boundary, so a block can be attributed and erased by itself,
  * even after the blocks before it were overwritten.
  *
- * <p>A fragment starts with its flags and its length (2 bytes, zero for padding). With {@link #CONTENTS}, the owner's
+ * <p>A fragment starts with its flags and its length (2 bytes, zero for padding), and the index of its stream (1). With {@link #CONTENTS}, the owner's
  * digest (16), the generation (4) and a checksum of the data (4) follow. An erasure zeroes that checksum and the data.
  */
 final class Block {
@@ -18,7 +18,7 @@ final class Block {
     static final int CONTENTS = 1 << 13;
     static final int MAX_BLOCK_BYTES = 1 << 13;
 
-    static final int RECORD_HEADER_BYTES = Character.BYTES;
+    static final int RECORD_HEADER_BYTES = Character.BYTES + Byte.BYTES;
     static final int CONTENTS_HEADER_BYTES = RECORD_HEADER_BYTES + 2 * Long.BYTES + 2 * Integer.BYTES;
 
     private static final int LENGTH_MASK = MAX_BLOCK_BYTES - 1;
@@ -93,8 +93,8 @@ final class Block {
     }
 
     /** Appends a fragment and moves the cursor to it. The caller fills in its data. */
-    void addFragment(int newFlags, int lengthBytes) {
-        fields.putChar(endIndex, (char) (newFlags | lengthBytes));
+    void addFragment(int streamIndex, int newFlags, int lengthBytes) {
+        fields.putChar(endIndex, (char) (newFlags | lengthBytes)).put(endIndex + Character.BYTES, (byte) streamIndex);
         advanceCursor(newFlags | lengthBytes);
     }
 
@@ -108,6 +108,10 @@ final class Block {
 
     boolean hasFlag(int flag) {
         return (flags & flag) != 0;
+    }
+
+    int getStreamIndex() {
+        return Byte.toUnsignedInt(bytes[headerIndex + Character.BYTES]);
     }
 
     byte[] getArray() {

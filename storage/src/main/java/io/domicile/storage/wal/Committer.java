@@ -1,21 +1,18 @@
 package io.domicile.storage.wal;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.List;
 
-/** Encodes, writes and syncs batches of records on the commit thread. The shard's thread polls its progress. */
+/** Encodes, writes and syncs batches of the records of all streams, on the commit thread. */
 final class Committer {
-    /** The result of {@link #runCommits} if no record waits for space. */
-    static final long NOT_BLOCKED = -1;
-
     /** A backlog becomes durable in batches of about this many segments, so that it does not look like a stall. */
     private static final int MAX_BATCH_SEGMENT_COUNT = 4;
 
     private final LogSettings settings;
     private final SegmentFiles files;
-    private final AppendQueue.Consumer queue;
+    private final List<LogStream> streams;
     private final WriteFrontier frontier;
     private final SegmentIndexes indexes;
     private final Sectors sectors;
@@ -24,38 +21,33 @@ final class Committer {
     /** All zero between batches, so that it keeps no contents in memory. */
     private final ByteBuffer buffer;
 
-    private final NavigableMap<Long, Long> rollOffsetsByPosition = new ConcurrentSkipListMap<>();
-    private volatile long durablePosition;
+    /** The streams that have elements in the latest batch. */
+    private final List<LogStream> advancedStreams = new ArrayList<>();
+
     private volatile long limitOffset;
 
     private OwnerIndex ownerIndex = new OwnerIndex();
     private long ownerIndexEndOffset;
     private long batchOffset;
     private long bufferOffset;
-    private long blockedLimitOffset;
+    private int firstStreamIndex;
     private boolean threadPrepared;
 
     Committer(
             LogSettings settings,
             SegmentFiles files,
-            AppendQueue.Consumer queue,
+            List<LogStream> streams,
             WriteFrontier frontier,
-            SegmentIndexes indexes,
-            long durablePosition) {
+            SegmentIndexes indexes) {
         this.settings = settings;
         this.files = files;
-        this.queue = queue;
+        this.streams = streams;
         this.frontier = frontier;
         this.indexes = indexes;
-        this.durablePosition = durablePosition;
         this.sectors = new Sectors(settings);
         this.block = new Block(settings);
         this.buffer = ByteBuffer.allocate(settings.getCommitBufferBytes());
         this.bufferOffset = frontier.getDurableOffset();
-    }
-
-    long getDurablePosition() {
-        return durablePosition;
     }
 
     /** Sets the end of the allocated space. */
@@ -63,94 +55,118 @@ final class Committer {
         limitOffset = newLimitOffset;
     }
 
-    /** Returns the offset of each roll that the commit thread has reached. The caller removes obsolete entries. */
-    NavigableMap<Long, Long> getRollOffsetsByPosition() {
-        return rollOffsetsByPosition;
-    }
-
-    /**
-     * Commits until the queue is empty, {@code cycle} ends the task, or a record does not fit.
-     *
-     * @return the limit that the record exceeded, or {@link #NOT_BLOCKED}
-     */
-    long runCommits(CommitCycle cycle) {
+    /** Commits until no record can be committed or {@code cycle} ends the task. Returns the streams that are yet to be woken. */
+    List<LogStream> runCommits(CommitCycle cycle) {
         if (!threadPrepared) {
             threadPrepared = true;
             cycle.prepareThread();
         }
-        blockedLimitOffset = NOT_BLOCKED;
-        while (blockedLimitOffset == NOT_BLOCKED && awaitElements(cycle)) {
+        while (awaitElements(cycle)) {
             cycle.beginCommit();
             int recordCount = commitBatch();
             if (recordCount > 0 && !cycle.finishCommit(recordCount)) {
-                break;
+                return List.copyOf(advancedStreams);
             }
+            advancedStreams.forEach(stream -> stream.wakeShard.run());
         }
-        return blockedLimitOffset;
+        return List.of();
     }
 
-    /** Returns false if the queue is empty. What the previous batch has left does not wait. */
+    /** Returns false if no stream can continue. What the previous batch has left does not wait. */
     private boolean awaitElements(CommitCycle cycle) {
-        if (!queue.peekElement()) {
+        if (!hasElements()) {
             cycle.awaitCommit();
         }
-        return queue.pollElements();
+        streams.forEach(stream -> stream.queue.consumer.pollElements());
+        return hasElements();
+    }
+
+    private boolean hasElements() {
+        for (LogStream stream : streams) {
+            if (stream.blockedEndOffset != limitOffset && stream.queue.consumer.peekElement()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private int commitBatch() {
         batchOffset = bufferOffset;
-        long previousPosition = durablePosition;
-        int recordCount;
         boolean isDurable = false;
         try {
-            recordCount = writeBatch(previousPosition + 1);
+            writeBatch();
             files.syncRange(batchOffset, bufferOffset);
             isDurable = true;
         } finally {
             frontier.releaseClaim(isDurable);
         }
-        queue.releaseElements();
-        durablePosition = previousPosition + recordCount;
+        int recordCount = 0;
+        for (LogStream stream : advancedStreams) {
+            recordCount += (int) (stream.encodedPosition - stream.durablePosition);
+            stream.rollsByPosition.putAll(stream.encodedRolls);
+            stream.encodedRolls.clear();
+            stream.durableBytes = stream.encodedBytes;
+            stream.durablePosition = stream.encodedPosition;
+            stream.queue.consumer.releaseElements();
+        }
         return recordCount;
     }
 
-    /** Returns the number of records. */
-    private int writeBatch(long firstPosition) {
-        long endOffset = limitOffset;
-        long maxBatchBytes = (long) MAX_BATCH_SEGMENT_COUNT * settings.segmentBytes();
-        int recordCount = 0;
-        while (getBlockOffset() - batchOffset < maxBatchBytes && queue.peekElement()) {
-            if (queue.isRollMarker()) {
-                finishBlock();
-                rollOffsetsByPosition.put(firstPosition + recordCount, getBlockOffset());
-            } else if (computeMaxRecordEnd() <= endOffset) {
-                encodeRecord();
-                recordCount++;
-            } else {
-                blockedLimitOffset = endOffset;
-                break;
+    /** The order of the streams rotates, so that the backlog of one cannot fill every batch. */
+    private void writeBatch() {
+        advancedStreams.clear();
+        firstStreamIndex = (firstStreamIndex + 1) % streams.size();
+        for (int distance = 0; distance < streams.size(); distance++) {
+            LogStream stream = streams.get((firstStreamIndex + distance) % streams.size());
+            if (encodeElements(stream)) {
+                advancedStreams.add(stream);
             }
-            queue.finishElement();
         }
         finishBlock();
         writeBuffer();
-        return recordCount;
     }
 
-    private long computeMaxRecordEnd() {
+    /** Returns whether any element was encoded. */
+    private boolean encodeElements(LogStream stream) {
+        AppendQueue.Consumer queue = stream.queue.consumer;
+        long endOffset = limitOffset;
+        long maxBatchBytes = (long) MAX_BATCH_SEGMENT_COUNT * settings.segmentBytes();
+        boolean advanced = false;
+        while (getBlockOffset() - batchOffset < maxBatchBytes && queue.peekElement()) {
+            if (queue.isRollMarker()) {
+                finishBlock();
+                stream.encodedRolls.put(
+                        stream.encodedPosition + 1, new LogStream.Roll(getBlockOffset(), stream.encodedBytes));
+            } else if (computeMaxRecordEnd(queue) <= endOffset) {
+                encodeRecord(stream);
+            } else {
+                stream.blockedEndOffset = endOffset;
+                break;
+            }
+            queue.finishElement();
+            advanced = true;
+        }
+        return advanced;
+    }
+
+    private long computeMaxRecordEnd(AppendQueue.Consumer queue) {
         long queuedBytes = (long) block.getUsedBytes() + queue.getElementBytes();
         return getBlockOffset() + settings.getMaxEncodedBytes(queuedBytes, queue.getContentsBytes() > 0);
     }
 
-    private void encodeRecord() {
-        int contentsBytes = queue.getContentsBytes();
-        encodeFragments(queue.getRecordBytes(), Block.FIRST, contentsBytes == 0 ? Block.LAST : 0);
+    private void encodeRecord(LogStream stream) {
+        int recordBytes = stream.queue.consumer.getRecordBytes();
+        int contentsBytes = stream.queue.consumer.getContentsBytes();
+        encodeFragments(stream, recordBytes, Block.FIRST, contentsBytes == 0 ? Block.LAST : 0);
         if (contentsBytes > 0) {
-            encodeFragments(contentsBytes, Block.CONTENTS, Block.LAST);
+            encodeFragments(stream, contentsBytes, Block.CONTENTS, Block.LAST);
         }
+        stream.encodedPosition++;
+        stream.encodedBytes += recordBytes + contentsBytes;
     }
 
-    private void encodeFragments(int lengthBytes, int initialFlags, int finalFlag) {
+    private void encodeFragments(LogStream stream, int lengthBytes, int initialFlags, int finalFlag) {
+        AppendQueue.Consumer queue = stream.queue.consumer;
         int flags = initialFlags;
         int remainingBytes = lengthBytes;
         do {
@@ -159,17 +175,17 @@ final class Committer {
             }
             int byteCount = Math.min(remainingBytes, block.getFreeBytes(flags));
             remainingBytes -= byteCount;
-            block.addFragment(remainingBytes == 0 ? flags | finalFlag : flags, byteCount);
+            block.addFragment(stream.index, remainingBytes == 0 ? flags | finalFlag : flags, byteCount);
             queue.removeBytes(block.getArray(), block.getDataIndex(), byteCount);
             if (block.hasFlag(Block.CONTENTS)) {
                 block.sealContents(queue.getDigestHigh(), queue.getDigestLow(), queue.getGeneration());
-                indexContents();
+                indexContents(queue);
             }
             flags &= ~Block.FIRST;
         } while (remainingBytes > 0);
     }
 
-    private void indexContents() {
+    private void indexContents(AppendQueue.Consumer queue) {
         long blockOffset = getBlockOffset();
         long segmentOffset = settings.getSegmentStart(blockOffset);
         if (blockOffset >= ownerIndexEndOffset) {

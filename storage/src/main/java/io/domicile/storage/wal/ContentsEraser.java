@@ -10,6 +10,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 
 /**
  * Overwrites contents inside current and stale blocks with zeros, syncs and reads back. Only the maintenance queue
@@ -22,6 +24,12 @@ import java.util.Map;
 final class ContentsEraser {
     /** Blocks within this distance share a transfer, since a device request costs about as much as that many blocks. */
     private static final int MAX_GAP_BLOCK_COUNT = 8;
+
+    /** The result of {@link #eraseContents} once no segment remains. */
+    static final long COMPLETE = Long.MAX_VALUE;
+
+    /** Bounds the time for which an allocation waits behind an erasure. */
+    private static final int RANGES_PER_STEP = 64;
 
     private record Range(long startOffset, long endOffset, boolean isStale) {}
 
@@ -45,12 +53,37 @@ final class ContentsEraser {
         this.buffer = ByteBuffer.allocate(settings.getTransferBytes());
     }
 
-    /** Erases the durable contents that {@code generations} supersedes. */
-    void eraseContents(Map<Digest, Integer> generations) {
+    /**
+     * Erases the durable contents that {@code generations} supersedes, in some segments from {@code fromOffset} on.
+     * Returns the offset at which the next step continues. A segment that is recycled between two steps only moves to a
+     * higher offset, so no step misses it.
+     */
+    long eraseContents(Map<Digest, Integer> generations, long fromOffset) {
+        LongSet ownerHashes = OwnerIndex.hashOwners(generations.keySet());
+        List<Range> ranges = new ArrayList<>();
+        long offset = generations.isEmpty() ? COMPLETE : findNextSegment(fromOffset);
+        for (; offset != COMPLETE && ranges.size() < RANGES_PER_STEP; offset = findNextSegment(offset + 1)) {
+            findRanges(offset, ownerHashes, ranges);
+        }
+        eraseRanges(ranges, () -> isSuperseded(generations));
+        return offset;
+    }
+
+    /** Erases all contents of one stream in a durable range within one segment. */
+    void eraseStream(int streamIndex, long startOffset, long endOffset) {
+        List<Range> ranges = new ArrayList<>();
+        for (long offset = startOffset; offset < endOffset; offset += buffer.capacity()) {
+            ranges.add(new Range(offset, Math.min(endOffset, offset + buffer.capacity()), false));
+        }
+        eraseRanges(ranges, () -> block.getStreamIndex() == streamIndex);
+    }
+
+    /** {@code isSelected} tests the fragment of contents at the cursor of {@link #block}. */
+    private void eraseRanges(List<Range> ranges, BooleanSupplier isSelected) {
         List<Range> changedRanges = new ArrayList<>();
-        for (Range range : findRanges(generations)) {
+        for (Range range : ranges) {
             accessRange(range, (startOffset, endOffset) -> {
-                if (readAndClearBlocks(startOffset, endOffset, range.isStale, generations)) {
+                if (readAndClearBlocks(startOffset, endOffset, range.isStale, isSelected)) {
                     files.write(startOffset, buffer.rewind());
                     changedRanges.add(range);
                 }
@@ -62,7 +95,7 @@ final class ContentsEraser {
                 .forEach(offset -> files.syncRange(offset, offset + settings.segmentBytes()));
         for (Range range : changedRanges) {
             accessRange(range, (startOffset, endOffset) -> {
-                if (readAndClearBlocks(startOffset, endOffset, range.isStale, generations)) {
+                if (readAndClearBlocks(startOffset, endOffset, range.isStale, isSelected)) {
                     throw new UncheckedIOException(
                             new IOException("The log is not zero after erasure, near offset " + startOffset));
                 }
@@ -70,21 +103,23 @@ final class ContentsEraser {
         }
     }
 
-    private List<Range> findRanges(Map<Digest, Integer> generations) {
-        List<Range> ranges = new ArrayList<>();
-        if (generations.isEmpty()) {
-            return ranges;
-        }
-        LongSet ownerHashes = OwnerIndex.hashOwners(generations.keySet());
+    private long findNextSegment(long minOffset) {
+        return Math.min(
+                Objects.requireNonNullElse(indexes.current().ceilingKey(minOffset), COMPLETE),
+                Objects.requireNonNullElse(indexes.stale().ceilingKey(minOffset), COMPLETE));
+    }
+
+    private void findRanges(long offset, LongSet ownerHashes, List<Range> ranges) {
         long durableOffset = frontier.getDurableOffset();
-        indexes.current().headMap(durableOffset).forEach((offset, index) -> {
+        OwnerIndex index = indexes.current().get(offset);
+        if (index != null && offset < durableOffset) {
             int durableCount = (int) Math.min(durableOffset - offset, settings.segmentBytes()) / settings.blockBytes();
             addRanges(offset, index.findBlocks(ownerHashes).get(0, durableCount), false, ranges);
-        });
-        indexes.stale()
-                .tailMap(settings.getSegmentStart(durableOffset))
-                .forEach((offset, index) -> addRanges(offset, index.findBlocks(ownerHashes), true, ranges));
-        return ranges;
+        }
+        index = indexes.stale().get(offset);
+        if (index != null && offset >= settings.getSegmentStart(durableOffset)) {
+            addRanges(offset, index.findBlocks(ownerHashes), true, ranges);
+        }
     }
 
     /** Groups the blocks of one segment into ranges of at most one transfer. */
@@ -115,22 +150,21 @@ final class ContentsEraser {
     }
 
     /** Reads a range into the buffer, zeroes the superseded contents there, and returns whether there were any. */
-    private boolean readAndClearBlocks(
-            long startOffset, long endOffset, boolean isStale, Map<Digest, Integer> generations) {
+    private boolean readAndClearBlocks(long startOffset, long endOffset, boolean isStale, BooleanSupplier isSelected) {
         files.read(startOffset, buffer.clear().limit((int) (endOffset - startOffset)));
         boolean changed = false;
         for (int index = 0; index < buffer.limit(); index += settings.blockBytes()) {
-            changed |= clearBlock(index, startOffset + index, isStale, generations);
+            changed |= clearBlock(index, startOffset + index, isStale, isSelected);
         }
         return changed;
     }
 
-    private boolean clearBlock(int index, long offset, boolean isStale, Map<Digest, Integer> generations) {
+    private boolean clearBlock(int index, long offset, boolean isStale, BooleanSupplier isSelected) {
         block.copyFromSectors(buffer, index);
         boolean hasFragments = sectors.classifyBlock(buffer, index, offset).hasFragments();
         boolean changed = false;
         while (hasFragments && block.nextFragment()) {
-            if (block.hasFlag(Block.CONTENTS) && isSuperseded(generations) && !block.areContentsErased()) {
+            if (block.hasFlag(Block.CONTENTS) && isSelected.getAsBoolean() && !block.areContentsErased()) {
                 block.eraseContents();
                 changed = true;
             }

@@ -1,19 +1,21 @@
 package io.domicile.storage.wal;
 
+import io.domicile.protocol.Digest;
 import io.domicile.storage.disk.Disk;
+import java.util.Map;
 import java.util.Objects;
 
 /** Moves the two ends of a log, and zeroes the space outside them on request. Only the maintenance queue calls it. */
 final class LogMaintenance {
     /**
-     * A request to make the log start at {@code startOffset}.
+     * A request to make a stream start at {@code startOffset}.
      *
-     * @param erases everything that this and earlier truncations removed is zeroed and read back
+     * @param erases the contents that this and earlier truncations removed from the stream are zeroed and read back
      */
-    record Truncation(long startOffset, long startPosition, boolean erases) {}
+    record Truncation(int streamIndex, long startOffset, long startPosition, boolean erases) {}
 
-    /** The durable manifest after a step of a truncation, the bytes that the step zeroed, and whether it was the last. */
-    record Progress(Manifest manifest, long zeroedBytes, boolean isComplete) {}
+    /** The bytes that a step of a truncation has overwritten, and whether it was the last. */
+    record Progress(long zeroedBytes, boolean isComplete) {}
 
     private static final int TRANSFERS_PER_STEP = 4;
 
@@ -23,6 +25,11 @@ final class LogMaintenance {
     private final ManifestFiles manifestFiles;
     private final WriteFrontier frontier;
     private final SegmentIndexes indexes;
+    private final ContentsEraser eraser;
+
+    /** By stream: no current block before this offset holds its contents. */
+    private final long[] erasedOffsets;
+
     private Manifest manifest;
 
     /** It lies in the first segment that has not been recycled or deleted, which is zero before it. */
@@ -46,17 +53,28 @@ final class LogMaintenance {
         this.frontier = frontier;
         this.indexes = indexes;
         this.manifest = manifest;
-        this.removedOffset = manifest.startOffset();
+        this.removedOffset = manifest.getStartOffset();
+        this.eraser = new ContentsEraser(settings, files, frontier, indexes);
+        this.erasedOffsets = new long[manifest.starts().size()];
     }
 
-    /** Appends segments until the log reaches {@code targetOffset} or the disk is full. Returns the durable manifest. */
-    Manifest extendLog(long targetOffset) {
+    Manifest getManifest() {
+        return manifest;
+    }
+
+    /** Does a step of {@link ContentsEraser#eraseContents}. */
+    long continueErasure(Map<Digest, Integer> generations, long fromOffset) {
+        return eraser.eraseContents(generations, fromOffset);
+    }
+
+    /** Appends segments until the log reaches {@code targetOffset} or the disk is full. Returns false in the latter case. */
+    boolean extendLog(long targetOffset) {
         long endOffset = manifest.endOffset();
         while (endOffset < targetOffset && files.allocateSegment(endOffset)) {
             endOffset += settings.segmentBytes();
         }
         publishEndOffset(endOffset);
-        return manifest;
+        return endOffset >= targetOffset;
     }
 
     /**
@@ -67,26 +85,33 @@ final class LogMaintenance {
      *     otherwise zeroed and deleted
      */
     Progress continueTruncation(Truncation truncation, long recycleLimitOffset) {
-        writeManifest(manifest.withStart(truncation.startOffset, truncation.startPosition));
+        writeManifest(manifest.withStart(
+                truncation.streamIndex,
+                new Manifest.StreamStart(truncation.startOffset, truncation.startPosition, false)));
         indexes.stale()
                 .headMap(settings.getSegmentStart(frontier.getDurableOffset()))
                 .clear();
 
         // The sectors of older formats would not be recognized as stale.
         boolean zeroesAll = truncation.erases || removedOffset < manifest.legacyEndOffset();
-        long targetOffset = zeroesAll ? truncation.startOffset : settings.getSegmentStart(truncation.startOffset);
+        long startOffset = manifest.getStartOffset();
+        long targetOffset = zeroesAll ? startOffset : settings.getSegmentStart(startOffset);
         if (!zeroesAll) {
             recycleStaleSegments(targetOffset, recycleLimitOffset);
         }
         long zeroedBytes = 0;
         if (removedOffset < targetOffset) {
             zeroedBytes = zeroRemovedRange(targetOffset, truncation.erases, recycleLimitOffset);
+        } else if (truncation.erases && getErasedOffset(truncation) < truncation.startOffset) {
+            zeroedBytes = eraseSharedRange(truncation);
         } else if (truncation.erases && !indexes.stale().isEmpty()) {
             zeroedBytes = eraseStaleRange();
         }
         boolean isComplete = removedOffset >= targetOffset
-                && (!truncation.erases || indexes.stale().isEmpty());
-        return new Progress(manifest, zeroedBytes, isComplete);
+                && (!truncation.erases
+                        || (getErasedOffset(truncation) >= truncation.startOffset
+                                && indexes.stale().isEmpty()));
+        return new Progress(zeroedBytes, isComplete);
     }
 
     private void recycleStaleSegments(long targetOffset, long recycleLimitOffset) {
@@ -122,6 +147,19 @@ final class LogMaintenance {
             }
         }
         return removedOffset - startOffset;
+    }
+
+    private long getErasedOffset(Truncation truncation) {
+        return Math.max(removedOffset, erasedOffsets[truncation.streamIndex]);
+    }
+
+    /** Erases a stream's truncated contents from blocks that other streams still need. */
+    private long eraseSharedRange(Truncation truncation) {
+        long startOffset = getErasedOffset(truncation);
+        long endOffset = Math.min(truncation.startOffset, getStepEnd(startOffset));
+        eraser.eraseStream(truncation.streamIndex, startOffset, endOffset);
+        erasedOffsets[truncation.streamIndex] = endOffset;
+        return endOffset - startOffset;
     }
 
     private long eraseStaleRange() {

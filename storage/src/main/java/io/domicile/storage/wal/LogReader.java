@@ -1,101 +1,100 @@
 package io.domicile.storage.wal;
 
 import com.google.protobuf.ByteString;
-import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Reads the intact prefix of a log's records. It ends at the last block boundary that divides no record. */
 final class LogReader {
+    private record StreamRecord(RecoveredStream stream, ByteString bytes) {}
+
     private final SectorReader reader;
     private final LogSettings settings;
-    private final long legacyEndOffset;
+    private final Manifest manifest;
+    private final RecoveredContents contents;
+    private final RecordAssembler assembler = new RecordAssembler();
+
+    /** The records that have ended since {@link #nextOffset}. */
+    private final List<StreamRecord> pendingRecords = new ArrayList<>();
+
     private long nextOffset;
-    private long nextPosition;
     private boolean corrupt;
 
-    LogReader(SectorReader reader, LogSettings settings, Manifest manifest) {
+    LogReader(SectorReader reader, LogSettings settings, Manifest manifest, RecoveredContents contents) {
         this.reader = reader;
         this.settings = settings;
-        this.legacyEndOffset = manifest.legacyEndOffset();
-        this.nextOffset = manifest.startOffset();
-        this.nextPosition = manifest.startPosition();
-    }
-
-    long getNextOffset() {
-        return nextOffset;
-    }
-
-    long getNextPosition() {
-        return nextPosition;
+        this.manifest = manifest;
+        this.contents = contents;
+        this.nextOffset = manifest.getStartOffset();
     }
 
     /** Returns whether the prefix ended in a way that no torn write explains. */
     boolean hasFoundCorruption() {
-        return corrupt;
+        return corrupt || manifest.starts().stream().anyMatch(start -> start.offset() > nextOffset);
     }
 
-    /** Finds the end of the prefix. {@code blockVisitor} also receives the valid blocks of a torn batch after it. */
-    void scanBlocks(ObjLongConsumer<Block> blockVisitor) {
-        readPrefix(_ -> {}, blockVisitor);
-    }
-
-    /** Reads the records of a log that has been recovered. */
-    void readRecords(Consumer<ByteString> consumer) {
-        RecordAssembler assembler = new RecordAssembler();
-        readPrefix(consumer, (block, _) -> {
-            while (block.nextFragment()) {
-                if (assembler.addFragment(block)) {
-                    consumer.accept(assembler.copyRecord());
-                }
-            }
-        });
-    }
-
-    private void readPrefix(Consumer<ByteString> legacyRecordVisitor, ObjLongConsumer<Block> blockVisitor) {
-        readLegacyFrames(legacyRecordVisitor);
-        if (nextOffset >= legacyEndOffset) {
-            readBlocks(blockVisitor);
+    /** Returns the end of the prefix. The contents of a torn batch after it are indexed too. */
+    long readPrefix() {
+        readLegacyFrames();
+        if (nextOffset >= manifest.legacyEndOffset()) {
+            readBlocks();
         } else {
-            corrupt |= legacyEndOffset != Manifest.UNKNOWN_OFFSET;
+            corrupt |= manifest.legacyEndOffset() != Manifest.UNKNOWN_OFFSET;
         }
+        return nextOffset;
     }
 
-    private void readLegacyFrames(Consumer<ByteString> consumer) {
+    /** The older formats have one stream, and do not name the owners of contents. */
+    private void readLegacyFrames() {
+        RecoveredStream stream = contents.getStreams().getFirst();
+        long startPosition = manifest.starts().getFirst().position();
         LegacyFrameReader frames = new LegacyFrameReader(reader, settings);
-        while (nextOffset < Math.min(legacyEndOffset, reader.getEndOffset())) {
+        while (nextOffset < Math.min(manifest.legacyEndOffset(), reader.getEndOffset())) {
             LegacyFrameReader.Frame frame = frames.readFrame(nextOffset);
-            if (frame == null || frame.firstPosition() != nextPosition) {
+            if (frame == null || frame.firstPosition() != startPosition + stream.getRecordCount()) {
                 corrupt = frame != null || frames.hasFoundMalformedFrame();
                 return;
             }
-            frame.records().forEach(consumer);
+            stream.discardOwners();
+            frame.records().forEach(stream::addRecord);
             nextOffset = frame.endOffset();
-            nextPosition += frame.records().size();
         }
     }
 
-    private void readBlocks(ObjLongConsumer<Block> visitor) {
+    private void readBlocks() {
         Block block = new Block(settings);
-        long position = nextPosition;
         boolean inRecord = false;
         long offset = nextOffset;
         while (offset < reader.getEndOffset() && reader.classifyBlock(offset) == Sectors.State.CURRENT) {
             reader.readBlock(offset, block);
             while (block.nextFragment()) {
-                corrupt |= block.hasFlag(Block.FIRST) == inRecord;
+                corrupt |= block.hasFlag(Block.FIRST) == inRecord
+                        || block.getStreamIndex() >= manifest.starts().size();
                 inRecord = !block.hasFlag(Block.LAST);
-                position += inRecord ? 0 : 1;
             }
             corrupt |= !block.isRemainderZero();
             if (corrupt) {
                 return;
             }
             block.rewindCursor();
-            visitor.accept(block, offset);
+            contents.addBlock(block, offset, false);
+            block.rewindCursor();
+            assembleRecords(block, offset);
             offset += settings.blockBytes();
             if (!inRecord) {
                 nextOffset = offset;
-                nextPosition = position;
+                pendingRecords.forEach(record -> record.stream.addRecord(record.bytes));
+                pendingRecords.clear();
+            }
+        }
+    }
+
+    /** The start of a stream divides no record, so all fragments of a record are truncated, or none. */
+    private void assembleRecords(Block block, long offset) {
+        while (block.nextFragment()) {
+            int streamIndex = block.getStreamIndex();
+            if (offset >= manifest.starts().get(streamIndex).offset() && assembler.addFragment(block)) {
+                pendingRecords.add(new StreamRecord(contents.getStreams().get(streamIndex), assembler.copyRecord()));
             }
         }
     }

@@ -10,8 +10,8 @@ import java.util.List;
  * Damage is recorded in the manifest before its evidence is repaired, so a crash at any step cannot hide it.
  */
 final class LogRecovery {
-    /** The recovered log, whose next batch will start at {@code nextOffset} with record {@code nextPosition}. */
-    record Result(Manifest manifest, long nextOffset, long nextPosition, RecoveredContents contents) {}
+    /** The recovered log, whose next batch will start at {@code nextOffset}. */
+    record Result(Manifest manifest, long nextOffset) {}
 
     /**
      * What follows the intact records.
@@ -24,8 +24,10 @@ final class LogRecovery {
     private final LogSettings settings;
     private final SegmentFiles files;
     private final ManifestFiles manifestFiles;
+    private final RecoveredContents contents;
 
-    LogRecovery(LogSettings settings, SegmentFiles files, ManifestFiles manifestFiles) {
+    LogRecovery(LogSettings settings, SegmentFiles files, ManifestFiles manifestFiles, RecoveredContents contents) {
+        this.contents = contents;
         this.settings = settings;
         this.files = files;
         this.manifestFiles = manifestFiles;
@@ -36,7 +38,7 @@ final class LogRecovery {
         Manifest manifest = loadManifest(segmentOffsets);
         manifestFiles.initializeManifest(manifest);
 
-        long firstSegmentOffset = settings.getSegmentStart(manifest.startOffset());
+        long firstSegmentOffset = settings.getSegmentStart(manifest.getStartOffset());
         for (long offset : segmentOffsets) {
             if (offset < firstSegmentOffset || offset >= manifest.endOffset()) {
                 files.removeStaleSegment(offset);
@@ -49,16 +51,14 @@ final class LogRecovery {
                         new IOException("No space is left to replace the missing log segment at offset " + offset));
             }
         }
-        files.eraseRange(firstSegmentOffset, manifest.startOffset());
+        files.eraseRange(firstSegmentOffset, manifest.getStartOffset());
 
         SectorReader sectors = new SectorReader(files, settings, manifest.endOffset());
-        LogReader reader = new LogReader(sectors, settings, manifest);
-        RecoveredContents contents = new RecoveredContents(settings);
-        reader.scanBlocks((block, offset) -> contents.addBlock(block, offset, false));
-        long nextOffset = reader.getNextOffset();
-        Tail tail = scanTail(sectors, nextOffset, contents);
+        LogReader reader = new LogReader(sectors, settings, manifest, contents);
+        long nextOffset = reader.readPrefix();
+        Tail tail = scanTail(sectors, nextOffset);
         if (reader.hasFoundCorruption() || tail.corrupt) {
-            manifest = manifest.withDamage();
+            manifest = manifest.withDamage(nextOffset);
             manifestFiles.writeManifest(manifest);
         }
         eraseBlocks(nextOffset, tail.invalidBlockIndexes);
@@ -66,10 +66,10 @@ final class LogRecovery {
             manifest = manifest.withLegacyEndOffset(nextOffset);
             manifestFiles.writeManifest(manifest);
         }
-        return new Result(manifest, nextOffset, reader.getNextPosition(), contents);
+        return new Result(manifest, nextOffset);
     }
 
-    private Tail scanTail(SectorReader reader, long tailOffset, RecoveredContents contents) {
+    private Tail scanTail(SectorReader reader, long tailOffset) {
         BitSet invalidBlockIndexes = new BitSet();
         Block block = new Block(settings);
         boolean corrupt = false;
@@ -113,16 +113,21 @@ final class LogRecovery {
     /** Returns the stored manifest, marked as damaged if a segment is missing or short, or else an empty damaged one. */
     private Manifest loadManifest(List<Long> segmentOffsets) {
         Manifest manifest = manifestFiles.readManifest();
+        int streamCount = contents.getStreams().size();
         if (manifest == null) {
             long unusedOffset = segmentOffsets.isEmpty()
                     ? 0
                     : settings.getSegmentStart(segmentOffsets.getLast()) + settings.segmentBytes();
-            return Manifest.createEmpty(unusedOffset, true);
+            return Manifest.createEmpty(streamCount, unusedOffset, true);
         }
-        long firstSegmentOffset = settings.getSegmentStart(manifest.startOffset());
+        if (manifest.starts().size() != streamCount) {
+            throw new IllegalStateException(
+                    "The write-ahead log belongs to " + manifest.starts().size() + " shards, not to " + streamCount);
+        }
+        long firstSegmentOffset = settings.getSegmentStart(manifest.getStartOffset());
         for (long offset = firstSegmentOffset; offset < manifest.endOffset(); offset += settings.segmentBytes()) {
             if (!segmentOffsets.contains(offset) || !files.hasFullSize(offset)) {
-                return manifest.withDamage();
+                return manifest.withDamage(Long.MAX_VALUE);
             }
         }
         return manifest;

@@ -20,10 +20,10 @@ public final class LogScanner {
     /** Receives the results of a scan. */
     public interface Visitor {
         /** {@code isListed} says that the manifest lists the record's segment, so this log wrote it. */
-        void visitRecord(ByteString record, boolean isListed);
+        void visitRecord(int streamIndex, ByteString record, boolean isListed);
 
         /** Receives the owner of each fragment of contents, even if the rest of its record has been overwritten. */
-        void visitContents(Digest owner, int generation);
+        void visitContents(int streamIndex, Digest owner, int generation);
 
         /** Receives a sector that is not zero and belongs to no intact block or manifest, or partly erased contents. */
         void visitUnattributed(String fileName, long offset, int lengthBytes);
@@ -79,7 +79,7 @@ public final class LogScanner {
     private void scanRange(SegmentFiles files, long startOffset, long endOffset) {
         Manifest manifest = new ManifestFiles(disk, settings).readManifest();
         LongPredicate isListed = offset -> manifest != null
-                && offset >= settings.getSegmentStart(manifest.startOffset())
+                && offset >= settings.getSegmentStart(manifest.getStartOffset())
                 && offset < manifest.endOffset();
         SectorReader reader = new SectorReader(files, settings, endOffset);
         LegacyFrameReader frames = new LegacyFrameReader(reader, settings);
@@ -108,12 +108,15 @@ public final class LogScanner {
     private void scanFragments(Block block, long offset, RecordAssembler assembler, boolean isListed) {
         while (block.nextFragment()) {
             if (block.hasFlag(Block.CONTENTS) && block.areContentsIntact()) {
-                visitor.visitContents(new Digest(block.getDigestHigh(), block.getDigestLow()), block.getGeneration());
+                visitor.visitContents(
+                        block.getStreamIndex(),
+                        new Digest(block.getDigestHigh(), block.getDigestLow()),
+                        block.getGeneration());
             } else if (block.hasFlag(Block.CONTENTS) && !block.areContentsErased()) {
                 reportUnattributed(offset, block.getDataBytes());
             }
             if (assembler.addFragment(block)) {
-                visitor.visitRecord(assembler.copyRecord(), isListed);
+                visitor.visitRecord(block.getStreamIndex(), assembler.copyRecord(), isListed);
             }
         }
         if (!block.isRemainderZero()) {
@@ -127,7 +130,7 @@ public final class LogScanner {
         if (frame == null) {
             return offset;
         }
-        frame.records().forEach(record -> visitor.visitRecord(record, isListed));
+        frame.records().forEach(record -> visitor.visitRecord(0, record, isListed));
         if (frame.partlyErasedBytes() > 0) {
             reportUnattributed(offset, frame.partlyErasedBytes());
         }

@@ -41,6 +41,16 @@ public record LogSettings(
         }
     }
 
+    LogSettings multiplySpareSpace(int factor) {
+        return new LogSettings(
+                sectorBytes,
+                blockBytes,
+                segmentBytes,
+                factor * reserveBytes,
+                factor * headroomBytes,
+                factor * maxSpareBytes);
+    }
+
     /** Returns the size of the buffers for bulk reads and writes. */
     int getTransferBytes() {
         return Math.clamp(256 << 10, blockBytes, segmentBytes);

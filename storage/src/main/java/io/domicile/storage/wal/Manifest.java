@@ -1,36 +1,59 @@
 package io.domicile.storage.wal;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
 /**
  * The durable description of a log.
  *
- * @param startOffset where the first record that has not been truncated starts
- * @param startPosition the position of that record
+ * @param starts by stream
  * @param endOffset the end of the last segment; no record passes it
- * @param damaged durable records were found missing since the last truncation
  * @param legacyEndOffset records before it have format 2 or 3, and all others format 4
  */
-record Manifest(long startOffset, long startPosition, long endOffset, boolean damaged, long legacyEndOffset) {
+record Manifest(List<StreamStart> starts, long endOffset, long legacyEndOffset) {
     /** The {@code legacyEndOffset} of an older log until its first recovery has found the end of its records. */
     static final long UNKNOWN_OFFSET = (1L << 56) - 1;
 
-    static Manifest createEmpty(long offset, boolean damaged) {
-        return new Manifest(offset, 1, offset, damaged, 0);
+    /**
+     * The start of one stream.
+     *
+     * @param offset the stream's records before it are truncated
+     * @param position the position of the first record that is not truncated
+     * @param damaged durable records were found missing since the stream's last truncation
+     */
+    record StreamStart(long offset, long position, boolean damaged) {}
+
+    static Manifest createEmpty(int streamCount, long offset, boolean damaged) {
+        return new Manifest(Collections.nCopies(streamCount, new StreamStart(offset, 1, damaged)), offset, 0);
     }
 
-    /** Returns the manifest after a truncation, which also removes any damage. */
-    Manifest withStart(long newStartOffset, long newStartPosition) {
-        return new Manifest(newStartOffset, newStartPosition, endOffset, false, legacyEndOffset);
+    /** Returns the offset before which all streams are truncated. */
+    long getStartOffset() {
+        return starts.stream().mapToLong(StreamStart::offset).min().orElseThrow();
+    }
+
+    Manifest withStart(int streamIndex, StreamStart start) {
+        List<StreamStart> newStarts = new ArrayList<>(starts);
+        newStarts.set(streamIndex, start);
+        return new Manifest(List.copyOf(newStarts), endOffset, legacyEndOffset);
     }
 
     Manifest withEndOffset(long newEndOffset) {
-        return new Manifest(startOffset, startPosition, newEndOffset, damaged, legacyEndOffset);
+        return new Manifest(starts, newEndOffset, legacyEndOffset);
     }
 
-    Manifest withDamage() {
-        return new Manifest(startOffset, startPosition, endOffset, true, legacyEndOffset);
+    /** Marks all streams as damaged, and makes them start at {@code maxStartOffset} at the latest. */
+    Manifest withDamage(long maxStartOffset) {
+        return new Manifest(
+                starts.stream()
+                        .map(start -> new StreamStart(Math.min(start.offset, maxStartOffset), start.position, true))
+                        .toList(),
+                endOffset,
+                legacyEndOffset);
     }
 
     Manifest withLegacyEndOffset(long newLegacyEndOffset) {
-        return new Manifest(startOffset, startPosition, endOffset, damaged, newLegacyEndOffset);
+        return new Manifest(starts, endOffset, newLegacyEndOffset);
     }
 }

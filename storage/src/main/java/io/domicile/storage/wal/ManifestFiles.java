@@ -3,9 +3,11 @@ package io.domicile.storage.wal;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
 import io.domicile.storage.disk.RedundantFiles;
+import io.domicile.storage.wal.Manifest.StreamStart;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
@@ -29,8 +31,14 @@ final class ManifestFiles {
     private static final int FILE_BYTES = 64;
     private static final int MAX_FILE_BYTES = 4096;
 
-    /** It shares 8 bytes with the legacy end offset. */
+    /** Each stream after the first adds its start offset and position. */
+    private static final int STREAM_BYTES = 2 * Long.BYTES;
+
+    /** It shares 8 bytes with the legacy end offset for the first stream, and with the start offset for the others. */
     private static final long DAMAGED_FLAG = Manifest.UNKNOWN_OFFSET + 1;
+
+    /** The number of streams after the first lies above the first stream's flag. */
+    private static final int STREAM_COUNT_SHIFT = Long.numberOfTrailingZeros(DAMAGED_FLAG) + 1;
 
     private record Copy(long revision, Manifest manifest) {}
 
@@ -71,7 +79,8 @@ final class ManifestFiles {
     /** Creates the files that are missing or short, then writes {@code manifest}. */
     void initializeManifest(Manifest manifest) {
         for (String name : FILE_NAMES) {
-            if (!disk.allocateFile(name, FILE_BYTES)) {
+            if (!disk.allocateFile(
+                    name, FILE_BYTES + STREAM_BYTES * (manifest.starts().size() - 1L))) {
                 throw new UncheckedIOException(new IOException("No space is left for the log's file " + name));
             }
         }
@@ -90,6 +99,9 @@ final class ManifestFiles {
     }
 
     private ByteBuffer encodeManifest(Manifest manifest, int fileBytes) {
+        StreamStart first = manifest.starts().getFirst();
+        List<StreamStart> others =
+                manifest.starts().subList(1, manifest.starts().size());
         ByteBuffer buffer = ByteBuffer.allocate(fileBytes)
                 .putInt(MAGIC)
                 .putInt(FORMAT_VERSION)
@@ -97,11 +109,19 @@ final class ManifestFiles {
                 .putInt(settings.blockBytes())
                 .putInt(settings.segmentBytes())
                 .putLong(revision)
-                .putLong(manifest.startOffset())
-                .putLong(manifest.startPosition())
+                .putLong(first.offset())
+                .putLong(first.position())
                 .putLong(manifest.endOffset())
-                .putLong((manifest.damaged() ? DAMAGED_FLAG : 0) | manifest.legacyEndOffset());
+                .putLong(((long) others.size() << STREAM_COUNT_SHIFT)
+                        | encodeDamage(first)
+                        | manifest.legacyEndOffset());
+        others.forEach(
+                start -> buffer.putLong(encodeDamage(start) | start.offset()).putLong(start.position()));
         return buffer.putInt(fileBytes - Integer.BYTES, computeChecksum(buffer)).clear();
+    }
+
+    private static long encodeDamage(StreamStart start) {
+        return start.damaged() ? DAMAGED_FLAG : 0;
     }
 
     private @Nullable Copy readCopy(String name) {
@@ -132,10 +152,16 @@ final class ManifestFiles {
         long startPosition = buffer.getLong();
         long endOffset = buffer.getLong();
         long packed = buffer.getLong();
-        long legacyEndOffset = formatVersion < FORMAT_VERSION ? Manifest.UNKNOWN_OFFSET : packed & ~DAMAGED_FLAG;
-        return new Copy(
-                copyRevision,
-                new Manifest(startOffset, startPosition, endOffset, (packed & DAMAGED_FLAG) != 0, legacyEndOffset));
+        long legacyEndOffset =
+                formatVersion < FORMAT_VERSION ? Manifest.UNKNOWN_OFFSET : packed & Manifest.UNKNOWN_OFFSET;
+        List<StreamStart> starts = new ArrayList<>();
+        starts.add(new StreamStart(startOffset, startPosition, (packed & DAMAGED_FLAG) != 0));
+        while (starts.size() <= packed >>> STREAM_COUNT_SHIFT) {
+            long packedOffset = buffer.getLong();
+            starts.add(new StreamStart(
+                    packedOffset & ~DAMAGED_FLAG, buffer.getLong(), (packedOffset & DAMAGED_FLAG) != 0));
+        }
+        return new Copy(copyRevision, new Manifest(List.copyOf(starts), endOffset, legacyEndOffset));
     }
 
     private static int computeChecksum(ByteBuffer buffer) {

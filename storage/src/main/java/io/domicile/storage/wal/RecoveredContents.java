@@ -2,21 +2,18 @@ package io.domicile.storage.wal;
 
 import io.domicile.protocol.Digest;
 import io.domicile.storage.WriteAheadLog.ContentsOwner;
-import java.util.LinkedHashSet;
-import java.util.Optional;
-import java.util.Set;
+import java.util.List;
+import java.util.stream.Stream;
 
-/** Indexes the contents that a recovery reads, and collects their owners. */
+/** Collects what a recovery reads: the indexes of contents, and the records and owners of each stream. */
 final class RecoveredContents {
-    /** Bounds the memory of a start. */
-    private static final int MAX_OWNER_COUNT = 500_000;
-
     private final LogSettings settings;
     private final SegmentIndexes indexes = new SegmentIndexes();
-    private final Set<ContentsOwner> owners = new LinkedHashSet<>();
+    private final List<RecoveredStream> streams;
 
-    RecoveredContents(LogSettings settings) {
+    RecoveredContents(LogSettings settings, int streamCount) {
         this.settings = settings;
+        streams = Stream.generate(RecoveredStream::new).limit(streamCount).toList();
     }
 
     /** Adds the fragments after the cursor of {@code block}, which lies at {@code offset}. */
@@ -28,8 +25,8 @@ final class RecoveredContents {
             if (block.hasFlag(Block.CONTENTS) && !block.areContentsErased()) {
                 Digest digest = new Digest(block.getDigestHigh(), block.getDigestLow());
                 index.addContents(digest.high(), digest.low(), (int) (offset - segmentOffset) / settings.blockBytes());
-                if (owners.size() <= MAX_OWNER_COUNT) {
-                    owners.add(new ContentsOwner(digest, block.getGeneration()));
+                if (block.getStreamIndex() < streams.size()) {
+                    streams.get(block.getStreamIndex()).addOwner(new ContentsOwner(digest, block.getGeneration()));
                 }
             }
         }
@@ -39,8 +36,7 @@ final class RecoveredContents {
         return indexes;
     }
 
-    /** Returns nothing if there are too many. */
-    Optional<Set<ContentsOwner>> getOwners() {
-        return owners.size() <= MAX_OWNER_COUNT ? Optional.of(owners) : Optional.empty();
+    List<RecoveredStream> getStreams() {
+        return streams;
     }
 }

@@ -30,6 +30,8 @@ final class SegmentFiles implements AutoCloseable {
 
     private final Disk disk;
     private final LogSettings settings;
+
+    /** By segment number, since the hash codes of offsets would collide. */
     private final Map<Long, DiskFile> openFiles = new ConcurrentHashMap<>();
 
     SegmentFiles(Disk disk, LogSettings settings) {
@@ -57,24 +59,26 @@ final class SegmentFiles implements AutoCloseable {
         if (!disk.allocateFile(name, settings.segmentBytes())) {
             return false;
         }
-        openFiles.put(segmentOffset, disk.openDirectFile(name));
+        openFiles.put(getSegmentNumber(segmentOffset), disk.openDirectFile(name));
         return true;
     }
 
     /** Opens an existing segment for a scan. */
     void openSegment(long segmentOffset) {
-        openFiles.put(segmentOffset, disk.openFile(getFileName(segmentOffset)));
+        openFiles.put(getSegmentNumber(segmentOffset), disk.openFile(getFileName(segmentOffset)));
     }
 
     /** Moves a segment to another offset. */
     void recycleSegment(long oldOffset, long newOffset) {
         disk.renameFile(getFileName(oldOffset), getFileName(newOffset));
-        openFiles.put(newOffset, Objects.requireNonNull(openFiles.remove(oldOffset)));
+        openFiles.put(
+                getSegmentNumber(newOffset), Objects.requireNonNull(openFiles.remove(getSegmentNumber(oldOffset))));
     }
 
     /** Deletes a segment that is durably zero. */
     void deleteSegment(long segmentOffset) {
-        Objects.requireNonNull(openFiles.remove(segmentOffset)).close();
+        Objects.requireNonNull(openFiles.remove(getSegmentNumber(segmentOffset)))
+                .close();
         disk.deleteFile(getFileName(segmentOffset));
     }
 
@@ -165,9 +169,15 @@ final class SegmentFiles implements AutoCloseable {
             long segmentOffset = settings.getSegmentStart(offset);
             int lengthBytes = (int) (Math.min(endOffset, segmentOffset + settings.segmentBytes()) - offset);
             visitor.visitRange(
-                    Objects.requireNonNull(openFiles.get(segmentOffset)), offset - segmentOffset, lengthBytes);
+                    Objects.requireNonNull(openFiles.get(getSegmentNumber(segmentOffset))),
+                    offset - segmentOffset,
+                    lengthBytes);
             offset += lengthBytes;
         }
+    }
+
+    private long getSegmentNumber(long offset) {
+        return offset / settings.segmentBytes();
     }
 
     private static ByteBuffer takeSlice(ByteBuffer buffer, int lengthBytes) {

@@ -6,24 +6,21 @@ import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.disk.Disk;
-import io.domicile.storage.disk.WorkQueue;
 import io.domicile.storage.schedule.BackgroundWork;
 import io.domicile.storage.schedule.Scheduler;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The write-ahead log. One queue commits batches; another allocates, erases and recycles segments, so that a commit is
- * one write and one sync of space that already exists. A roll only ends a block, and costs no I/O.
- */
+/** One shard's stream of a {@link SharedLog}. It drives the maintenance that it needs, one step at a time. */
 public final class SegmentedLog implements WriteAheadLog {
     public static final int MAX_RECORD_BYTES = Limits.MAX_FRAME_BYTES;
 
@@ -35,115 +32,90 @@ public final class SegmentedLog implements WriteAheadLog {
 
     private static final Slice NO_CONTENTS = new Slice();
 
-    private record Truncation(long startPosition, boolean erases, long awaitedPosition, Runnable onCompleted) {}
+    private record Truncation(long startPosition, boolean erases, long awaitedBytes, Runnable onCompleted) {}
 
-    private record Erasure(Map<Digest, Integer> generations, long awaitedPosition, Runnable onErased) {}
+    private record Erasure(
+            Map<Digest, Integer> generations, long awaitedPosition, long nextOffset, Runnable onErased) {}
 
+    private final SharedLog log;
     private final LogSettings settings;
-    private final SegmentFiles files;
+    private final LogStream stream;
     private final AppendQueue.Producer appendQueue;
-    private final WriteFrontier frontier;
-    private final Committer committer;
+    private final RecoveredStream recovered;
     private final CommitCycle commitCycle;
-    private final LogMaintenance maintenance;
-    private final ContentsEraser eraser;
-    private final WorkQueue commitQueue;
-    private final WorkQueue maintenanceQueue;
+    private final Executor shardExecutor;
     private final Scheduler scheduler;
+    private final Runnable onClosed;
     private final NavigableSet<Long> rollPositions = new TreeSet<>();
-
-    private Manifest manifest;
     private long lastPosition;
-    private Optional<Set<ContentsOwner>> recoveredOwners;
+
+    /** The part of {@link LogStream#durableBytes} that has been truncated. */
+    private long truncatedBytes;
 
     /** The space that {@link #reserveSpace} is waiting for. */
     private long requestedBytes;
 
-    /** While the log ends at this offset, the next record does not fit. */
-    private long blockedEndOffset = Committer.NOT_BLOCKED;
-
-    private boolean committerRunning;
     private boolean maintenanceInProgress;
+    private boolean closed;
+
+    /** The previous step was not the last of its erasure or truncation, which must not delay an allocation. */
+    private boolean stepYields;
+
     private boolean allocationFailed;
     private int flushesUntilAllocation;
     private @Nullable Truncation truncation;
     private @Nullable Erasure erasure;
 
-    private SegmentedLog(
-            Disk disk, LogSettings settings, SegmentFiles files, CommitCycle commitCycle, Scheduler scheduler) {
-        ManifestFiles manifestFiles = new ManifestFiles(disk, settings);
-        LogRecovery.Result recovered = new LogRecovery(settings, files, manifestFiles).recoverLog();
-        SegmentIndexes indexes = recovered.contents().getIndexes();
-        AppendQueue queue = new AppendQueue(settings.getQueueChunkBytes());
-        this.settings = settings;
-        this.files = files;
+    SegmentedLog(
+            SharedLog log,
+            LogStream stream,
+            RecoveredStream recovered,
+            CommitCycle commitCycle,
+            Executor shardExecutor,
+            Scheduler scheduler,
+            Runnable onClosed) {
+        this.log = log;
+        this.stream = stream;
+        this.recovered = recovered;
         this.commitCycle = commitCycle;
+        this.shardExecutor = shardExecutor;
         this.scheduler = scheduler;
-        this.manifest = recovered.manifest();
-        this.recoveredOwners = manifest.startOffset() < manifest.legacyEndOffset()
-                ? Optional.empty()
-                : recovered.contents().getOwners();
-        this.lastPosition = recovered.nextPosition() - 1;
-        this.appendQueue = queue.producer;
-        this.frontier = new WriteFrontier(recovered.nextOffset());
-        this.committer = new Committer(settings, files, queue.consumer, frontier, indexes, lastPosition);
-        this.maintenance = new LogMaintenance(disk, settings, files, manifestFiles, frontier, indexes, manifest);
-        this.eraser = new ContentsEraser(settings, files, frontier, indexes);
-        this.commitQueue = disk.openQueue("log-commit");
-        this.maintenanceQueue = disk.openQueue("log-maintenance");
-        committer.setLimitOffset(manifest.endOffset());
+        this.onClosed = onClosed;
+        settings = log.getSettings();
+        appendQueue = stream.queue.producer;
+        lastPosition = stream.durablePosition;
+        stream.wakeShard = () -> shardExecutor.execute(() -> {});
     }
 
-    /** Creates an empty, undamaged log in an empty directory. */
+    /** Does the same as {@link SharedLog#format}, for one stream. */
     public static void format(Disk disk, LogSettings settings) {
-        List<String> fileNames = disk.listFiles();
-        if (!fileNames.isEmpty()) {
-            throw new IllegalStateException("Cannot format a log in a directory that holds " + fileNames.getFirst());
-        }
-        new ManifestFiles(disk, settings).initializeManifest(Manifest.createEmpty(0, false));
+        SharedLog.format(disk, settings, 1);
     }
 
-    /**
-     * Recovers the log in a directory, blocking. An unformatted directory gives an empty, damaged log.
-     *
-     * @throws IllegalStateException with nothing changed, if the log has another format version or other sizes
-     */
+    /** Does the same as {@link #open(Disk, LogSettings, Scheduler)}, without pauses. */
     public static SegmentedLog open(Disk disk, LogSettings settings) {
-        return open(disk, settings, CommitCycle.SINGLE_COMMITS, Scheduler.createUnpaced());
+        return open(disk, settings, Scheduler.createUnpaced());
     }
 
-    /** Recovers a log whose commits and truncations the host paces. */
-    public static SegmentedLog open(Disk disk, LogSettings settings, CommitCycle commitCycle, Scheduler scheduler) {
-        SegmentFiles files = new SegmentFiles(disk, settings);
-        try {
-            return new SegmentedLog(disk, settings, files, commitCycle, scheduler);
-        } catch (RuntimeException e) {
-            files.close();
-            throw e;
-        }
+    /** Opens a log of one stream, which owns it. The completions of {@code disk} must run on the shard's thread. */
+    public static SegmentedLog open(Disk disk, LogSettings settings, Scheduler scheduler) {
+        SharedLog log = SharedLog.open(disk, settings, 1, CommitCycle.SINGLE_COMMITS);
+        return log.openStream(0, Runnable::run, scheduler, log::close);
     }
 
     @Override
     public void replay(Consumer<ByteString> consumer) {
-        long endOffset = frontier.getDurableOffset();
-        LogReader reader = new LogReader(new SectorReader(files, settings, endOffset), settings, manifest);
-        reader.readRecords(consumer);
-        if (reader.getNextOffset() < endOffset) {
-            throw new IllegalStateException(
-                    "The log became corrupt after its recovery, near offset " + reader.getNextOffset());
-        }
+        recovered.drainRecords(consumer);
     }
 
     @Override
     public Optional<Set<ContentsOwner>> takeRecoveredOwners() {
-        Optional<Set<ContentsOwner>> owners = recoveredOwners;
-        recoveredOwners = Optional.empty();
-        return owners;
+        return recovered.takeOwners();
     }
 
     @Override
     public boolean isDamaged() {
-        return manifest.damaged();
+        return getStart().damaged();
     }
 
     @Override
@@ -178,12 +150,9 @@ public final class SegmentedLog implements WriteAheadLog {
             commitCycle.requestCommit(appendQueue.getPendingBytes() < settings.getTransferBytes() ? delayMillis : 0);
         }
         commitCycle.notifyFlush();
-        if (!committerRunning && appendQueue.getPendingBytes() > 0 && blockedEndOffset != manifest.endOffset()) {
-            committerRunning = true;
-            commitQueue.submit(() -> committer.runCommits(commitCycle), exceededOffset -> {
-                committerRunning = false;
-                blockedEndOffset = exceededOffset;
-            });
+        if (appendQueue.getPendingBytes() > 0
+                && stream.blockedEndOffset != log.getManifest().endOffset()) {
+            log.startCommitter();
         }
         if (!maintenanceInProgress) {
             startMaintenance();
@@ -192,13 +161,16 @@ public final class SegmentedLog implements WriteAheadLog {
 
     private void startMaintenance() {
         boolean needsSpace = getSpareBytes() < requestedBytes + settings.reserveBytes() + settings.headroomBytes();
-        if (erasure != null && getDurablePosition() >= erasure.awaitedPosition) {
-            startErasure(erasure);
+        boolean allocatesFirst = stepYields && needsSpace && flushesUntilAllocation == 0;
+        stepYields = false;
+        if (allocatesFirst) {
+            startAllocation();
+        } else if (erasure != null && getDurablePosition() >= erasure.awaitedPosition) {
+            startErasureStep(erasure);
         } else if (truncation != null
-                && getDurablePosition() >= truncation.awaitedPosition
-                && committer.getRollOffsetsByPosition().containsKey(truncation.startPosition)
+                && stream.queue.isReleased(truncation.awaitedBytes)
                 && (needsSpace || scheduler.mayStartStep(BackgroundWork.LOG_MAINTENANCE))) {
-            // A truncation recycles segments as it goes, so it also provides space.
+            // A truncation recycles segments as it goes, so it can also provide space.
             startTruncationStep(truncation);
         } else if (needsSpace) {
             if (flushesUntilAllocation == 0) {
@@ -210,49 +182,52 @@ public final class SegmentedLog implements WriteAheadLog {
     }
 
     private void startAllocation() {
-        long targetOffset = Math.max(manifest.endOffset() + 1, estimateEndOffset());
-        maintenanceInProgress = true;
-        maintenanceQueue.submit(() -> maintenance.extendLog(targetOffset), newManifest -> {
-            finishMaintenance(newManifest);
-            allocationFailed = newManifest.endOffset() < targetOffset;
-            flushesUntilAllocation = allocationFailed ? FLUSHES_PER_ALLOCATION_RETRY : 0;
+        long targetOffset = Math.max(log.getManifest().endOffset() + 1, estimateEndOffset());
+        submitStep(maintenance -> maintenance.extendLog(targetOffset), allocated -> {
+            allocationFailed = !allocated;
+            flushesUntilAllocation = allocated ? 0 : FLUSHES_PER_ALLOCATION_RETRY;
         });
     }
 
     private void startTruncationStep(Truncation request) {
-        long startOffset =
-                Objects.requireNonNull(committer.getRollOffsetsByPosition().get(request.startPosition));
+        LogStream.Roll roll = Objects.requireNonNull(stream.rollsByPosition.get(request.startPosition));
         LogMaintenance.Truncation target =
-                new LogMaintenance.Truncation(startOffset, request.startPosition, request.erases);
+                new LogMaintenance.Truncation(stream.index, roll.offset(), request.startPosition, request.erases);
         long recycleLimitOffset = estimateEndOffset() + settings.maxSpareBytes();
-        maintenanceInProgress = true;
-        maintenanceQueue.submit(() -> maintenance.continueTruncation(target, recycleLimitOffset), progress -> {
-            finishMaintenance(progress.manifest());
+        submitStep(maintenance -> maintenance.continueTruncation(target, recycleLimitOffset), progress -> {
+            truncatedBytes = roll.precedingBytes();
             scheduler.recordStep(BackgroundWork.LOG_MAINTENANCE, progress.zeroedBytes());
+            stepYields = !progress.isComplete();
             if (progress.isComplete()) {
-                committer
-                        .getRollOffsetsByPosition()
-                        .headMap(request.startPosition)
-                        .clear();
+                stream.rollsByPosition.headMap(request.startPosition).clear();
                 truncation = null;
                 request.onCompleted.run();
             }
         });
     }
 
-    private void startErasure(Erasure request) {
-        maintenanceInProgress = true;
-        maintenanceQueue.execute(() -> eraser.eraseContents(request.generations), () -> {
-            finishMaintenance(manifest);
-            erasure = null;
-            request.onErased.run();
+    private void startErasureStep(Erasure request) {
+        submitStep(maintenance -> maintenance.continueErasure(request.generations, request.nextOffset), nextOffset -> {
+            stepYields = nextOffset != ContentsEraser.COMPLETE;
+            if (stepYields) {
+                erasure = new Erasure(request.generations, request.awaitedPosition, nextOffset, request.onErased);
+            } else {
+                erasure = null;
+                request.onErased.run();
+            }
         });
     }
 
-    private void finishMaintenance(Manifest newManifest) {
-        maintenanceInProgress = false;
-        manifest = newManifest;
-        committer.setLimitOffset(newManifest.endOffset());
+    private <T> void submitStep(Function<LogMaintenance, T> step, Consumer<T> onCompleted) {
+        maintenanceInProgress = true;
+        log.submitMaintenance(
+                step,
+                result -> shardExecutor.execute(() -> {
+                    if (!closed) {
+                        maintenanceInProgress = false;
+                        onCompleted.accept(result);
+                    }
+                }));
     }
 
     @Override
@@ -262,7 +237,7 @@ public final class SegmentedLog implements WriteAheadLog {
 
     @Override
     public long getDurablePosition() {
-        return committer.getDurablePosition();
+        return stream.durablePosition;
     }
 
     @Override
@@ -274,12 +249,12 @@ public final class SegmentedLog implements WriteAheadLog {
 
     @Override
     public void truncate(long position, Runnable onTruncated) {
-        requestTruncation(new Truncation(position, false, lastPosition, onTruncated));
+        requestTruncation(new Truncation(position, false, appendQueue.getWrittenBytes(), onTruncated));
     }
 
     @Override
     public void truncateAndErase(long position, Runnable onErased) {
-        requestTruncation(new Truncation(position, true, lastPosition, onErased));
+        requestTruncation(new Truncation(position, true, appendQueue.getWrittenBytes(), onErased));
     }
 
     private void requestTruncation(Truncation request) {
@@ -300,13 +275,15 @@ public final class SegmentedLog implements WriteAheadLog {
             throw new IllegalStateException(
                     "An erasure through position " + erasure.awaitedPosition + " is in progress");
         }
-        erasure = new Erasure(new HashMap<>(generations), lastPosition, onErased);
+        erasure = new Erasure(new HashMap<>(generations), lastPosition, 0, onErased);
     }
 
-    /** Includes checksums and padding, since those decide the disk usage and the time to replay. */
+    /** The share includes checksums and padding. It also makes an idle shard truncate, so that space is reused. */
     @Override
     public long getSizeBytes() {
-        return frontier.getDurableOffset() - manifest.startOffset();
+        return Math.max(
+                stream.durableBytes - truncatedBytes,
+                (log.getDurableOffset() - getStart().offset()) / log.getStreamCount());
     }
 
     @Override
@@ -316,26 +293,30 @@ public final class SegmentedLog implements WriteAheadLog {
 
     @Override
     public boolean reserveSpace(long recordBytes) {
-        long requiredBytes = RESERVATION_FACTOR * recordBytes;
+        // The other streams may be reserving the same space.
+        long requiredBytes = RESERVATION_FACTOR * recordBytes * log.getStreamCount();
         boolean fits = requiredBytes <= Math.max(0, getSpareBytes());
         requestedBytes = fits ? 0 : requiredBytes;
         return fits;
     }
 
+    private Manifest.StreamStart getStart() {
+        return log.getManifest().starts().get(stream.index);
+    }
+
     /** Returns the allocated space after the last appended record, which is negative while records wait for space. */
     private long getSpareBytes() {
-        return manifest.endOffset() - estimateEndOffset();
+        return log.getManifest().endOffset() - estimateEndOffset();
     }
 
     /** Returns where the last appended record will end. A batch that becomes durable meanwhile may count twice. */
     private long estimateEndOffset() {
-        return settings.getMaxEncodedBytes(appendQueue.getPendingBytes(), true) + frontier.getDurableOffset();
+        return settings.getMaxEncodedBytes(appendQueue.getPendingBytes(), true) + log.getDurableOffset();
     }
 
     @Override
     public void close() {
-        commitQueue.close();
-        maintenanceQueue.close();
-        files.close();
+        closed = true;
+        onClosed.run();
     }
 }

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.domicile.storage.directory.DataDirectory.Stamp;
+import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.ShardThread;
+import io.domicile.storage.schedule.Scheduler;
+import io.domicile.storage.wal.CommitCycle;
 import io.domicile.storage.wal.LogSettings;
-import io.domicile.storage.wal.SegmentedLog;
+import io.domicile.storage.wal.SharedLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,11 +39,9 @@ class DataDirectoryTest {
         DataDirectory.formatReplacement(root.resolve("replacement"), STAMP, List.of(7L));
 
         for (String name : List.of("new", "replacement")) {
-            try (DataDirectory directory = DataDirectory.open(root.resolve(name), STAMP, false);
-                    SegmentedLog log = SegmentedLog.open(
-                            new ShardThread().openDisk(directory.getLogDirectory(1)), LogSettings.DEFAULT)) {
+            try (DataDirectory directory = DataDirectory.open(root.resolve(name), STAMP, false)) {
                 assertThat(directory.isUntrusted()).isTrue();
-                assertThat(log.isDamaged()).isFalse();
+                assertLogIsUndamaged(directory);
             }
         }
     }
@@ -50,12 +51,29 @@ class DataDirectoryTest {
         assertThat(isUntrusted(path)).isFalse();
         Path renamedPath = Files.move(path, root.resolve("renamed"));
 
-        try (DataDirectory directory = DataDirectory.open(renamedPath, STAMP, false);
-                SegmentedLog log = SegmentedLog.open(
-                        new ShardThread().openDisk(directory.getLogDirectory(1)), LogSettings.DEFAULT)) {
+        try (DataDirectory directory = DataDirectory.open(renamedPath, STAMP, false)) {
             assertThat(directory.isUntrusted()).isFalse();
             assertThat(directory.getStoreDirectory(1)).isDirectory();
-            assertThat(log.isDamaged()).isFalse();
+            assertLogIsUndamaged(directory);
+        }
+    }
+
+    @Test
+    void fourShardsShareEachLogUnlessTheLabelHasVersionOne() throws IOException {
+        Stamp stamp = new Stamp("cluster-1", "eu", "eu-1-a", 5);
+        try (DataDirectory directory = DataDirectory.open(root.resolve("new"), stamp, false)) {
+            assertThat(directory.listLogDirectories())
+                    .containsExactly(
+                            new LogDirectory(root.toRealPath().resolve("new/shard-0/log"), 0, 4),
+                            new LogDirectory(root.toRealPath().resolve("new/shard-4/log"), 4, 1));
+        }
+
+        String body = Files.readString(path.resolve("label")).replaceAll("(shards_per_log|checksum)=.*\n", "");
+        Files.writeString(path.resolve("label"), DiskLabel.appendChecksum(body.replace("version=2", "version=1")));
+        try (DataDirectory directory = DataDirectory.open(path, STAMP, false)) {
+            assertThat(directory.listLogDirectories())
+                    .extracting(LogDirectory::shardCount)
+                    .containsExactly(1, 1);
         }
     }
 
@@ -161,8 +179,8 @@ class DataDirectoryTest {
         Files.writeString(label, Files.readString(label).replace("disk_id=", "disk_id=1"));
         assertThatThrownBy(() -> isUntrusted(path)).hasMessageContaining("checksum does not match");
 
-        Files.writeString(label, DiskLabel.appendChecksum("format_version=2\n"));
-        assertThatThrownBy(() -> isUntrusted(path)).hasMessageContaining("has format version 2");
+        Files.writeString(label, DiskLabel.appendChecksum("format_version=3\n"));
+        assertThatThrownBy(() -> isUntrusted(path)).hasMessageContaining("has format version 3");
     }
 
     @Test
@@ -193,6 +211,17 @@ class DataDirectoryTest {
     private static List<Path> listTree(Path directory) throws IOException {
         try (Stream<Path> files = Files.walk(directory)) {
             return files.sorted().toList();
+        }
+    }
+
+    private static void assertLogIsUndamaged(DataDirectory directory) {
+        Disk disk = new ShardThread()
+                .openDisk(directory.listLogDirectories().getFirst().path());
+        try (SharedLog log =
+                SharedLog.open(disk, LogSettings.DEFAULT, STAMP.shardCount(), CommitCycle.SINGLE_COMMITS)) {
+            assertThat(log.openStream(1, Runnable::run, Scheduler.createUnpaced())
+                            .isDamaged())
+                    .isFalse();
         }
     }
 }

@@ -161,8 +161,10 @@ class SystemCallFailureTest {
     private static void openShard(Path path, ShardTask task) {
         ShardThread thread = new ShardThread();
         try (DataDirectory directory = DataDirectory.open(path, STAMP, false);
-                SegmentedLog log =
-                        SegmentedLog.open(thread.openDisk(directory.getLogDirectory(0)), LogSettings.DEFAULT);
+                SegmentedLog log = SegmentedLog.open(
+                        thread.openDisk(
+                                directory.listLogDirectories().getFirst().path()),
+                        LogSettings.DEFAULT);
                 SegmentStore store = SegmentStore.open(
                         thread.openDisk(directory.getStoreDirectory(0)), SegmentStoreSettings.DEFAULT)) {
             assertThat(directory.isUntrusted()).as("untrusted").isFalse();

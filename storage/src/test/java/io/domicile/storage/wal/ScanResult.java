@@ -23,13 +23,13 @@ final class ScanResult implements LogScanner.Visitor {
     }
 
     @Override
-    public void visitRecord(ByteString record, boolean isListed) {
+    public void visitRecord(int streamIndex, ByteString record, boolean isListed) {
         listedRecordCount += isListed ? 1 : 0;
         records.add(record);
     }
 
     @Override
-    public void visitContents(Digest owner, int generation) {
+    public void visitContents(int streamIndex, Digest owner, int generation) {
         owners.add(owner);
     }
 

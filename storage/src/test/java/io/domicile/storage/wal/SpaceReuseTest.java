@@ -185,7 +185,7 @@ class SpaceReuseTest {
     /** Leaves an empty log whose next block is the first of three segments with stale contents. Returns that file. */
     private String createStaleSegments() {
         formatLog(1);
-        commitRecord(OWNER, "~".repeat(1850));
+        commitRecord(OWNER, "~".repeat(1825));
         assertThat(log.getSizeBytes()).isEqualTo(3L * SETTINGS.segmentBytes());
         awaitCallback(onTruncated -> log.truncate(log.roll(), onTruncated));
         assertThat(device.containsBytes(STALE_MARKER)).isTrue();

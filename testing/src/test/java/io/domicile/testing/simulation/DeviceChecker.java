@@ -7,9 +7,11 @@ import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.storage.schedule.Scheduler;
 import io.domicile.storage.segment.SegmentStore;
+import io.domicile.storage.wal.CommitCycle;
 import io.domicile.storage.wal.LogSettings;
-import io.domicile.storage.wal.SegmentedLog;
+import io.domicile.storage.wal.SharedLog;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.List;
 
@@ -31,13 +33,18 @@ final class DeviceChecker {
             return;
         }
         SimulatedDisk copy = device.disk.copyDurableState((_, _) -> {});
-        try (SegmentedLog log = SegmentedLog.open(
-                        openDirectory(copy, SimulatedShard.getLogDirectory(shardIndex)), LogSettings.SIMULATION);
+        try (SharedLog log = SharedLog.open(
+                        openDirectory(copy, SimulatedNode.LOG_DIRECTORY),
+                        LogSettings.SIMULATION,
+                        cluster.scenario.topology().shardCount(),
+                        CommitCycle.SINGLE_COMMITS);
                 SegmentStore store = SegmentStore.open(
                         openDirectory(copy, SimulatedShard.getStoreDirectory(shardIndex)),
                         cluster.scenario.storeSettings())) {
             require(
-                    log.getDurablePosition() == recoveredLog.getDurablePosition()
+                    log.openStream(shardIndex, Runnable::run, Scheduler.createUnpaced())
+                                            .getDurablePosition()
+                                    == recoveredLog.getDurablePosition()
                             && listCustomers(store).equals(listCustomers(recoveredStore)),
                     Invariant.DURABILITY,
                     () -> "shard " + shardIndex + " recovered a state that is not on " + device);

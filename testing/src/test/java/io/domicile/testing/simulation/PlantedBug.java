@@ -127,8 +127,8 @@ enum PlantedBug {
     LOG_NOT_PURGED("core.partition.Checkpointer", "raisedGenerations.put(digest, generation);", "", Invariant.ERASURE),
     REUSED_LOG_SPACE_NOT_PURGED(
             "storage.wal.ContentsEraser",
-            "addRanges(offset, index.findBlocks(ownerHashes), true, ranges)",
-            "{}",
+            "addRanges(offset, index.findBlocks(ownerHashes), true, ranges);",
+            "",
             Invariant.ERASURE),
     REUSED_LOG_SPACE_FORGOTTEN_AT_RESTART(
             "storage.wal.LogRecovery", "contents.addBlock(block, blockOffset, true);", "", Invariant.ERASURE),

@@ -4,18 +4,23 @@ import io.domicile.core.host.DiskListener;
 import io.domicile.core.host.ShardIdentity;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Topology;
+import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.storage.wal.CommitCycle;
 import io.domicile.storage.wal.LogSettings;
-import io.domicile.storage.wal.SegmentedLog;
+import io.domicile.storage.wal.SharedLog;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 
 /** One node: its disk, its process, and the supervisor that restarts the process unless a fault holds it down. */
 final class SimulatedNode implements DiskListener {
+    static final String LOG_DIRECTORY = "log";
+
     private static final int MAX_SUPERVISOR_DELAY_MILLIS = 1_000;
 
     final Machine machine;
@@ -246,6 +251,13 @@ final class SimulatedNode implements DiskListener {
         }
     }
 
+    Disk openDirectory(String name, Executor completionExecutor) {
+        Device openedDevice = device;
+        return new ObservedDisk(
+                device.disk.openDirectory(name, completionExecutor, this::handleFatalError),
+                text -> cluster.monitor.residency.checkDiskWrite(openedDevice, text));
+    }
+
     private void startProcess() {
         environment.trace(TraceLevel.EVENTS, () -> machine + " starts" + (untrusted ? " untrusted" : ""));
         startCount++;
@@ -255,10 +267,15 @@ final class SimulatedNode implements DiskListener {
             startMutationLimit = -1;
         }
         try {
+            SharedLog log = SharedLog.open(
+                    openDirectory(LOG_DIRECTORY, Runnable::run),
+                    LogSettings.SIMULATION,
+                    topology.shardCount(),
+                    CommitCycle.SINGLE_COMMITS);
             for (int index = 0; index < topology.shardCount(); index++) {
                 ShardIdentity identity = new ShardIdentity(
                         topology, nodeId, index, device.diskId, untrusted, List.copyOf(retiredDiskIds));
-                shards.add(new SimulatedShard(cluster, this, identity, random.split()));
+                shards.add(new SimulatedShard(cluster, this, identity, log, random.split()));
             }
         } catch (SimulatedDisk.CrashPoint e) {
             environment.addCount("starts_interrupted", 1);
@@ -279,11 +296,10 @@ final class SimulatedNode implements DiskListener {
     private Device formatDevice(long diskId) {
         SimulatedDisk disk = new SimulatedDisk(
                 random.nextLong(), environment.events::scheduleNanos, cluster.scenario.diskSettings());
-        for (int index = 0; index < cluster.scenario.topology().shardCount(); index++) {
-            SegmentedLog.format(
-                    disk.openDirectory(SimulatedShard.getLogDirectory(index), Runnable::run, this::handleFatalError),
-                    LogSettings.SIMULATION);
-        }
+        SharedLog.format(
+                disk.openDirectory(LOG_DIRECTORY, Runnable::run, this::handleFatalError),
+                LogSettings.SIMULATION,
+                cluster.scenario.topology().shardCount());
         Device newDevice = new Device(machine, diskId, disk, configuredTopology);
         devices.add(newDevice);
         cluster.monitor.addDevice(newDevice);

@@ -23,9 +23,7 @@ import io.domicile.storage.disk.Disk;
 import io.domicile.storage.schedule.DeviceSchedule;
 import io.domicile.storage.schedule.Scheduler;
 import io.domicile.storage.segment.SegmentStore;
-import io.domicile.storage.wal.CommitCycle;
-import io.domicile.storage.wal.LogSettings;
-import io.domicile.storage.wal.SegmentedLog;
+import io.domicile.storage.wal.SharedLog;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.Arrays;
@@ -60,7 +58,8 @@ final class SimulatedShard implements Network {
     private boolean isNextCycleScheduled;
     private int unansweredCount;
 
-    SimulatedShard(Cluster cluster, SimulatedNode node, ShardIdentity identity, SplittableRandom random) {
+    SimulatedShard(
+            Cluster cluster, SimulatedNode node, ShardIdentity identity, SharedLog sharedLog, SplittableRandom random) {
         this.cluster = cluster;
         this.node = node;
         this.random = random;
@@ -72,11 +71,7 @@ final class SimulatedShard implements Network {
         Monitor monitor = cluster.monitor;
         Scheduler scheduler = new Scheduler(new DeviceSchedule(machine.clock::getMonotonicNanos));
         log = new ObservedLog(
-                SegmentedLog.open(
-                        openDirectory(getLogDirectory(index)),
-                        LogSettings.SIMULATION,
-                        CommitCycle.SINGLE_COMMITS,
-                        scheduler),
+                sharedLog.openStream(index, this::execute, scheduler),
                 writeNumber -> monitor.observeDurableWrite(machine, writeNumber),
                 record -> {
                     monitor.leaders.observeLogRecord(machine, record);
@@ -98,10 +93,6 @@ final class SimulatedShard implements Network {
                 machine.signer,
                 openDirectory("signing-" + index).openQueue("signing"));
         shard = new Shard(identity, node.shardSettings, host);
-    }
-
-    static String getLogDirectory(int shardIndex) {
-        return "log-" + shardIndex;
     }
 
     static String getStoreDirectory(int shardIndex) {
@@ -322,9 +313,6 @@ final class SimulatedShard implements Network {
     }
 
     private Disk openDirectory(String name) {
-        Device device = node.getDevice();
-        return new ObservedDisk(
-                device.disk.openDirectory(name, this::execute, node::handleFatalError),
-                text -> cluster.monitor.residency.checkDiskWrite(device, text));
+        return node.openDirectory(name, this::execute);
     }
 }

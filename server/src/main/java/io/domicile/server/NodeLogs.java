@@ -1,0 +1,56 @@
+package io.domicile.server;
+
+import io.domicile.server.metrics.NodeMetrics;
+import io.domicile.storage.WriteAheadLog;
+import io.domicile.storage.directory.DataDirectory;
+import io.domicile.storage.directory.LogDirectory;
+import io.domicile.storage.disk.FileDisk;
+import io.domicile.storage.schedule.Scheduler;
+import io.domicile.storage.wal.LogSettings;
+import io.domicile.storage.wal.SharedLog;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+
+/** The write-ahead logs of a node. Each recovers on its own thread, while its shards open their stores. */
+final class NodeLogs implements AutoCloseable {
+    private final NavigableMap<Integer, CompletableFuture<SharedLog>> logsByFirstShardIndex = new TreeMap<>();
+
+    /** Is called once, before the shards start. */
+    void startRecovery(DataDirectory directory, NodeMetrics metrics) {
+        for (LogDirectory log : directory.listLogDirectories()) {
+            logsByFirstShardIndex.put(
+                    log.firstShardIndex(),
+                    CompletableFuture.supplyAsync(
+                            () -> SharedLog.open(
+                                    new FileDisk(log.path(), Runnable::run, FatalErrors::haltProcess),
+                                    LogSettings.DEFAULT,
+                                    log.shardCount(),
+                                    new CommitPacer(nanos -> metrics.recordCommit(log.firstShardIndex(), nanos))),
+                            Thread.ofPlatform().name("log-recovery")::start));
+        }
+    }
+
+    /** Waits for the recovery of the shard's log, and returns the shard's stream. */
+    WriteAheadLog openStream(int shardIndex, Executor shardExecutor, Scheduler scheduler) {
+        Map.Entry<Integer, CompletableFuture<SharedLog>> log = logsByFirstShardIndex.floorEntry(shardIndex);
+        try {
+            return log.getValue().join().openStream(shardIndex - log.getKey(), shardExecutor, scheduler);
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    /** The shards must have stopped. */
+    @Override
+    public void close() {
+        logsByFirstShardIndex
+                .values()
+                .forEach(log -> log.thenAccept(SharedLog::close)
+                        .exceptionally(_ -> null)
+                        .join());
+    }
+}
