@@ -12,6 +12,9 @@ public enum FaultAction {
     /** Ends the processes without a shutdown, also if they are paused. */
     @JsonProperty("kill")
     KILL,
+    /** Kills the processes, destroys their data and retires their disks, so that a restart rebuilds them. */
+    @JsonProperty("wipe")
+    WIPE,
     /** Starts the processes again, also if they are down. */
     @JsonProperty("restart")
     RESTART

@@ -80,6 +80,7 @@ public record DirectoryBenchCluster(
             case PAUSE -> local.pause(target);
             case RESUME -> local.resume(target);
             case KILL -> local.kill(target);
+            case WIPE -> local.wipe(target);
             case RESTART -> local.restart(target);
         }
     }
