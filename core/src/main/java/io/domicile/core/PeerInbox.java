@@ -122,7 +122,8 @@ final class PeerInbox {
     private void dispatchBody(Partition partition, Topology.Replica sender, PeerMessage body) {
         RemoteReplica from = partition.getReplicas().resolve(sender);
         switch (body.getBodyCase()) {
-            case LIST_REQUEST, LIST_REPLY, COPY_REQUEST, COPY_REPLY -> catchUp.receive(partition, from, body);
+            case LIST_REQUEST, LIST_REPLY, COPY_REQUEST, COPY_REPLY, COPY_ACKNOWLEDGEMENT ->
+                catchUp.receive(partition, from, body);
             case HASH_REQUEST, HASH_REPLY, COMPARISON_REQUEST -> scrubber.receive(partition, from, body);
             case BOOTSTRAP_QUERY -> bootstrap.receiveQuery(partition, from, body.getBootstrapQuery());
             case BOOTSTRAP_REPLY -> bootstrap.receiveReply(partition, from, body.getBootstrapReply());

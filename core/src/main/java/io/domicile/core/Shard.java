@@ -186,7 +186,17 @@ public final class Shard {
         holders = new HolderRegistry(localShard, clock, counters, partitions, peers, lifecycle);
 
         catchUp = new CatchUp(
-                localShard, settings, clock, random, counters, health, store, partitions, customers, checkpointer);
+                localShard,
+                settings,
+                clock,
+                random,
+                counters,
+                health,
+                loopScheduler,
+                store,
+                partitions,
+                customers,
+                checkpointer);
         scrubber = new Scrubber(localShard, settings, clock, random, counters, store, partitions, customers);
         Router router =
                 new Router(settings, clock, counters, partitions, customers, waitList, heartbeats, loopScheduler);
@@ -206,6 +216,7 @@ public final class Shard {
                 settings,
                 clock,
                 counters,
+                loopScheduler,
                 network,
                 incarnations,
                 signer,
@@ -233,7 +244,17 @@ public final class Shard {
                 border,
                 placementFeed::revokeLeases);
         borderInbox = new BorderInbox(
-                counters, health, incarnations, router, border, moveDriver, locator, recovery::receiveBorderMessage);
+                settings,
+                clock,
+                counters,
+                health,
+                loopScheduler,
+                incarnations,
+                router,
+                border,
+                moveDriver,
+                locator,
+                recovery::receiveBorderMessage);
         operatorCommands = new OperatorCommands(
                 localShard, counters, health, store, partitions, customers, holders, recovery, moveDriver);
         requests = createRequestHandler(steadyClock, customers, router);
@@ -322,7 +343,6 @@ public final class Shard {
         do {
             partitions.applyDueEntries();
             waitList.runReady();
-            moveDriver.runReady();
             if (partitions.flushGroups()) {
                 heartbeats.requestRound();
             }
@@ -330,7 +350,6 @@ public final class Shard {
         scheduler.poll(countOperations());
         durability.flushLog();
         heartbeats.flush();
-        catchUp.flush();
         peers.flush();
     }
 
@@ -510,6 +529,7 @@ public final class Shard {
         @Override
         public void notifyGeneration(Digest digest, int generation) {
             checkpointer.noteGeneration(digest, generation);
+            catchUp.eraseCustomer(digest);
         }
 
         @Override
@@ -545,7 +565,7 @@ public final class Shard {
 
         @Override
         public void notifyMoveChange(Digest digest) {
-            moveDriver.wake(digest);
+            moveDriver.wakeCustomer(digest);
         }
 
         @Override

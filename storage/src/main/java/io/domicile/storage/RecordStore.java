@@ -50,8 +50,18 @@ public interface RecordStore extends AutoCloseable {
 
     /** A replacement for all records of one customer, built in several steps and invisible until installed. */
     interface Import {
-        /** Adds or deletes records. A later mutation of a key overrides an earlier one. */
-        void add(List<StoredRecord> mutations);
+        /**
+         * Adds or deletes records. A later mutation of a key overrides an earlier one.
+         *
+         * @param mutations an encoded {@link Change} that has only mutations
+         */
+        void add(Slice mutations);
+
+        /** Encodes mutations, and adds them. */
+        default void add(List<StoredRecord> mutations) {
+            add(new Slice()
+                    .wrap(Change.newBuilder().addAllMutations(mutations).build().toByteArray()));
+        }
 
         /** Atomically replaces the customer's header and records. The header has the import's generation. */
         void install(CustomerHeader header);

@@ -8,6 +8,7 @@ import io.domicile.protocol.codec.ProtoReader;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.ScanView;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import java.util.ArrayList;
@@ -164,8 +165,8 @@ public final class ModelRecordStore implements RecordStore {
         List<StoredRecord> stagedMutations = new ArrayList<>();
         return new Import() {
             @Override
-            public void add(List<StoredRecord> mutations) {
-                stagedMutations.addAll(mutations);
+            public void add(Slice mutations) {
+                stagedMutations.addAll(mutations.parseMessage(Change.parser()).getMutationsList());
             }
 
             @Override

@@ -43,18 +43,22 @@ public final class Moves {
     }
 
     public static @Nullable Move find(Placement placement, int attempt) {
-        return placement.getMovesList().stream()
-                .filter(move -> move.getAttempt() == attempt)
-                .findFirst()
-                .orElse(null);
+        for (Move move : placement.getMovesList()) {
+            if (move.getAttempt() == attempt) {
+                return move;
+            }
+        }
+        return null;
     }
 
     /** Returns the move between its begin and its commit or abort. A customer has at most one. */
     public static @Nullable Move findUndecided(Placement placement) {
-        return placement.getMovesList().stream()
-                .filter(Moves::isUndecided)
-                .findFirst()
-                .orElse(null);
+        for (Move move : placement.getMovesList()) {
+            if (isUndecided(move)) {
+                return move;
+            }
+        }
+        return null;
     }
 
     /** Makes {@code change} set {@code placement}, with {@code move} added or replaced. */

@@ -14,6 +14,9 @@ public final class SystemKeys {
     /** The lowest system key. */
     public static final ByteString FIRST = ByteString.copyFrom(new byte[] {PREFIX});
 
+    /** Greater than every key. */
+    public static final ByteString END = ByteString.copyFrom(new byte[] {PREFIX, PREFIX});
+
     public static final ByteString CUSTOMER_ID = ByteString.copyFrom(new byte[] {PREFIX, 'c'});
 
     /** The value is an encoded {@code Creation}. It expires with the creation's stored result. */

@@ -38,6 +38,14 @@ public record ShardSettings(
 
     private static final int HEAP_BYTES_PER_RETAINED_BYTE = 4;
 
+    private static final int MIN_MOVE_WINDOW_CHUNKS = 16;
+    private static final int CHECKPOINT_BYTES_PER_WINDOW_BYTE = 8;
+
+    /** Returns how many unacknowledged bytes the moves to one jurisdiction may have together. */
+    public long getMoveWindowBytes() {
+        return Math.max((long) MIN_MOVE_WINDOW_CHUNKS * chunkBytes, checkpointBytes / CHECKPOINT_BYTES_PER_WINDOW_BYTE);
+    }
+
     /** Returns the part of the retained log that is kept even if it is too short for the follower furthest behind. */
     public long getRecentLogBytes() {
         return Math.min(retainedLogBytes, DEFAULT.retainedLogBytes);

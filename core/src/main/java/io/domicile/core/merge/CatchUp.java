@@ -9,14 +9,15 @@ import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.storage.RecordStore;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,9 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class CatchUp {
     private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
 
-    /** Under load, the rate at which this shard sends customers. */
-    private static final int COPY_CHUNKS_PER_SECOND = 128;
-
     private record SenderKey(RemoteReplica peer, int slot) {}
 
     private record MergeRequest(RemoteReplica peer, Runnable onMerged) {}
@@ -49,8 +47,9 @@ public final class CatchUp {
     private final Customers customers;
     private final Checkpointer checkpointer;
     private final Repair repair;
-    private final CycleBudget copyBudget;
-    private final Set<CopySender> replyingSenders = new LinkedHashSet<>();
+    private final LoopScheduler scheduler;
+    private final ListResponder listResponder;
+    private final ProtoWriter batch = new ProtoWriter();
     private final Map<Partition, CopyWindow> windows = new LinkedHashMap<>();
     private final Map<SenderKey, CopySender> senders = new LinkedHashMap<>();
     private final LinkedHashMap<Partition, MergeRequest> queuedMerges = new LinkedHashMap<>();
@@ -65,6 +64,7 @@ public final class CatchUp {
             RandomGenerator random,
             Counters counters,
             ShardHealth health,
+            LoopScheduler scheduler,
             RecordStore store,
             Partitions partitions,
             Customers customers,
@@ -78,7 +78,8 @@ public final class CatchUp {
         this.store = store;
         this.customers = customers;
         this.checkpointer = checkpointer;
-        copyBudget = new CycleBudget((long) COPY_CHUNKS_PER_SECOND * settings.chunkBytes());
+        this.scheduler = scheduler;
+        listResponder = new ListResponder(localShard, settings, store);
         repair = new Repair(localShard, clock, counters, partitions, customers, checkpointer);
     }
 
@@ -111,13 +112,12 @@ public final class CatchUp {
 
     public void receive(Partition partition, RemoteReplica from, PeerMessage message) {
         switch (message.getBodyCase()) {
-            case LIST_REQUEST -> getSender(partition, from, 0).receiveListRequest(message.getListRequest());
-            case COPY_REQUEST -> {
-                CopySender sender =
-                        getSender(partition, from, message.getCopyRequest().getSlot());
-                sender.receiveCopyRequest(message.getCopyRequest());
-                replyingSenders.add(sender);
-            }
+            case LIST_REQUEST -> listResponder.receiveRequest(partition, from, message.getListRequest());
+            case COPY_REQUEST ->
+                getSender(partition, from, message.getCopyRequest().getSlot()).receiveRequest(message.getCopyRequest());
+            case COPY_ACKNOWLEDGEMENT ->
+                getSender(partition, from, message.getCopyAcknowledgement().getSlot())
+                        .receiveAcknowledgement(message.getCopyAcknowledgement().getPosition());
             case COPY_REPLY -> getWindow(partition).receiveReply(from, message.getCopyReply());
             case LIST_REPLY -> {
                 if (merge != null) {
@@ -129,9 +129,16 @@ public final class CatchUp {
     }
 
     public void removePartition(Partition partition) {
-        windows.remove(partition);
+        CopyWindow window = windows.remove(partition);
+        if (window != null) {
+            window.closeStreams();
+        }
+        senders.forEach((key, sender) -> {
+            if (key.peer().partition() == partition.getIndex()) {
+                sender.closeStream();
+            }
+        });
         senders.keySet().removeIf(key -> key.peer().partition() == partition.getIndex());
-        replyingSenders.retainAll(senders.values());
         queuedMerges.remove(partition);
         awaitingCheckpoint.remove(partition);
         if (merge != null && merge.getPartition().equals(partition)) {
@@ -139,22 +146,13 @@ public final class CatchUp {
         }
     }
 
-    /** Continues the replies to copy requests, oldest first. */
-    public void flush() {
-        copyBudget.refillBudget(clock.getNowNanos());
-        if (!replyingSenders.isEmpty()) {
-            replyingSenders.forEach(sender -> sender.continueReply(copyBudget, health.isBusy()));
-            replyingSenders.removeIf(sender -> !sender.isReplying());
-        }
+    /** Drops the customer's records from the chunks that this shard may still send. */
+    public void eraseCustomer(Digest digest) {
+        senders.values().forEach(sender -> sender.eraseCustomer(digest));
     }
 
     public void tick() {
-        for (CopySender sender : senders.values()) {
-            sender.tick();
-            if (sender.isReplying()) {
-                replyingSenders.add(sender);
-            }
-        }
+        senders.values().forEach(CopySender::tick);
         windows.values().forEach(CopyWindow::tick);
         // It precedes the merge, which would otherwise keep asking only its own, damaged peer.
         repair.tick();
@@ -202,12 +200,13 @@ public final class CatchUp {
 
     private CopyWindow getWindow(Partition partition) {
         return windows.computeIfAbsent(
-                partition, _ -> new CopyWindow(settings, clock, counters, store, partition, customers, repair));
+                partition,
+                _ -> new CopyWindow(settings, clock, counters, health, scheduler, partition, customers, repair, batch));
     }
 
     private CopySender getSender(Partition partition, RemoteReplica peer, int slot) {
         return senders.computeIfAbsent(
                 new SenderKey(peer, Math.floorMod(slot, CopyWindow.SLOT_COUNT)),
-                _ -> new CopySender(localShard, settings, clock, counters, partition, customers, peer));
+                _ -> new CopySender(settings, clock, counters, scheduler, partition, customers, peer, batch));
     }
 }

@@ -5,63 +5,90 @@ import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.LoopScheduler;
+import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.runtime.WorkClass;
+import io.domicile.core.stream.Batches;
+import io.domicile.core.stream.StreamReceiver;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.CopyAcknowledgement;
 import io.domicile.protocol.wire.CopyReply;
 import io.domicile.protocol.wire.CopyRequest;
 import io.domicile.protocol.wire.CustomerChunk;
+import io.domicile.protocol.wire.CustomerPosition;
 import io.domicile.protocol.wire.PeerMessage;
-import java.util.ArrayList;
+import io.domicile.protocol.wire.StreamAcknowledgement;
+import io.domicile.protocol.wire.StreamChunk;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One slot of a {@link CopyWindow}: copies customers from peers, with one request in flight. A customer is
+ * One slot of a {@link CopyWindow}: copies customers from peers, with one request and its stream at a time. A customer is
  * asked for once; whoever still needs it afterwards asks again.
  */
 final class CopyReceiver {
-    private static final long TIMEOUT_MILLIS = 1_000;
+    private static final long REQUEST_TIMEOUT_MILLIS = 1_000;
 
-    /** A continuation is repeated, since one lost frame would otherwise restart the copy of a large customer. */
-    private static final long RESEND_MILLIS = 300;
+    /** Covers three repeats of a chunk. Queued chunks are thus dropped before the sender can sign their erasure. */
+    private static final long STREAM_TIMEOUT_MILLIS = 1_500;
 
     private static final int MAX_QUEUED_CUSTOMERS = 10_000;
-    private static final int MAX_REQUESTED_CUSTOMERS = 256;
+    private static final int MAX_REQUESTED_CUSTOMERS = 512;
 
     private record PendingCopy(RemoteReplica peer, long minSequence) {}
 
-    private record InFlightRequest(RemoteReplica peer, long session, List<Digest> digests, CopyRequest request) {}
+    private record InFlightRequest(
+            RemoteReplica peer, long session, CopyRequest request, StreamReceiver<CopyReply> stream) {}
 
     private final LocalClock clock;
     private final Counters counters;
+    private final ShardHealth health;
     private final Partition partition;
     private final Customers customers;
     private final Repair repair;
+    private final ProtoWriter batch;
+    private final int slot;
+    private final Runnable onIdle;
+    private final LoopScheduler.Task task;
     private final LinkedHashMap<Digest, PendingCopy> pendingCopies = new LinkedHashMap<>();
     private final ReplyTimer replyTimer = new ReplyTimer();
-    private final ReplyTimer resendTimer = new ReplyTimer();
-    private final int slot;
     private long requestId;
     private @Nullable InFlightRequest inFlight;
 
-    /** The customers of the request in flight that earlier parts of the reply have covered. */
+    /** The customers of the request in flight that its stream has completed. */
     private int answeredCount;
 
-    /** The customer that the last reply left incomplete. */
+    /** The customer that the last batch left incomplete. */
     private @Nullable Digest importing;
 
+    /** {@code batch} is an empty buffer, which the receiver uses only within a step. {@code onIdle} follows each stream. */
     CopyReceiver(
-            LocalClock clock, Counters counters, Partition partition, Customers customers, Repair repair, int slot) {
+            LocalClock clock,
+            Counters counters,
+            ShardHealth health,
+            LoopScheduler scheduler,
+            Partition partition,
+            Customers customers,
+            Repair repair,
+            ProtoWriter batch,
+            int slot,
+            Runnable onIdle) {
         this.clock = clock;
         this.counters = counters;
-        this.repair = repair;
-        this.slot = slot;
+        this.health = health;
         this.partition = partition;
         this.customers = customers;
+        this.repair = repair;
+        this.batch = batch;
+        this.slot = slot;
+        this.onIdle = onIdle;
+        task = scheduler.createTask(WorkClass.CATCH_UP, this::runStep);
     }
 
     boolean isQueued(Digest digest) {
@@ -72,10 +99,6 @@ final class CopyReceiver {
         return inFlight != null;
     }
 
-    boolean isImporting() {
-        return importing != null;
-    }
-
     void request(Digest digest, long minSequence, RemoteReplica peer) {
         if (pendingCopies.size() < MAX_QUEUED_CUSTOMERS) {
             pendingCopies.putIfAbsent(digest, new PendingCopy(peer, minSequence));
@@ -83,33 +106,45 @@ final class CopyReceiver {
     }
 
     void receiveReply(RemoteReplica from, CopyReply reply) {
-        InFlightRequest answered = inFlight;
-        if (answered == null || reply.getRequestId() != requestId || !isAnswerTo(answered, from, reply)) {
-            return;
-        }
-        inFlight = reply.getHasMore() ? answered : null;
-        counters.count(Counter.COPY_REPLIES_DIVIDED, reply.getHasMore() ? 1 : 0);
+        InFlightRequest sent = inFlight;
+        StreamChunk data = reply.getData();
         counters.count(Counter.COPY_BYTES_RECEIVED, reply.getSerializedSize());
-        replyTimer.start(clock.getNowMillis(), TIMEOUT_MILLIS);
-        for (CustomerChunk chunk : reply.getChunksList()) {
-            repair.recordAnswer(partition, from, answered.request().getCustomers(answeredCount), chunk);
-            receiveChunk(answered.digests().get(answeredCount++), chunk);
+        if (sent == null
+                || data.getStream() != requestId
+                || !from.equals(sent.peer())
+                || from.getSession() != sent.session()) {
+            sendAcknowledgement(
+                    from,
+                    StreamAcknowledgement.newBuilder()
+                            .setStream(data.getStream())
+                            .setClosed(true));
+        } else if (reply.getAborted()) {
+            closeStream();
+            onIdle.run();
+        } else {
+            replyTimer.start(clock.getNowMillis(), STREAM_TIMEOUT_MILLIS);
+            if (sent.stream().addChunk(data, reply)) {
+                task.setWorkClass(CopyPriority.selectWorkClass(partition, from, sent.request(), data.getIndex()));
+                task.wakeTask();
+            } else {
+                sendAcknowledgement(from, sent.stream().createAcknowledgement());
+            }
         }
     }
 
     void tick() {
-        if (inFlight == null) {
+        InFlightRequest sent = inFlight;
+        if (sent == null) {
             return;
         }
-        long nowMillis = clock.getNowMillis();
-        long backlogMillis = inFlight.peer().peer().getBacklogMillis();
-        if (replyTimer.isExpired(nowMillis, backlogMillis)
-                || inFlight.session() != inFlight.peer().getSession()) {
-            inFlight.digests().forEach(pendingCopies::remove);
-            inFlight = null;
-            discardImport();
-        } else if (importing != null && resendTimer.isExpired(nowMillis, backlogMillis)) {
-            sendRequest(inFlight);
+        if (replyTimer.isExpired(clock.getNowMillis(), sent.peer().peer().getBacklogMillis())
+                || sent.session() != sent.peer().getSession()) {
+            sent.request().getCustomersList().stream()
+                    .skip(answeredCount)
+                    .forEach(position -> pendingCopies.remove(Positions.getDigest(position)));
+            closeStream();
+        } else if (sent.stream().hasNextChunk()) {
+            task.wakeTask();
         }
     }
 
@@ -118,11 +153,10 @@ final class CopyReceiver {
             return;
         }
         CopyRequest.Builder request = CopyRequest.newBuilder().setSlot(slot);
-        List<Digest> digests = new ArrayList<>();
         RemoteReplica peer = null;
         Iterator<Map.Entry<Digest, PendingCopy>> iterator =
                 pendingCopies.entrySet().iterator();
-        while (iterator.hasNext() && digests.size() < MAX_REQUESTED_CUSTOMERS) {
+        while (iterator.hasNext() && request.getCustomersCount() < MAX_REQUESTED_CUSTOMERS) {
             Map.Entry<Digest, PendingCopy> entry = iterator.next();
             Digest digest = entry.getKey();
             PendingCopy pending = entry.getValue();
@@ -132,58 +166,92 @@ final class CopyReceiver {
                 iterator.remove();
             } else if (peer == null || peer.equals(pending.peer())) {
                 peer = pending.peer();
-                digests.add(digest);
-                request.addCustomers(Positions.create(digest, sequence));
+                request.addCustomers(Positions.create(digest, sequence))
+                        .setCheckExhaustion(request.getCheckExhaustion() || repair.isAdoptionPending(digest));
             }
         }
-        if (!digests.isEmpty() && digests.getFirst().equals(importing)) {
-            request.setContinuedRequestId(requestId);
-        } else {
-            discardImport();
-        }
         if (peer != null) {
-            request.setRequestId(++requestId)
-                    .setCheckExhaustion(digests.stream().anyMatch(repair::isAdoptionPending));
+            request.setRequestId(++requestId);
             answeredCount = 0;
-            inFlight = new InFlightRequest(peer, peer.getSession(), digests, request.build());
-            replyTimer.start(clock.getNowMillis(), TIMEOUT_MILLIS);
-            sendRequest(inFlight);
+            inFlight = new InFlightRequest(peer, peer.getSession(), request.build(), new StreamReceiver<>(requestId));
+            replyTimer.start(clock.getNowMillis(), REQUEST_TIMEOUT_MILLIS);
+            peer.sendBulk(PeerMessage.newBuilder().setCopyRequest(inFlight.request()));
         }
     }
 
-    private void sendRequest(InFlightRequest sent) {
-        resendTimer.start(clock.getNowMillis(), RESEND_MILLIS);
-        sent.peer().sendBulk(PeerMessage.newBuilder().setCopyRequest(sent.request()));
-    }
-
-    /** Parts count only in order, since the first may continue an import. */
-    private boolean isAnswerTo(InFlightRequest sent, RemoteReplica from, CopyReply reply) {
-        return from.equals(sent.peer())
-                && from.getSession() == sent.session()
-                && reply.getFirstIndex() == answeredCount
-                && reply.getChunksCount() <= sent.digests().size() - answeredCount;
-    }
-
-    private void receiveChunk(Digest digest, CustomerChunk chunk) {
-        PendingCopy pending = pendingCopies.remove(digest);
-        boolean accepted = !chunk.getUnavailable()
-                && (digest.equals(importing) || customers.beginImport(digest, chunk.getGeneration()))
-                && customers.addToImport(digest, chunk.getMutationsList());
-        importing = null;
-        if (!accepted || pending == null) {
-            customers.discardImport(digest);
-        } else if (chunk.hasHeader()) {
-            partition.installImport(digest, chunk.getHeader());
-        } else {
-            importing = digest;
-            pendingCopies.putFirst(digest, pending);
-        }
-    }
-
-    private void discardImport() {
+    void closeStream() {
+        inFlight = null;
+        task.cancelTask();
         if (importing != null) {
             customers.discardImport(importing);
             importing = null;
         }
+    }
+
+    /** Chunks stay unacknowledged while checkpoints lag, so the disk sets the pace. */
+    private boolean runStep() {
+        InFlightRequest sent = inFlight;
+        if (sent == null
+                || sent.session() != sent.peer().getSession()
+                || !sent.stream().hasNextChunk()
+                || (importing != null && health.isBacklogged())) {
+            return false;
+        }
+        StreamReceiver.Batch<CopyReply> received = sent.stream().takeNextChunk();
+        counters.count(Counter.COPY_FRAGMENTS_RECEIVED, received == null ? 1 : 0);
+        boolean isOpen = received == null || importBatch(sent, received);
+        batch.clear();
+        sendAcknowledgement(sent.peer(), sent.stream().createAcknowledgement().setClosed(!isOpen));
+        if (!isOpen) {
+            closeStream();
+            onIdle.run();
+        }
+        return isOpen && sent.stream().hasNextChunk();
+    }
+
+    /** Returns whether the stream continues. */
+    private boolean importBatch(InFlightRequest sent, StreamReceiver.Batch<CopyReply> received) {
+        batch.writeRawBytes(received.mutations());
+        Slice mutations = new Slice();
+        for (CustomerChunk chunk : received.message().getChunksList()) {
+            int offset = mutations.getEndOffset();
+            if (answeredCount == sent.request().getCustomersCount()
+                    || Integer.compareUnsigned(chunk.getMutationBytes(), batch.getLength() - offset) > 0
+                    || !Batches.isValidBatch(
+                            mutations.wrap(batch.getSlice().getArray(), offset, chunk.getMutationBytes()))) {
+                return false;
+            }
+            CustomerPosition position = sent.request().getCustomers(answeredCount);
+            repair.recordAnswer(partition, sent.peer(), position, chunk);
+            importChunk(Positions.getDigest(position), chunk, mutations);
+            if (chunk.getUnavailable() || chunk.hasHeader()) {
+                answeredCount++;
+            } else if (importing == null) {
+                // A tombstone covers the rest of this customer.
+                return false;
+            }
+        }
+        return answeredCount < sent.request().getCustomersCount();
+    }
+
+    private void importChunk(Digest digest, CustomerChunk chunk, Slice mutations) {
+        boolean accepted = !chunk.getUnavailable()
+                && (digest.equals(importing) || customers.beginImport(digest, chunk.getGeneration()))
+                && customers.addToImport(digest, mutations);
+        importing = accepted && !chunk.hasHeader() ? digest : null;
+        if (importing == null) {
+            pendingCopies.remove(digest);
+        }
+        if (!accepted) {
+            customers.discardImport(digest);
+        } else if (chunk.hasHeader()) {
+            partition.installImport(digest, chunk.getHeader());
+        }
+    }
+
+    private void sendAcknowledgement(RemoteReplica peer, StreamAcknowledgement.Builder acknowledgement) {
+        peer.sendBulk(PeerMessage.newBuilder()
+                .setCopyAcknowledgement(
+                        CopyAcknowledgement.newBuilder().setSlot(slot).setPosition(acknowledgement)));
     }
 }

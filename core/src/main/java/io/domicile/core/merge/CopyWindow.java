@@ -5,8 +5,11 @@ import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.LoopScheduler;
+import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.wire.CopyReply;
 import io.domicile.storage.RecordStore;
 import java.util.List;
@@ -31,14 +34,26 @@ final class CopyWindow {
             ShardSettings settings,
             LocalClock clock,
             Counters counters,
-            RecordStore store,
+            ShardHealth health,
+            LoopScheduler scheduler,
             Partition partition,
             Customers customers,
-            Repair repair) {
+            Repair repair,
+            ProtoWriter batch) {
         this.settings = settings;
-        this.store = store;
+        store = customers.getStore();
         receivers = IntStream.range(0, SLOT_COUNT)
-                .mapToObj(slot -> new CopyReceiver(clock, counters, partition, customers, repair, slot))
+                .mapToObj(slot -> new CopyReceiver(
+                        clock,
+                        counters,
+                        health,
+                        scheduler,
+                        partition,
+                        customers,
+                        repair,
+                        batch,
+                        slot,
+                        () -> flushAfter(slot)))
                 .toList();
     }
 
@@ -51,25 +66,31 @@ final class CopyWindow {
     }
 
     void receiveReply(RemoteReplica from, CopyReply reply) {
-        int slot = Math.floorMod(reply.getSlot(), SLOT_COUNT);
-        receivers.get(slot).receiveReply(from, reply);
-        firstSlot = slot + 1;
-        flush();
+        receivers.get(Math.floorMod(reply.getSlot(), SLOT_COUNT)).receiveReply(from, reply);
+    }
+
+    void closeStreams() {
+        receivers.forEach(CopyReceiver::closeStream);
     }
 
     void tick() {
         receivers.forEach(CopyReceiver::tick);
     }
 
-    /** Sends a request for each idle slot. The sender would drop a copy that paused, so a continuation is not paced. */
+    /** Sends a request for each idle slot. */
     void flush() {
         boolean paced = store.getDirtyBytes() > PACING_CHECKPOINTS * settings.checkpointBytes();
         for (int offset = 0; offset < SLOT_COUNT; offset++) {
             CopyReceiver receiver = receivers.get((firstSlot + offset) % SLOT_COUNT);
-            if (!paced || receiver.isImporting() || receivers.stream().noneMatch(CopyReceiver::hasRequestInFlight)) {
+            if (!paced || receivers.stream().noneMatch(CopyReceiver::hasRequestInFlight)) {
                 receiver.flush();
             }
         }
+    }
+
+    private void flushAfter(int idleSlot) {
+        firstSlot = idleSlot + 1;
+        flush();
     }
 
     private CopyReceiver getReceiver(Digest digest) {

@@ -20,10 +20,7 @@ import java.util.Map;
 
 /** The only sender of border messages. A chunk can go only to the destination of a committed, undecided move. */
 public final class Border {
-    private static final long FIRST_RETRY_MILLIS = 400;
-    private static final long MAX_RETRY_MILLIS = 1_200;
-
-    private record Route(String jurisdiction, int partition) {}
+    private record Route(String jurisdiction, int partition, int home) {}
 
     private final LocalShard localShard;
     private final Counters counters;
@@ -57,11 +54,6 @@ public final class Border {
         return new Digest(message.getDigestHigh(), message.getDigestLow());
     }
 
-    /** Returns how long to wait for the answer to a message that has been sent {@code sendCount} times. */
-    static long getRetryMillis(int sendCount) {
-        return Math.min(MAX_RETRY_MILLIS, FIRST_RETRY_MILLIS * (1 + (sendCount - 1L) / Topology.REGION_COUNT));
-    }
-
     public boolean isForeign(int nodeId) {
         return foreignJurisdictions.containsKey(nodeId);
     }
@@ -76,19 +68,17 @@ public final class Border {
     }
 
     /** Returns the id of a node that replicates {@code digest} in the named jurisdiction. */
-    public int findReplica(String jurisdiction, Digest digest, int retryCount) {
-        int partition = localShard.getTopology().getPartition(digest);
-        List<Integer> nodeIds = listReplicaNodes(jurisdiction, partition);
-        int preferredIndex = nodeIds.indexOf(preferredNodes.getOrDefault(new Route(jurisdiction, partition), -1));
-        return nodeIds.get((Math.max(0, preferredIndex) + retryCount) % nodeIds.size());
+    public int findReplica(String jurisdiction, Digest digest) {
+        return listReplicas(jurisdiction, digest).getFirst().nodeId();
     }
 
     /** Returns the age of the oldest frame that a slow link to a replica of {@code digest} has not delivered, or 0. */
     long getBacklogMillis(String jurisdiction, Digest digest) {
-        return listReplicaNodes(jurisdiction, localShard.getTopology().getPartition(digest)).stream()
-                .mapToLong(network::getBacklogMillis)
-                .max()
-                .orElse(0);
+        long backlogMillis = 0;
+        for (Topology.Replica replica : listReplicas(jurisdiction, digest)) {
+            backlogMillis = Math.max(backlogMillis, network.getBacklogMillis(replica.nodeId()));
+        }
+        return backlogMillis;
     }
 
     static BorderLane selectLane(BorderMessageOrBuilder message) {
@@ -98,27 +88,26 @@ public final class Border {
         return message.getChunk().hasFinalState() ? BorderLane.CUTOVER : BorderLane.BULK;
     }
 
-    void recordReply(BorderMessage reply) {
-        int partition = localShard.getTopology().getPartition(getDigest(reply));
-        preferredNodes.put(new Route(getJurisdiction(reply.getOriginNodeId()), partition), reply.getOriginNodeId());
+    /** Notes who has answered a message that was sent for {@code home}. */
+    void recordReply(BorderMessage reply, int home) {
+        int nodeId = reply.getOriginNodeId();
+        preferredNodes.put(createRoute(getJurisdiction(nodeId), getDigest(reply), home), nodeId);
     }
 
-    /** Sends a message without contents. Each retry goes to another region. */
-    void sendControl(String jurisdiction, Digest digest, BorderMessage.Builder message, int retryCount) {
+    /**
+     * Sends a message without contents. Each retry goes to another region.
+     *
+     * @param home the group that probably owns the customer there
+     */
+    void sendControl(String jurisdiction, Digest digest, int home, BorderMessage.Builder message, int retryCount) {
         requireNoChunk(message);
-        send(findReplica(jurisdiction, digest, retryCount), digest, message);
+        send(selectReplica(jurisdiction, digest, home, -1, retryCount), digest, message);
     }
 
     /** Sends a message without contents to every replica of {@code digest} in the named jurisdiction. */
     public void sendToReplicas(String jurisdiction, Digest digest, BorderMessage.Builder message) {
-        for (int index = 0;
-                index
-                        < listReplicaNodes(
-                                        jurisdiction, localShard.getTopology().getPartition(digest))
-                                .size();
-                index++) {
-            sendControl(jurisdiction, digest, message, index);
-        }
+        requireNoChunk(message);
+        listReplicas(jurisdiction, digest).forEach(replica -> send(replica.nodeId(), digest, message));
     }
 
     /** Sends a message that concerns no customer and has no contents. */
@@ -132,24 +121,49 @@ public final class Border {
         send(request.getOriginNodeId(), getDigest(request), reply.setAttempt(request.getAttempt()));
     }
 
-    /** The destination is read from the customer's committed placement, never taken from the caller. */
-    void sendChunk(OwnedCustomer customer, MoveChunk chunk, int retryCount) {
+    /**
+     * The destination is read from the customer's committed placement, never taken from the caller.
+     *
+     * @param receiverNodeId the replica there that is tried first; any other id is ignored
+     */
+    void sendChunk(OwnedCustomer customer, MoveChunk chunk, int receiverNodeId, int retryCount) {
         Move move = Moves.findUndecided(customer.getPlacement());
         if (move == null) {
             throw new IllegalStateException("customer " + customer.getDigest() + " has no move that allows a chunk");
         }
         counters.count(Counter.MOVE_CHUNKS_SENT);
+        Digest digest = customer.getDigest();
         send(
-                findReplica(move.getDestinationJurisdiction(), customer.getDigest(), retryCount),
-                customer.getDigest(),
+                selectReplica(
+                        move.getDestinationJurisdiction(), digest, digest.getInitialHome(), receiverNodeId, retryCount),
+                digest,
                 BorderMessage.newBuilder().setAttempt(move.getAttempt()).setChunk(chunk));
     }
 
-    private List<Integer> listReplicaNodes(String jurisdiction, int partition) {
+    /** Starts at {@code knownNodeId} unless it is -1, else at the node that answered last, else in the home region. */
+    private int selectReplica(String jurisdiction, Digest digest, int home, int knownNodeId, int retryCount) {
+        int firstNodeId = knownNodeId >= 0
+                ? knownNodeId
+                : preferredNodes.getOrDefault(createRoute(jurisdiction, digest, home), -1);
+        List<Topology.Replica> replicas = listReplicas(jurisdiction, digest);
+        int firstIndex = 0;
+        for (int index = replicas.size() - 1; index >= 0; index--) {
+            Topology.Replica replica = replicas.get(index);
+            if (firstNodeId >= 0 ? replica.nodeId() == firstNodeId : replica.region() == home) {
+                firstIndex = index;
+            }
+        }
+        return replicas.get((firstIndex + retryCount) % replicas.size()).nodeId();
+    }
+
+    private Route createRoute(String jurisdiction, Digest digest, int home) {
+        return new Route(jurisdiction, localShard.getTopology().getPartition(digest), home);
+    }
+
+    private List<Topology.Replica> listReplicas(String jurisdiction, Digest digest) {
         Topology topology = localShard.getTopology();
-        return topology.listReplicas(topology.findJurisdiction(jurisdiction).orElseThrow(), partition).stream()
-                .map(Topology.Replica::nodeId)
-                .toList();
+        return topology.listReplicas(
+                topology.findJurisdiction(jurisdiction).orElseThrow(), topology.getPartition(digest));
     }
 
     private static void requireNoChunk(BorderMessage.Builder message) {

@@ -1,6 +1,8 @@
 package io.domicile.core.move;
 
+import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.host.Network.BorderLane;
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.partition.Partition;
@@ -10,16 +12,22 @@ import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.runtime.WorkClass;
+import io.domicile.core.stream.Batches;
+import io.domicile.core.stream.StreamSender;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Decision;
-import io.domicile.protocol.wire.MoveChunk;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.RelayedBorderMessage;
+import io.domicile.protocol.wire.StreamChunk;
 import io.domicile.storage.RecordStore;
+import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +35,12 @@ import org.jspecify.annotations.Nullable;
 public final class BorderInbox {
     private static final int MAX_HOPS = 4;
 
-    private static final int MAX_CHUNK_BYTES = 2 * Limits.MAX_TRANSACTION_BYTES;
+    /** A queued chunk is dropped after this time, which is before any holder signs its erasure. */
+    private static final long MAX_QUEUE_MILLIS = 1_000;
 
+    private record QueuedChunk(BorderTask task, int byteCount, long deadlineMillis) {}
+
+    private final LocalClock clock;
     private final Counters counters;
     private final Incarnations incarnations;
     private final Consumer<BorderMessage> recovery;
@@ -37,16 +49,25 @@ public final class BorderInbox {
     private final MoveDriver driver;
     private final Locator locator;
     private final Destination destination;
+    private final ChunkStager stager;
+    private final LoopScheduler.Task stagingTask;
+    private final ArrayDeque<QueuedChunk> queuedChunks = new ArrayDeque<>();
+    private final long maxQueuedBytes;
+    private long queuedBytes;
 
     public BorderInbox(
+            ShardSettings settings,
+            LocalClock clock,
             Counters counters,
             ShardHealth health,
+            LoopScheduler scheduler,
             Incarnations incarnations,
             Router router,
             Border border,
             MoveDriver driver,
             Locator locator,
             Consumer<BorderMessage> recovery) {
+        this.clock = clock;
         this.counters = counters;
         this.incarnations = incarnations;
         this.recovery = recovery;
@@ -54,7 +75,10 @@ public final class BorderInbox {
         this.border = border;
         this.driver = driver;
         this.locator = locator;
-        destination = new Destination(counters, health, border);
+        destination = new Destination(counters, border);
+        stager = new ChunkStager(counters, health, border);
+        stagingTask = scheduler.createTask(WorkClass.MOVE, this::dispatchQueuedChunk);
+        maxQueuedBytes = settings.getMoveWindowBytes();
     }
 
     /** Returns whether the message's fields are within their ranges. */
@@ -67,7 +91,7 @@ public final class BorderInbox {
         boolean needsAttempt = message.hasChunk() || message.hasDecision();
         return message.getBodyCase() != BorderMessage.BodyCase.BODY_NOT_SET
                 && message.getDecision().getDecision() != Decision.UNRECOGNIZED
-                && (!message.hasChunk() || (message.getChunk().getStream() > 0 && isWithinLimits(message.getChunk())))
+                && (!message.hasChunk() || isWithinLimits(message.getChunk().getData()))
                 && hasValidIncarnations(message)
                 && home >= 0
                 && home < Topology.REGION_COUNT
@@ -89,7 +113,14 @@ public final class BorderInbox {
             case INCARNATION_NOTICE, INVENTORY_QUERY, INVENTORY_REPLY -> recovery.accept(message);
             case CHUNK_REPLY, DECISION_REPLY, ERASURE_NOTICE_REPLY -> driver.receiveBorderReply(message);
             case LOCATE_REPLY -> locator.receiveReply(message);
-            default -> router.dispatch(new BorderTask(relayed));
+            default -> {
+                if (Border.selectLane(message) == BorderLane.BULK
+                        && message.getChunk().getData().getIndex() > 0) {
+                    queueChunk(new BorderTask(relayed));
+                } else {
+                    router.dispatch(new BorderTask(relayed));
+                }
+            }
         }
     }
 
@@ -116,12 +147,33 @@ public final class BorderInbox {
                 && Integer.compareUnsigned(message.getDecision().getIncarnation(), Limits.MAX_INCARNATION) <= 0;
     }
 
-    /** A chunk that was committed but cannot be stored or replicated would stop every replica. */
-    private static boolean isWithinLimits(MoveChunk chunk) {
-        return chunk.getSerializedSize() <= MAX_CHUNK_BYTES
-                && chunk.getMutationsList().stream()
-                        .allMatch(record -> record.getKey().size() <= Limits.MAX_KEY_BYTES
-                                && record.getValue().size() <= RecordFragments.MAX_RECORD_BYTES);
+    private static boolean isWithinLimits(StreamChunk data) {
+        return data.getStream() > 0
+                && data.getIndex() >= 0
+                && data.getFragmentIndex() >= 0
+                && data.getMutations().size() <= Batches.MAX_BATCH_BYTES;
+    }
+
+    /** The chunks of a large move get a share of the loop's time. The delay of their acknowledgements slows the source. */
+    private void queueChunk(BorderTask task) {
+        int byteCount = task.message.getSerializedSize();
+        if (queuedBytes < maxQueuedBytes) {
+            queuedBytes += byteCount;
+            queuedChunks.add(new QueuedChunk(task, byteCount, clock.getNowMillis() + MAX_QUEUE_MILLIS));
+            stagingTask.wakeTask();
+        }
+    }
+
+    private boolean dispatchQueuedChunk() {
+        while (!queuedChunks.isEmpty()) {
+            QueuedChunk queued = queuedChunks.remove();
+            queuedBytes -= queued.byteCount();
+            if (clock.getNowMillis() < queued.deadlineMillis()) {
+                router.dispatch(queued.task());
+                break;
+            }
+        }
+        return !queuedChunks.isEmpty();
     }
 
     private final class BorderTask extends RoutedTask {
@@ -136,7 +188,12 @@ public final class BorderInbox {
 
         @Override
         protected void tryReads(RecordStore store) {
-            RecordFragments.joinRecords(message.getChunk(), key -> store.getRecord(Border.getDigest(message), key));
+            StreamChunk data = message.getChunk().getData();
+            int fragmentCount =
+                    data.getIncomplete() ? 0 : Math.min(data.getFragmentIndex(), StreamSender.MAX_WINDOW_CHUNKS);
+            for (int index = 0; index < fragmentCount; index++) {
+                store.getRecord(Border.getDigest(message), SystemKeys.forFragment(index));
+            }
         }
 
         /**
@@ -150,7 +207,7 @@ public final class BorderInbox {
                         || Customers.isResident(header)
                         || header.getGeneration() > message.getAttempt();
             }
-            return message.hasErasureNotice() || message.getChunk().getIndex() > 0;
+            return message.hasErasureNotice() || message.getChunk().getData().getIndex() > 0;
         }
 
         @Override
@@ -160,7 +217,7 @@ public final class BorderInbox {
             }
             switch (message.getBodyCase()) {
                 case CHUNK -> {
-                    return destination.receiveChunk(customer, message);
+                    return stager.receiveChunk(customer, message);
                 }
                 case DECISION -> destination.receiveDecision(customer, message);
                 case ERASURE_NOTICE -> destination.receiveErasureNotice(customer, message);

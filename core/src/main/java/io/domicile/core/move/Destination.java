@@ -6,59 +6,28 @@ import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
-import io.domicile.core.runtime.ShardHealth;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.Change;
-import io.domicile.protocol.wire.ChunkReply;
 import io.domicile.protocol.wire.Decision;
 import io.domicile.protocol.wire.DecisionReply;
 import io.domicile.protocol.wire.ErasureNotice;
 import io.domicile.protocol.wire.Move;
-import io.domicile.protocol.wire.MoveChunk;
 import io.domicile.protocol.wire.MoveDecision;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Residence;
-import io.domicile.protocol.wire.StoredRecord;
-import java.util.List;
 
 /**
- * The receiving side of a move. It never decides: it stages chunks and obeys the source, and answers only with what it
- * has committed. Staged records have the attempt as their generation, so the header's generation fences late messages.
+ * The receiving side of a move. It never decides: it obeys the source, and answers only with what it has committed.
+ * Staged records have the attempt as their generation, so the header's generation fences late messages.
  */
 final class Destination {
     private final Counters counters;
-    private final ShardHealth health;
     private final Border border;
 
-    Destination(Counters counters, ShardHealth health, Border border) {
+    Destination(Counters counters, Border border) {
         this.counters = counters;
-        this.health = health;
         this.border = border;
-    }
-
-    /** Returns false if the chunk has overtaken an earlier one of its window, and must wait for it. */
-    boolean receiveChunk(OwnedCustomer customer, BorderMessage message) {
-        MoveChunk chunk = message.getChunk();
-        Placement placement = customer.getPlacement();
-        int generation = customer.getAppliedHeader().getGeneration();
-        long stagedStream = isStaging(placement) && generation == message.getAttempt() ? placement.getStream() : 0;
-        long expectedIndex = chunk.getStream() == stagedStream ? placement.getNextChunk() : 0;
-        if (message.getAttempt() < generation
-                || Customers.isResident(customer.getAppliedHeader())
-                || placement.getErased()
-                || placement.getLost()
-                || chunk.getStream() < stagedStream
-                || chunk.getIndex() >= expectedIndex + ChunkWindow.MAX_CHUNK_COUNT) {
-            counters.count(Counter.MOVE_CHUNKS_REFUSED);
-        } else if (chunk.getIndex() > expectedIndex) {
-            return false;
-        } else if (chunk.getIndex() < expectedIndex) {
-            acknowledgeChunk(message, expectedIndex);
-        } else if (customer.admitsContents() && !health.isBacklogged()) {
-            stage(customer, message);
-        }
-        return true;
     }
 
     void receiveDecision(OwnedCustomer customer, BorderMessage message) {
@@ -87,37 +56,6 @@ final class Destination {
         change.getHeaderBuilder()
                 .setPlacement(customer.getPlacement().toBuilder().addErasingJurisdictions(sender));
         customer.propose(change, acknowledge);
-    }
-
-    private void stage(OwnedCustomer customer, BorderMessage message) {
-        MoveChunk chunk = message.getChunk();
-        List<StoredRecord> mutations = RecordFragments.joinRecords(chunk, customer::getAppliedRecord);
-        if (mutations == null) {
-            counters.count(Counter.MOVE_CHUNKS_REFUSED);
-            return;
-        }
-        Change.Builder change =
-                customer.createChange().setClear(chunk.getIndex() == 0).addAllMutations(mutations);
-        // Replicas may have dropped the records that expired by the final state of a cancelled freeze.
-        long stagedWatermarkMillis = change.getClear() ? 0 : change.getHeader().getWatermarkMillis();
-        change.getHeaderBuilder()
-                .setGeneration(message.getAttempt())
-                .setVersion(chunk.getFinalState().getVersion())
-                .setWatermarkMillis(
-                        Math.max(stagedWatermarkMillis, chunk.getFinalState().getWatermarkMillis()))
-                .setLatestRequestMillis(chunk.getFinalState().getLatestRequestMillis())
-                .setPlacement(customer.getPlacement().toBuilder()
-                        .setResidence(
-                                chunk.hasFinalState() ? Residence.RESIDENCE_PREPARED : Residence.RESIDENCE_STAGING)
-                        .setHintJurisdiction(border.getJurisdiction(message.getOriginNodeId()))
-                        .setEpoch(chunk.getEpoch())
-                        .setStream(chunk.getStream())
-                        .setNextChunk(chunk.getIndex() + 1));
-        customer.propose(change, committed -> {
-            if (committed) {
-                acknowledgeChunk(message, chunk.getIndex() + 1);
-            }
-        });
     }
 
     private void activate(OwnedCustomer customer, BorderMessage message) {
@@ -186,16 +124,9 @@ final class Destination {
         customer.propose(Moves.putMove(change, placement, move), committed -> acknowledgeDecision(message, false));
     }
 
-    private static boolean isStaging(Placement placement) {
+    static boolean isStaging(Placement placement) {
         return placement.getResidence() == Residence.RESIDENCE_STAGING
                 || placement.getResidence() == Residence.RESIDENCE_PREPARED;
-    }
-
-    private void acknowledgeChunk(BorderMessage message, long nextIndex) {
-        ChunkReply.Builder reply = ChunkReply.newBuilder()
-                .setStream(message.getChunk().getStream())
-                .setNextIndex(nextIndex);
-        border.sendReply(message, BorderMessage.newBuilder().setChunkReply(reply));
     }
 
     private void acknowledgeDecision(BorderMessage message, boolean complete) {

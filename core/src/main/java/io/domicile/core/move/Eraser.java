@@ -15,7 +15,9 @@ import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
+import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.CertificateState;
+import io.domicile.protocol.wire.CustomerPosition;
 import io.domicile.protocol.wire.ErasureReply;
 import io.domicile.protocol.wire.ErasureRequest;
 import io.domicile.protocol.wire.ErasureStatement;
@@ -35,7 +37,11 @@ import org.jspecify.annotations.Nullable;
 final class Eraser {
 
     private static final int STATEMENT_FORMAT_VERSION = 2;
-    private static final long APPLY_TIMEOUT_MILLIS = 300;
+
+    /** A replica that has not applied the decision after this time copies the customer's tombstone. */
+    private static final long COPY_DELAY_MILLIS = 300;
+
+    private static final int MAX_COPY_REQUESTS = 8;
     private static final long STATEMENT_RETENTION_MILLIS = 10_000;
     private static final int MAX_JOBS = 20_000;
 
@@ -49,6 +55,7 @@ final class Eraser {
         /** The end of the job's present stage. */
         long deadlineMillis;
 
+        int copyRequestCount;
         boolean purged;
 
         @Nullable
@@ -74,6 +81,7 @@ final class Eraser {
     private final Customers customers;
     private final Checkpointer checkpointer;
     private final Consumer<ErasureReply> localRequester;
+    private final HeaderView header = new HeaderView();
     private final Map<ErasureRequest, Job> jobs = new HashMap<>();
     private final ArrayDeque<Job> awaitingDecision = new ArrayDeque<>();
     private final ArrayDeque<Job> purging = new ArrayDeque<>();
@@ -109,7 +117,7 @@ final class Eraser {
             if (jobs.size() >= MAX_JOBS) {
                 return;
             }
-            job = new Job(request, clock.getNowMillis() + APPLY_TIMEOUT_MILLIS);
+            job = new Job(request, clock.getNowMillis() + COPY_DELAY_MILLIS);
             jobs.put(request, job);
             awaitingDecision.add(job);
         }
@@ -136,8 +144,10 @@ final class Eraser {
 
     /** Returns false if the job must keep waiting for the decision. */
     private boolean tryStart(Job job, long nowMillis) {
-        long sequence = job.request.getCustomer().getSequence();
-        if (customers.getHeader(job.getDigest()).getSequence() >= sequence) {
+        CustomerPosition position = job.request.getCustomer();
+        long sequence = position.getSequence();
+        customers.readHeader(position.getDigestHigh(), position.getDigestLow(), header);
+        if (header.getSequence() >= sequence) {
             job.deadlineMillis = nowMillis + Limits.RESIDENCE_EXPIRY_MILLIS;
             purging.add(job);
             checkpointer.requestPurge(() -> job.purged = true);
@@ -145,11 +155,12 @@ final class Eraser {
         }
         if (nowMillis >= job.deadlineMillis) {
             Partition partition = partitions.find(job.getDigest());
-            if (partition != null) {
-                partition.requestCopy(job.getDigest(), sequence);
+            if (partition == null || job.copyRequestCount++ == MAX_COPY_REQUESTS) {
+                jobs.remove(job.request);
+                return true;
             }
-            jobs.remove(job.request);
-            return true;
+            partition.requestCopy(job.getDigest(), sequence);
+            job.deadlineMillis = nowMillis + COPY_DELAY_MILLIS;
         }
         return false;
     }

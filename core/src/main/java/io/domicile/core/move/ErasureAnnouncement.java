@@ -4,6 +4,7 @@ import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.time.LocalClock;
+import io.domicile.core.time.ReplyTimer;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.ErasureNotice;
 import io.domicile.protocol.wire.Placement;
@@ -47,10 +48,11 @@ final class ErasureAnnouncement {
                 border.sendControl(
                         witness,
                         customer.getDigest(),
+                        customer.getDigest().getInitialHome(),
                         BorderMessage.newBuilder().setErasureNotice(ErasureNotice.getDefaultInstance()),
                         sendCount);
             }
-            nextSendMillis = clock.getNowMillis() + Border.getRetryMillis(++sendCount);
+            nextSendMillis = clock.getNowMillis() + ReplyTimer.computeRetryMillis(++sendCount);
         }
         return nextSendMillis - clock.getNowMillis();
     }

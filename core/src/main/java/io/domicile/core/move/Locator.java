@@ -5,6 +5,7 @@ import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
+import io.domicile.core.time.ReplyTimer;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.BorderMessage;
@@ -126,7 +127,7 @@ public final class Locator {
         } else if (!placement.getHintJurisdiction().isEmpty()) {
             reply.setOutcome(LocateOutcome.LOCATE_OUTCOME_ELSEWHERE)
                     .setEpoch(placement.getEpoch())
-                    .setHintNodeId(border.findReplica(placement.getHintJurisdiction(), customer.getDigest(), 0));
+                    .setHintNodeId(border.findReplica(placement.getHintJurisdiction(), customer.getDigest()));
         }
         border.sendReply(message, BorderMessage.newBuilder().setLocateReply(reply));
     }
@@ -138,7 +139,7 @@ public final class Locator {
         if (query == null || !query.awaitedJurisdictions.remove(jurisdiction)) {
             return;
         }
-        border.recordReply(message);
+        border.recordReply(message, query.digest.getInitialHome());
         LocateOutcome outcome = reply.getOutcome();
         if (outcome == LocateOutcome.LOCATE_OUTCOME_ELSEWHERE && reply.getEpoch() > query.hint.getHintEpoch()) {
             if (!border.isForeign(reply.getHintNodeId())) {
@@ -193,9 +194,9 @@ public final class Locator {
         for (String jurisdiction : query.awaitedJurisdictions) {
             BorderMessage.Builder message = BorderMessage.newBuilder()
                     .setLocate(LocateQuery.newBuilder().setQueryId(queryId));
-            border.sendControl(jurisdiction, query.digest, message, query.sendCount);
+            border.sendControl(jurisdiction, query.digest, query.digest.getInitialHome(), message, query.sendCount);
         }
-        query.resendMillis = clock.getNowMillis() + Border.getRetryMillis(++query.sendCount);
+        query.resendMillis = clock.getNowMillis() + ReplyTimer.computeRetryMillis(++query.sendCount);
     }
 
     private static void failAsMoving(Query query) {

@@ -18,12 +18,16 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.LoopScheduler;
+import io.domicile.core.runtime.WorkClass;
+import io.domicile.core.stream.ReadAhead;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.wire.BorderMessage;
-import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.ErasureReply;
 import io.domicile.protocol.wire.ErasureRequest;
 import io.domicile.protocol.wire.Move;
@@ -35,9 +39,9 @@ import io.domicile.storage.DamagedCustomerException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,12 +55,12 @@ public final class MoveDriver {
 
     private static final long POLL_MILLIS = 50;
     private static final long IDLE_MILLIS = 1_000;
-    private static final int MAX_STEPS_PER_TICK = 400;
 
     /** The queue of one destination holds this many times the most transfers. Further moves are refused. */
     private static final int QUEUE_FACTOR = 2;
 
-    private static final class Progress {
+    private final class Progress {
+        final LoopScheduler.Task task;
         final Map<Integer, Settlement> settlements = new HashMap<>();
 
         @Nullable
@@ -67,12 +71,17 @@ public final class MoveDriver {
 
         @Nullable
         ErasureAnnouncement announcement;
+
+        Progress(Digest digest) {
+            task = scheduler.createTask(WorkClass.MOVE, () -> runStep(digest, this));
+        }
     }
 
     private final LocalShard localShard;
     private final ShardSettings settings;
     private final LocalClock clock;
     private final Counters counters;
+    private final LoopScheduler scheduler;
     private final Incarnations incarnations;
     private final Partitions partitions;
     private final Customers customers;
@@ -81,12 +90,8 @@ public final class MoveDriver {
     private final Eraser eraser;
     private final Supplier<Settlement> settlementFactory;
     private final Map<Digest, Progress> progressByCustomer = new LinkedHashMap<>();
-    private final LinkedHashSet<Digest> ready = new LinkedHashSet<>();
-
-    /** Apart from the others, so that a backlog of moves cannot delay a retransmission or the end of a freeze. */
-    private final StepQueue transferSteps = new StepQueue();
-
-    private final StepQueue otherSteps = new StepQueue();
+    private final HeaderView header = new HeaderView();
+    private final ProtoWriter batch = new ProtoWriter();
     private final Map<String, TransferSlots> slotsByDestination = new LinkedHashMap<>();
     private final TransferLimit transferLimit;
     private int streamCount;
@@ -96,6 +101,7 @@ public final class MoveDriver {
             ShardSettings settings,
             LocalClock clock,
             Counters counters,
+            LoopScheduler scheduler,
             Network network,
             Incarnations incarnations,
             BackgroundSigner signer,
@@ -110,6 +116,7 @@ public final class MoveDriver {
         this.settings = settings;
         this.clock = clock;
         this.counters = counters;
+        this.scheduler = scheduler;
         this.incarnations = incarnations;
         this.partitions = partitions;
         this.customers = customers;
@@ -130,9 +137,17 @@ public final class MoveDriver {
         settlementFactory = () -> new Settlement(localShard, clock, counters, signer, border, peers, eraser);
     }
 
-    /** Schedules the customer's next step. */
-    public void wake(Digest digest) {
-        ready.add(digest);
+    /** Schedules the customer's next step, if this shard drives its moves or did so. */
+    public void wakeCustomer(Digest digest) {
+        if (findLeader(digest) != null || progressByCustomer.containsKey(digest)) {
+            Progress progress = progressByCustomer.computeIfAbsent(digest, Progress::new);
+            // Requests wait from the freeze until the step that tells the destination of the commit.
+            Residence residence = header.getPlacement().getResidence();
+            boolean isCuttingOver = residence == Residence.RESIDENCE_FROZEN
+                    || (progress.transfer != null && residence == Residence.RESIDENCE_ABSENT);
+            progress.task.setWorkClass(isCuttingOver ? WorkClass.REQUEST_BLOCKING : WorkClass.MOVE);
+            progress.task.wakeTask();
+        }
     }
 
     /** Returns whether a new move to {@code destination} would find too many others waiting. */
@@ -145,10 +160,10 @@ public final class MoveDriver {
     public void resume(Partition partition) {
         for (Digest digest : customers.getStore().listCustomersWithUnfinishedMoves()) {
             if (partition.equals(partitions.find(digest))) {
-                progressByCustomer.computeIfAbsent(digest, _ -> new Progress());
-                // A freeze by an earlier leader stalls writes until the first step.
-                (isFrozen(customers.getHeader(digest)) ? transferSteps : otherSteps)
-                        .scheduleStep(digest, clock.getNowMillis());
+                Progress progress = progressByCustomer.get(digest);
+                if (progress == null || !Objects.equals(progress.leader, findLeader(digest))) {
+                    wakeCustomer(digest);
+                }
             }
         }
     }
@@ -158,10 +173,10 @@ public final class MoveDriver {
         if (!incarnations.raiseForeign(destination, incarnation)) {
             return;
         }
-        progressByCustomer.forEach((digest, progress) -> {
+        progressByCustomer.forEach((_, progress) -> {
             if (progress.transfer != null && progress.transfer.getDestination().equals(destination)) {
                 closeTransfer(progress);
-                wake(digest);
+                progress.task.wakeTask();
             }
         });
     }
@@ -175,7 +190,7 @@ public final class MoveDriver {
         Settlement settlement = findSettlement(digest, reply.getAttempt());
         if (settlement != null) {
             settlement.receiveErasureReply(replicaId, diskId, reply);
-            wake(digest);
+            wakeCustomer(digest);
         }
     }
 
@@ -184,15 +199,18 @@ public final class MoveDriver {
         Digest digest = Border.getDigest(reply);
         Progress progress = progressByCustomer.get(digest);
         Settlement settlement = findSettlement(digest, reply.getAttempt());
-        border.recordReply(reply);
         if (reply.hasChunkReply() && progress != null && progress.transfer != null) {
-            progress.transfer.receiveReply(reply.getAttempt(), reply.getChunkReply());
+            border.recordReply(reply, digest.getInitialHome());
+            progress.transfer.receiveReply(reply);
+            progress.task.wakeTask();
         } else if (reply.hasDecisionReply() && settlement != null) {
-            settlement.receiveDecisionReply(reply.getDecisionReply());
+            settlement.receiveDecisionReply(reply);
+            wakeCustomer(digest);
         } else if (reply.hasErasureNoticeReply() && progress != null && progress.announcement != null) {
             progress.announcement.receiveReply();
+            border.recordReply(reply, digest.getInitialHome());
+            progress.task.wakeTask();
         }
-        wake(digest);
     }
 
     public MoveStatus describe(OwnedCustomer customer, Move move) {
@@ -237,45 +255,45 @@ public final class MoveDriver {
 
     public void tick() {
         eraser.tick();
-        long nowMillis = clock.getNowMillis();
-        transferLimit.recordTick(nowMillis);
-        slotsByDestination.values().forEach(slots -> slots.visitAdmissible(transferLimit.getLimit(), this::wake));
-        transferSteps.drainDueSteps(nowMillis, MAX_STEPS_PER_TICK, this::wake);
-        otherSteps.drainDueSteps(nowMillis, MAX_STEPS_PER_TICK, this::wake);
+        transferLimit.recordTick(clock.getNowMillis());
+        slotsByDestination
+                .values()
+                .forEach(slots -> slots.visitAdmissible(transferLimit.getLimit(), this::wakeCustomer));
     }
 
-    /** Takes the scheduled steps. */
-    public void runReady() {
-        while (!ready.isEmpty()) {
-            Digest digest = ready.removeFirst();
-            try {
-                takeStep(digest);
-            } catch (DamagedCustomerException _) {
-                wake(digest);
-            }
+    private boolean runStep(Digest digest, Progress progress) {
+        try {
+            return takeStep(digest, progress);
+        } catch (DamagedCustomerException _) {
+            return true;
+        } finally {
+            batch.clear();
         }
     }
 
-    private void takeStep(Digest digest) {
-        transferSteps.cancelStep(digest);
-        otherSteps.cancelStep(digest);
-        CustomerHeader header = customers.getHeader(digest);
+    /** Returns this shard's leadership of the customer's group, or null. It leaves the customer's header in {@link #header}. */
+    private @Nullable Leader findLeader(Digest digest) {
+        customers.readHeader(digest.high(), digest.low(), header);
         Partition partition = partitions.find(digest);
         // The repair or the erasure of a damaged customer wakes it again.
-        Leader leader = partition == null || customers.isDamaged(digest)
+        return partition == null || customers.isDamaged(digest)
                 ? null
-                : partition.getOwner(header).getLeader();
-        Progress progress = progressByCustomer.computeIfAbsent(digest, _ -> new Progress());
+                : partition.getGroups().get(header.getPlacement().getHome()).getLeader();
+    }
+
+    /** Returns whether the next step can follow at once. */
+    private boolean takeStep(Digest digest, Progress progress) {
+        Leader leader = findLeader(digest);
         Move undecided = leader == null ? null : Moves.findUndecided(header.getPlacement());
         slotsByDestination.forEach((destination, slots) -> {
             if (undecided == null || !undecided.getDestinationJurisdiction().equals(destination)) {
                 slots.removeFromQueue(digest);
             }
         });
-        if (leader == null || !header.getHasUnfinishedMoves()) {
+        if (leader == null || !header.hasUnfinishedMoves()) {
             closeTransfer(progress);
-            progressByCustomer.remove(digest);
-            return;
+            progressByCustomer.remove(digest, progress);
+            return false;
         }
         if (!leader.equals(progress.leader)) {
             closeTransfer(progress);
@@ -283,19 +301,17 @@ public final class MoveDriver {
         }
         OwnedCustomer customer = router.tryAcquire(digest);
         long delayMillis = customer == null ? POLL_MILLIS : advance(customer, progress);
-        (progress.transfer != null || isFrozen(header) ? transferSteps : otherSteps)
-                .scheduleStep(digest, clock.getNowMillis() + (delayMillis == PROPOSED ? POLL_MILLIS : delayMillis));
-    }
-
-    private static boolean isFrozen(CustomerHeader header) {
-        return header.getPlacement().getResidence() == Residence.RESIDENCE_FROZEN;
+        if (delayMillis != 0) {
+            progress.task.wakeTaskAt(clock.getNowMillis() + (delayMillis == PROPOSED ? POLL_MILLIS : delayMillis));
+        }
+        return delayMillis == 0;
     }
 
     private long advance(OwnedCustomer customer, Progress progress) {
         if (progress.transfer != null && !progress.transfer.isFor(Moves.findUndecided(customer.getPlacement()))) {
             closeTransfer(progress);
         }
-        long delayMillis = IDLE_MILLIS;
+        long delayMillis = Settlement.MAX_HOLDER_POLL_MILLIS;
         for (Move move : customer.getPlacement().getMovesList()) {
             if (Moves.isUndecided(move)) {
                 delayMillis = Math.min(delayMillis, advanceTransfer(customer, progress, move));
@@ -332,14 +348,21 @@ public final class MoveDriver {
             counters.count(Counter.MOVE_STREAMS_RESTARTED, frozen ? 1 : 0);
             // No release happens during a move, so one group's terms order all its streams.
             long stream = customer.getGroup().getTerm() << 32 | Integer.toUnsignedLong(++streamCount);
+            Digest digest = customer.getDigest();
             progress.transfer = new Transfer(
-                    settings, clock, counters, border, move, stream, customers.openExport(customer.getDigest()));
+                    settings,
+                    clock,
+                    counters,
+                    border,
+                    move,
+                    stream,
+                    customers.openExport(digest, null),
+                    new ReadAhead(customers.getStore(), clock, settings.chunkBytes(), () -> wakeCustomer(digest)));
             slots.addTransfer(progress.transfer);
         }
         // The transfers to one destination share a link, so they also share the bytes of one full window.
         long otherBytes = slots.sumUnacknowledgedBytes() - progress.transfer.getUnacknowledgedBytes();
-        long maxWindowBytes = (long) ChunkWindow.MAX_CHUNK_COUNT * settings.chunkBytes() - otherBytes;
-        return progress.transfer.advance(customer, move, maxWindowBytes);
+        return progress.transfer.advance(customer, move, settings.getMoveWindowBytes() - otherBytes, batch);
     }
 
     private TransferSlots getSlots(String destination) {

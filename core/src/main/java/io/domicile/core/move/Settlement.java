@@ -13,6 +13,8 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
+import io.domicile.core.time.ReplyTimer;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BorderMessage;
@@ -41,7 +43,17 @@ import org.jspecify.annotations.Nullable;
  * the move. An aborted move needs the statements too: at the source they show that no replica still sends chunks.
  */
 final class Settlement {
-    private static final long HOLDER_RETRY_MILLIS = 1_000;
+    /** The moves that wait for a lost holder are spread over this time when it returns. */
+    static final long MAX_HOLDER_POLL_MILLIS = 6_000;
+
+    private static final long MIN_HOLDER_POLL_MILLIS = 1_000;
+
+    /** A holder that cannot be asked is polled after this fraction of the time waited so far. */
+    private static final int HOLDER_POLL_DIVISOR = 4;
+
+    /** A holder signs only after the residence window. */
+    private static final long STATEMENT_TIMEOUT_MILLIS = Limits.RESIDENCE_EXPIRY_MILLIS + 300;
+
     private static final long SIGNATURE_POLL_MILLIS = 10;
 
     private record Disk(int replicaId, long diskId) {}
@@ -55,8 +67,10 @@ final class Settlement {
     private final Map<Disk, Signed> statements = new HashMap<>();
     private final Map<Disk, CertificateState> refusals = new HashMap<>();
     private final ReceiptSigner receiptSigner;
+    private final long startMillis;
     private @Nullable Decision sentDecision;
     private @Nullable Decision completedDecision;
+    private int sentHome;
     private int sendCount;
     private long nextDecisionMillis;
     private long nextHolderRequestMillis;
@@ -76,6 +90,7 @@ final class Settlement {
         this.peers = peers;
         this.eraser = eraser;
         receiptSigner = new ReceiptSigner(localShard, clock, signer);
+        startMillis = clock.getNowMillis();
     }
 
     void receiveErasureReply(int replicaId, long diskId, ErasureReply reply) {
@@ -86,8 +101,10 @@ final class Settlement {
         }
     }
 
-    void receiveDecisionReply(DecisionReply reply) {
+    void receiveDecisionReply(BorderMessage message) {
+        DecisionReply reply = message.getDecisionReply();
         if (reply.getDecision() == sentDecision) {
+            border.recordReply(message, sentHome);
             sendCount = 0;
             if (reply.getComplete()) {
                 completedDecision = sentDecision;
@@ -101,12 +118,16 @@ final class Settlement {
         boolean awaitsDestination = awaitsDestination(move);
         if (awaitsDestination && (getDecision(move) != sentDecision || nowMillis >= nextDecisionMillis)) {
             sendDecision(customer, move);
-            nextDecisionMillis = nowMillis + Border.getRetryMillis(sendCount);
+            nextDecisionMillis = nowMillis + ReplyTimer.computeRetryMillis(sendCount);
         }
         List<Holder> missingHolders = listMissingHolders(customer, move);
         if (!missingHolders.isEmpty() && nowMillis >= nextHolderRequestMillis) {
-            nextHolderRequestMillis = nowMillis + HOLDER_RETRY_MILLIS;
-            missingHolders.forEach(holder -> requestStatement(customer, move, holder));
+            boolean hasAskedAll = true;
+            for (Holder holder : missingHolders) {
+                hasAskedAll &= tryRequestStatement(customer, move, holder);
+            }
+            nextHolderRequestMillis =
+                    nowMillis + (hasAskedAll ? STATEMENT_TIMEOUT_MILLIS : computePollMillis(nowMillis));
         }
         if (missingHolders.isEmpty()
                 && !awaitsDestination
@@ -116,9 +137,17 @@ final class Settlement {
             if (tryFinish(customer, move)) {
                 return MoveDriver.PROPOSED;
             }
-            return receiptSigner.getRefusal() == null ? SIGNATURE_POLL_MILLIS : HOLDER_RETRY_MILLIS;
+            return receiptSigner.getRefusal() == null ? SIGNATURE_POLL_MILLIS : MIN_HOLDER_POLL_MILLIS;
         }
-        return awaitsDestination ? nextDecisionMillis - nowMillis : HOLDER_RETRY_MILLIS;
+        if (awaitsDestination) {
+            return nextDecisionMillis - nowMillis;
+        }
+        return missingHolders.isEmpty() ? MIN_HOLDER_POLL_MILLIS : nextHolderRequestMillis - nowMillis;
+    }
+
+    private long computePollMillis(long nowMillis) {
+        return Math.clamp(
+                (nowMillis - startMillis) / HOLDER_POLL_DIVISOR, MIN_HOLDER_POLL_MILLIS, MAX_HOLDER_POLL_MILLIS);
     }
 
     /** Names what keeps the move from finishing. */
@@ -167,11 +196,13 @@ final class Settlement {
     }
 
     private List<Holder> listMissingHolders(OwnedCustomer customer, Move move) {
-        return move.hasReceipt()
-                ? List.of()
-                : getHolders(customer).stream()
-                        .filter(holder -> HolderSet.isLive(holder) && findStatement(holder) == null)
-                        .toList();
+        List<Holder> missingHolders = new ArrayList<>();
+        for (Holder holder : move.hasReceipt() ? List.<Holder>of() : getHolders(customer)) {
+            if (HolderSet.isLive(holder) && findStatement(holder) == null) {
+                missingHolders.add(holder);
+            }
+        }
+        return missingHolders;
     }
 
     /** Lists the earlier attempts that may have left a copy. Each waits only for lower ones, so none deadlocks. */
@@ -181,9 +212,11 @@ final class Settlement {
             if (customer.getPlacement().getSettledAttempt() < move.getArrivalAttempt()) {
                 attempts.add(move.getArrivalAttempt());
             }
-            customer.getPlacement().getMovesList().stream()
-                    .filter(other -> other.getAttempt() < move.getAttempt() && !Moves.isFinished(other))
-                    .forEach(other -> attempts.add(other.getAttempt()));
+            for (Move other : customer.getPlacement().getMovesList()) {
+                if (other.getAttempt() < move.getAttempt() && !Moves.isFinished(other)) {
+                    attempts.add(other.getAttempt());
+                }
+            }
         }
         return attempts;
     }
@@ -197,26 +230,32 @@ final class Settlement {
                         .setHome(move.getDestinationHome())
                         .setEpoch(move.getEpoch())
                         .setIncarnation(move.getIncarnation()));
-        border.sendControl(move.getDestinationJurisdiction(), customer.getDigest(), message, sendCount++);
+        sentHome = sentDecision == Decision.DECISION_SETTLE
+                ? move.getDestinationHome()
+                : customer.getDigest().getInitialHome();
+        border.sendControl(move.getDestinationJurisdiction(), customer.getDigest(), sentHome, message, sendCount++);
     }
 
-    private void requestStatement(OwnedCustomer customer, Move move, Holder holder) {
+    private boolean tryRequestStatement(OwnedCustomer customer, Move move, Holder holder) {
         ErasureRequest request = ErasureRequest.newBuilder()
                 .setCustomer(Positions.create(customer.getDigest(), move.getDecisionSequence()))
                 .setAttempt(move.getAttempt())
                 .build();
         if (holder.getDiskId() != getCurrentDiskId(holder)) {
-            return;
+            return false;
         }
         // A holder that has left the partition is not asked: it is released as a whole.
         if (holder.getReplicaId() == customer.getGroup().getReplicaId()) {
             eraser.receiveRequest(null, request);
+            return true;
         }
         for (RemoteReplica replica : customer.getPartition().listRemoteReplicas(customer.getGroup())) {
             if (replica.id() == holder.getReplicaId() && replica.isReachable()) {
                 replica.send(PeerMessage.newBuilder().setErasureRequest(request));
+                return true;
             }
         }
+        return false;
     }
 
     /** Returns false until the receipt is signed. */

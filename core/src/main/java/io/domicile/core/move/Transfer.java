@@ -7,33 +7,39 @@ import io.domicile.core.partition.Export;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.stream.ReadAhead;
+import io.domicile.core.stream.StreamSender;
 import io.domicile.core.time.LocalClock;
-import io.domicile.protocol.wire.ChunkReply;
-import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.FinalState;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveChunk;
 import io.domicile.protocol.wire.MoveState;
-import java.util.ArrayDeque;
+import io.domicile.protocol.wire.StreamChunk;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One leader's stream of chunks for an undecided move: pre-copy, freeze, last delta, commit. A {@link ChunkWindow}
- * paces a large customer.
+ * One leader's stream for an undecided move: pre-copy, freeze, last delta, commit.
  *
  * <p>A cutover that takes too long is thawed instead of aborted, so a move outlasts the loss of a region on either side.
  * It commits only on the acknowledgement of a final chunk that was read during the freeze still in force.
  */
 final class Transfer {
     private static final long POLL_MILLIS = 100;
-    private static final long LOAD_POLL_MILLIS = 1;
 
-    /** If this many delta chunks barely shrink the delta, the writer is too fast for the copy, and freezes throttle it. */
+    /**
+     * If a round of this many times {@link ShardSettings#chunkBytes} barely shrinks the delta, the writer is too fast for
+     * the copy, and freezes throttle it.
+     */
     private static final int DELTA_ROUND_CHUNKS = 16;
 
-    private static final int DELTA_CHUNK_FACTOR = 4;
+    /** A round must shrink the delta by this fraction of what it read. */
+    private static final int DELTA_GAIN_DIVISOR = 4;
 
-    /** After this long without a reply, a stream is given up once its delta has grown by {@link #DELTA_ROUND_CHUNKS}. */
+    /** After this long without a reply, a stream is given up once its delta has grown by a round. */
     private static final long SILENCE_TIMEOUT_MILLIS = 10_000;
 
     /** A destination that was rebuilt from one survivor can lack acknowledged chunks, and then never answers the next. */
@@ -44,26 +50,24 @@ final class Transfer {
     private final Counters counters;
     private final Border border;
     private final Move begunMove;
-    private final long stream;
     private final Export export;
-    private final ChunkWindow window = new ChunkWindow();
+    private final ReadAhead readAhead;
+    private final StreamSender<MoveChunk> stream;
     private final FreezeTimer freezeTimer = new FreezeTimer();
 
-    /** The chunks of the export's last read that are not in the window yet. */
-    private final ArrayDeque<MoveChunk.Builder> splitChunks = new ArrayDeque<>();
+    /** The node that acknowledged last, or -1. */
+    private int receiverNodeId = -1;
 
-    private long nextIndex;
-    private int roundChunkCount;
     private long roundReadBytes;
     private long roundStartChangedBytes;
     private boolean throttlesWriter;
 
-    /** When a chunk was last acknowledged, first sent or carried by a slow link, and the size of the delta then. */
+    /** The stream's last progress as of the previous step, and the size of the delta then. */
     private long progressMillis;
 
     private long progressChangedBytes;
 
-    private boolean finalChunkSent;
+    private boolean finalChunkRead;
 
     Transfer(
             ShardSettings settings,
@@ -71,15 +75,18 @@ final class Transfer {
             Counters counters,
             Border border,
             Move move,
-            long stream,
-            Export export) {
+            long streamId,
+            Export export,
+            ReadAhead readAhead) {
         this.settings = settings;
         this.clock = clock;
         this.counters = counters;
         this.border = border;
         this.begunMove = move;
-        this.stream = stream;
         this.export = export;
+        this.readAhead = readAhead;
+        stream = new StreamSender<>(clock, settings.chunkBytes(), settings.getMoveWindowBytes());
+        stream.openStream(streamId);
     }
 
     String getDestination() {
@@ -91,151 +98,121 @@ final class Transfer {
     }
 
     long getUnacknowledgedBytes() {
-        return window.getByteCount();
+        return stream.getUnacknowledgedBytes();
     }
 
     void close() {
         export.close();
+        stream.discardChunks();
     }
 
-    void receiveReply(int attempt, ChunkReply reply) {
-        if (attempt == begunMove.getAttempt()
-                && reply.getStream() == stream
-                && reply.getNextIndex() <= nextIndex
-                && window.acknowledgeChunks(reply.getNextIndex(), clock.getNowMillis())) {
-            recordProgress();
+    void receiveReply(BorderMessage reply) {
+        if (reply.getAttempt() == begunMove.getAttempt() && stream.acknowledgeChunks(reply.getChunkReply())) {
+            receiverNodeId = reply.getOriginNodeId();
         }
     }
 
     /**
      * Takes the next step. Returns the delay until the one after it, or {@link MoveDriver#PROPOSED}.
      *
-     * @param maxWindowBytes the unacknowledged bytes from which no chunk is added; one chunk is always allowed
+     * @param maxWindowBytes the unacknowledged bytes from which no batch is read; one batch is always allowed
+     * @param batch an empty buffer, which the caller clears
      */
-    long advance(OwnedCustomer customer, Move move, long maxWindowBytes) {
-        long nowMillis = clock.getNowMillis();
+    long advance(OwnedCustomer customer, Move move, long maxWindowBytes, ProtoWriter batch) {
         boolean frozen = move.getState() == MoveState.MOVE_STATE_CUTTING_OVER;
-        long backlogMillis = window.isEmpty() ? 0 : border.getBacklogMillis(getDestination(), customer.getDigest());
-        if (window.isInTransit(nowMillis, backlogMillis)) {
-            recordProgress();
-        }
+        checkProgress(customer.getDigest());
+        long nowMillis = clock.getNowMillis();
         if (frozen && freezeTimer.isThawDue(nowMillis, progressMillis)) {
             counters.count(Counter.MOVES_THAWED);
-            finalChunkSent = false;
-            freezeTimer.recordThaw(nowMillis, progressMillis, countRemainingBytes(), settings.chunkBytes());
+            finalChunkRead = false;
+            long remainingBytes = export.getChangedBytes() + stream.getUnacknowledgedBytes();
+            freezeTimer.recordThaw(nowMillis, progressMillis, remainingBytes, settings.chunkBytes());
             return proposeFrozen(customer, move, false);
         }
-        if (!window.isEmpty() && !frozen && (isOutgrown(nowMillis) || hasTimedOut(nowMillis))) {
-            // The driver starts a new stream, which depends on no earlier chunk and has no changed keys.
+        if (!frozen && (isOutgrown(nowMillis) || nowMillis - progressMillis > STREAM_TIMEOUT_MILLIS)) {
+            // The driver starts a new stream, which has no changed keys.
             counters.count(Counter.MOVE_STREAMS_RESTARTED);
-            export.close();
+            close();
             return POLL_MILLIS;
         }
-        if (window.isEmpty()) {
-            if (finalChunkSent) {
-                counters.count(Counter.MOVES_COMMITTED);
-                customer.propose(
-                        Moves.commit(customer.createChange(), customer.getPlacement(), move), Completion.IGNORE);
-                return MoveDriver.PROPOSED;
-            }
-            recordProgress();
-            if (!frozen && isFreezeDue(nowMillis)) {
-                freezeTimer.recordFreeze(nowMillis);
-                return proposeFrozen(customer, move, true);
-            }
+        if (stream.isDrained() && finalChunkRead) {
+            counters.count(Counter.MOVES_COMMITTED);
+            customer.propose(Moves.commit(customer.createChange(), customer.getPlacement(), move), Completion.IGNORE);
+            return MoveDriver.PROPOSED;
         }
-        long delayMillis = POLL_MILLIS;
-        while (hasNextChunk(frozen, nowMillis) && hasRoom(maxWindowBytes)) {
-            if (splitChunks.isEmpty() && !export.isChunkLoaded(clock, settings.chunkBytes())) {
-                delayMillis = LOAD_POLL_MILLIS;
-                break;
-            }
-            window.addChunk(readChunk(customer.getAppliedHeader(), frozen));
+        if (stream.isDrained() && !frozen && isFreezeDue(nowMillis)) {
+            freezeTimer.recordFreeze(nowMillis);
+            return proposeFrozen(customer, move, true);
         }
-        counters.count(
-                Counter.MOVE_CHUNKS_REPEATED,
-                window.sendDueChunks(
-                        nowMillis,
-                        backlogMillis,
-                        (chunk, retryCount) -> border.sendChunk(customer, chunk, retryCount)));
-        return delayMillis;
+        if (!stream.hasDueChunk() && mayReadBatch(frozen, nowMillis, maxWindowBytes)) {
+            if (!readAhead.isBatchLoaded(export::tryScan)) {
+                return POLL_MILLIS;
+            }
+            readBatch(customer.getHeader(), frozen, batch);
+        }
+        boolean isRepeat = stream.sendDueChunk(
+                (chunk, retryCount) -> border.sendChunk(customer, chunk, receiverNodeId, retryCount));
+        counters.count(Counter.MOVE_CHUNKS_REPEATED, isRepeat ? 1 : 0);
+        return stream.hasDueChunk() || mayReadBatch(frozen, nowMillis, maxWindowBytes) ? 0 : POLL_MILLIS;
+    }
+
+    private void checkProgress(Digest digest) {
+        if (!stream.isDrained()) {
+            stream.checkTimeout(border.getBacklogMillis(getDestination(), digest));
+        }
+        if (stream.getProgressMillis() > progressMillis) {
+            progressMillis = stream.getProgressMillis();
+            progressChangedBytes = export.getChangedBytes();
+        }
     }
 
     /** The window drains before a freeze, so that writes wait only for the last delta. */
-    private boolean hasNextChunk(boolean frozen, long nowMillis) {
-        return frozen ? !finalChunkSent : !isReadCompletely() && !isFreezeDue(nowMillis);
-    }
-
-    private boolean isReadCompletely() {
-        return export.isComplete() && splitChunks.isEmpty();
-    }
-
-    private long countRemainingBytes() {
-        return export.getChangedBytes() + window.getByteCount() + (long) splitChunks.size() * settings.chunkBytes();
-    }
-
-    private boolean hasRoom(long maxWindowBytes) {
-        return window.isEmpty() || (window.hasRoom(settings.chunkBytes()) && window.getByteCount() < maxWindowBytes);
-    }
-
-    private void recordProgress() {
-        progressMillis = clock.getNowMillis();
-        progressChangedBytes = export.getChangedBytes();
+    private boolean mayReadBatch(boolean frozen, long nowMillis, long maxWindowBytes) {
+        return (frozen ? !finalChunkRead : !export.isComplete() && !isFreezeDue(nowMillis))
+                && (stream.isDrained()
+                        || (stream.hasRoom() && (frozen || stream.getUnacknowledgedBytes() < maxWindowBytes)));
     }
 
     private boolean isOutgrown(long nowMillis) {
         return nowMillis - progressMillis > SILENCE_TIMEOUT_MILLIS
-                && export.getChangedBytes() - progressChangedBytes > (long) DELTA_ROUND_CHUNKS * settings.chunkBytes();
-    }
-
-    private boolean hasTimedOut(long nowMillis) {
-        return nowMillis - progressMillis > STREAM_TIMEOUT_MILLIS;
+                && export.getChangedBytes() - progressChangedBytes > getRoundBytes();
     }
 
     private boolean isFreezeDue(long nowMillis) {
-        return isNearlyCopied() && freezeTimer.mayFreeze(nowMillis);
+        return export.isScanned()
+                && (export.getChangedBytes() <= settings.chunkBytes() || throttlesWriter)
+                && freezeTimer.mayFreeze(nowMillis);
     }
 
-    private boolean isNearlyCopied() {
-        return export.isScanned()
-                && splitChunks.isEmpty()
-                && (export.getChangedBytes() <= settings.chunkBytes() || throttlesWriter);
+    private long getRoundBytes() {
+        return (long) DELTA_ROUND_CHUNKS * settings.chunkBytes();
     }
 
     /** Each round that does not end in throttling shrinks the delta by a share of what it read, so the rounds end. */
-    private void readDelta(int chunkBytes) {
-        long changedBytes = export.getChangedBytes();
-        if (roundChunkCount >= DELTA_ROUND_CHUNKS) {
-            throttlesWriter |= roundStartChangedBytes - changedBytes < roundReadBytes / DELTA_CHUNK_FACTOR;
-            roundChunkCount = 0;
-        }
-        if (roundChunkCount == 0) {
-            roundStartChangedBytes = changedBytes;
+    private void advanceDeltaRound() {
+        if (roundReadBytes >= getRoundBytes()) {
+            throttlesWriter |= roundStartChangedBytes - export.getChangedBytes() < roundReadBytes / DELTA_GAIN_DIVISOR;
             roundReadBytes = 0;
         }
-        readExport((long) chunkBytes * DELTA_CHUNK_FACTOR);
-        roundChunkCount += splitChunks.size();
-        roundReadBytes += changedBytes - export.getChangedBytes();
-    }
-
-    private void readExport(long maxBytes) {
-        splitChunks.addAll(RecordFragments.splitRecords(export.readChunk(maxBytes), settings.chunkBytes()));
-    }
-
-    private MoveChunk readChunk(CustomerHeader header, boolean frozen) {
-        int chunkBytes = settings.chunkBytes();
-        if (splitChunks.isEmpty() && export.isScanned()) {
-            readDelta(chunkBytes);
-        } else if (splitChunks.isEmpty()) {
-            readExport(chunkBytes);
+        if (roundReadBytes == 0) {
+            roundStartChangedBytes = export.getChangedBytes();
         }
-        MoveChunk.Builder chunk = splitChunks
-                .remove()
-                .setStream(stream)
-                .setIndex(nextIndex++)
+    }
+
+    private void readBatch(HeaderView header, boolean frozen, ProtoWriter batch) {
+        boolean readsDelta = export.isScanned();
+        advanceDeltaRound();
+        readAhead.consumeBytes(export.readRecords(batch, stream.getBatchBytes()));
+        roundReadBytes += readsDelta ? batch.getLength() : 0;
+        finalChunkRead = frozen && export.isComplete();
+        stream.addBatch(batch.getSlice(), data -> createChunk(data, header));
+    }
+
+    private MoveChunk createChunk(StreamChunk data, HeaderView header) {
+        MoveChunk.Builder chunk = MoveChunk.newBuilder()
+                .setData(data)
                 .setEpoch(header.getPlacement().getEpoch());
-        finalChunkSent = frozen && isReadCompletely();
-        if (finalChunkSent) {
+        if (finalChunkRead && !data.getIncomplete()) {
             chunk.setFinalState(FinalState.newBuilder()
                     .setVersion(header.getVersion())
                     .setWatermarkMillis(header.getWatermarkMillis())

@@ -5,6 +5,7 @@ import io.domicile.core.runtime.SteadyClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Placement;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -146,8 +148,9 @@ public final class Customers {
         return result;
     }
 
-    public Export openExport(Digest digest) {
-        return addObserver(digest, new Export(this, digest));
+    /** Without a {@code base}, the export reads every record. */
+    public Export openExport(Digest digest, Export.@Nullable Base base) {
+        return addObserver(digest, new Export(this, digest, base));
     }
 
     public ContentHash openContentHash(Digest digest, ToLongFunction<StoredRecord> recordHasher, long horizonMillis) {
@@ -172,7 +175,7 @@ public final class Customers {
     }
 
     /** Returns false if the customer has no import, because an erasure has discarded it. */
-    public boolean addToImport(Digest digest, List<StoredRecord> mutations) {
+    public boolean addToImport(Digest digest, Slice mutations) {
         OpenImport open = imports.get(digest);
         if (open != null) {
             open.records().add(mutations);
@@ -206,7 +209,7 @@ public final class Customers {
         if (damage == null || header.getSequence() < damage.getBaseSequence()) {
             return false;
         }
-        addToImport(digest, damage.listMutationsAfter(header.getSequence()));
+        Objects.requireNonNull(imports.get(digest)).records().add(damage.listMutationsAfter(header.getSequence()));
         installImport(digest, getHeader(digest));
         return true;
     }

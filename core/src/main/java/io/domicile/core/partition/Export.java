@@ -1,96 +1,116 @@
 package io.domicile.core.partition;
 
 import com.google.protobuf.ByteString;
-import io.domicile.core.time.LocalClock;
+import io.domicile.core.customer.SystemKeys;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.wire.Change;
-import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a customer in chunks while it keeps changing, for catch-up and for moves. It scans the records once, then sends
- * again the keys that changed behind the scan. When it is complete, its chunks add up to the current state.
+ * Reads a customer in parts while it keeps changing, for catch-up and for moves. It scans the records once, then sends
+ * again the keys that changed behind the scan. When it is complete, its parts bring the receiver to the current state.
  */
 public final class Export implements ChangeObserver {
+    /**
+     * What the receiver has already: the records as of an earlier header of the same generation, or later states of them.
+     *
+     * @param endKey if not null, the receiver may lack the records from this key on
+     */
+    public record Base(
+            long sequence, long version, @Nullable ByteString endKey) {}
 
     private final Customers customers;
     private final Digest digest;
+    private final @Nullable Base base;
+    private final HeaderView header = new HeaderView();
 
     /** The keys to send again, with the size of their latest mutation. */
     private final LinkedHashMap<ByteString, Integer> changedKeys = new LinkedHashMap<>();
 
-    private final RecordLoad recordLoad = new RecordLoad();
     private long changedBytes;
-    private ByteString nextKey = ByteString.EMPTY;
-    private long remainingBytes;
-    private boolean scanned;
+
+    /** The position of the scan, or null after its end. */
+    private @Nullable ByteString nextKey = ByteString.EMPTY;
+
+    /** The scan selects only what has changed since the base. */
+    private boolean scansDelta;
+
     private boolean open = true;
 
-    Export(Customers customers, Digest digest) {
+    Export(Customers customers, Digest digest, @Nullable Base base) {
         this.customers = customers;
         this.digest = digest;
+        this.base = base;
+        scansDelta = base != null;
     }
 
-    /** Returns false once the export was closed, or the customer's records were replaced or found damaged. */
+    /** Returns false once it was closed, the records were replaced or found damaged, or the store lacks the delta. */
     public boolean isOpen() {
-        return open && !customers.isDamaged(digest);
+        return open
+                && !customers.isDamaged(digest)
+                && (base == null
+                        || !scansDelta
+                        || isScanned()
+                        || customers.getStore().hasDelta(digest, base.sequence()));
     }
 
     public boolean isScanned() {
-        return scanned;
+        return nextKey == null;
     }
 
     public boolean isComplete() {
-        return scanned && changedKeys.isEmpty();
+        return isScanned() && changedKeys.isEmpty();
     }
 
     public long getChangedBytes() {
         return changedBytes;
     }
 
-    /** Returns whether the next chunk of the scan is in memory. If not, it starts to load it, and the caller polls. */
-    public boolean isChunkLoaded(LocalClock clock, long chunkBytes) {
-        return scanned || recordLoad.isReady(customers.getStore(), clock, () -> tryChunk(chunkBytes), () -> {});
+    /** Returns the key below which every record has been read or is in the base, or null during the scan of a delta. */
+    public @Nullable ByteString findEndKey() {
+        return scansDelta ? null : Objects.requireNonNullElse(nextKey, SystemKeys.END);
     }
 
-    /** Reads the next chunk of the scan as a trial, without advancing. */
-    public void tryChunk(long chunkBytes) {
-        if (!scanned) {
-            customers.tryScan(digest, nextKey, chunkBytes);
-        }
+    /** Reads about {@code maxBytes} of the scan as a trial, without advancing, and returns their size. */
+    public long tryScan(long maxBytes) {
+        return nextKey == null || scanSlice(nextKey, maxBytes, _ -> true) == null ? 0 : maxBytes;
     }
 
     /**
-     * Returns the next mutations, ending with the one that reaches {@code chunkBytes}.
+     * Appends the next mutations, which may be none, to {@code target} as fields of a {@link Change}.
      *
+     * @return the size of the records that it has read, which the last one takes beyond {@code maxBytes}
      * @throws DamagedCustomerException if it meets damage, which ends the export
      */
-    public List<StoredRecord> readChunk(long chunkBytes) {
-        List<StoredRecord> chunk = new ArrayList<>();
-        remainingBytes = chunkBytes;
-        if (!scanned) {
-            scanned = true;
-            CustomerHeader header = customers.getHeader(digest);
-            customers.getStore().scanRecords(digest, nextKey, null, false, record -> visit(record, header, chunk));
+    public long readRecords(ProtoWriter target, long maxBytes) {
+        int startOffset = target.getLength();
+        long endOffset = startOffset + maxBytes;
+        customers.readHeader(digest.high(), digest.low(), header);
+        if (nextKey != null) {
+            nextKey = scanSlice(nextKey, maxBytes, record -> {
+                if (!isExpired(record)) {
+                    record.writeTo(target, Change.MUTATIONS_FIELD_NUMBER);
+                }
+                return target.getLength() < endOffset;
+            });
         }
-        while (scanned && remainingBytes > 0 && !changedKeys.isEmpty()) {
-            var changed = changedKeys.pollFirstEntry();
-            changedBytes -= changed.getValue();
-            StoredRecord record = customers.getStore().getRecord(digest, changed.getKey());
-            if (record == null) {
-                record = StoredRecord.newBuilder()
-                        .setKey(changed.getKey())
-                        .setDeleted(true)
-                        .build();
-            }
-            remainingBytes -= record.getSerializedSize();
-            chunk.add(record);
+        if (nextKey == null && scansDelta && base != null && base.endKey() != null) {
+            scansDelta = false;
+            nextKey = base.endKey();
         }
-        return chunk;
+        while (isScanned() && target.getLength() < endOffset && !changedKeys.isEmpty()) {
+            target.writeMessage(Change.MUTATIONS_FIELD_NUMBER, readChangedRecord());
+        }
+        return Math.max(target.getLength() - startOffset, isScanned() ? 0 : maxBytes);
     }
 
     @Override
@@ -103,23 +123,36 @@ public final class Export implements ChangeObserver {
 
     @Override
     public void observe(Change change) {
+        // A full scan reports no deletions, and a receiver with a base may have keys ahead of it.
+        ByteString endKey = base != null && !scansDelta ? null : nextKey;
         for (StoredRecord mutation : change.getMutationsList()) {
-            if (scanned || Customers.isBefore(mutation.getKey(), nextKey)) {
+            if (endKey == null || Customers.isBefore(mutation.getKey(), endKey)) {
                 Integer previousSize = changedKeys.put(mutation.getKey(), mutation.getSerializedSize());
                 changedBytes += mutation.getSerializedSize() - (previousSize == null ? 0 : previousSize);
             }
         }
     }
 
-    private boolean visit(StoredRecord record, CustomerHeader header, List<StoredRecord> chunk) {
-        if (!Customers.isExpired(record, header)) {
-            chunk.add(record);
-        }
-        remainingBytes -= record.getSerializedSize();
-        if (remainingBytes <= 0) {
-            scanned = false;
-            nextKey = Customers.getSuccessor(record.getKey());
-        }
-        return remainingBytes > 0;
+    private @Nullable ByteString scanSlice(ByteString fromKey, long maxBytes, Predicate<RecordView> visitor) {
+        long minVersion = base != null && scansDelta ? base.version() + 1 : 0;
+        return customers.getStore().scanSlice(digest, fromKey, minVersion, maxBytes, visitor);
+    }
+
+    private boolean isExpired(RecordView record) {
+        return record.getExpiresAtMillis() != 0 && record.getExpiresAtMillis() <= header.getWatermarkMillis();
+    }
+
+    private StoredRecord readChangedRecord() {
+        Map.Entry<ByteString, Integer> changed = changedKeys.pollFirstEntry();
+        changedBytes -= changed.getValue();
+        StoredRecord record = customers.getStore().getRecord(digest, changed.getKey());
+        // No earlier header has this version, so a delta from any of them includes the deletion.
+        return record != null
+                ? record
+                : StoredRecord.newBuilder()
+                        .setKey(changed.getKey())
+                        .setDeleted(true)
+                        .setVersion(header.getVersion() + 1)
+                        .build();
     }
 }

@@ -175,7 +175,7 @@ final class InventoryResponder {
                         placement.getLost() || Customers.isResident(header) ? placement.getArrivalAttempt() : 0)
                 .setResidence(placement.getResidence())
                 .setLocationAttempt(location.attempt())
-                .setLocationNodeId(border.findReplica(location.jurisdiction(), digest, 0));
+                .setLocationNodeId(border.findReplica(location.jurisdiction(), digest));
         for (Move move : placement.getMovesList()) {
             summary.addMoves(MoveSummary.newBuilder()
                     .setAttempt(move.getAttempt())

@@ -1,14 +1,24 @@
 package io.domicile.core.time;
 
+import io.domicile.protocol.Topology;
+
 /**
  * The timeout for the reply to a message. It does not run while a slow link still carries the message or the reply,
  * because a repeat would only queue behind them. Frames that were sent later do not delay it without bound, so a lost
  * message is noticed on a link that is never idle.
  */
 public final class ReplyTimer {
+    private static final long FIRST_RETRY_MILLIS = 400;
+    private static final long MAX_RETRY_MILLIS = 1_200;
+
     private long timeoutMillis;
     private long initialDeadlineMillis;
     private long deadlineMillis;
+
+    /** Returns the timeout of a message that has been sent {@code sendCount} times. It rises once each region had a turn. */
+    public static long computeRetryMillis(int sendCount) {
+        return Math.min(MAX_RETRY_MILLIS, FIRST_RETRY_MILLIS * (1 + (sendCount - 1L) / Topology.REGION_COUNT));
+    }
 
     public void start(long nowMillis, long newTimeoutMillis) {
         timeoutMillis = newTimeoutMillis;

@@ -110,8 +110,7 @@ public final class ProtoWriter {
     public void writeBytes(int fieldNumber, ByteString value) {
         if (!value.isEmpty()) {
             writeLengthPrefix(fieldNumber, value.size());
-            int offset = reserveBytes(value.size());
-            value.copyTo(array, offset);
+            writeRawBytes(value);
         }
     }
 
@@ -129,6 +128,11 @@ public final class ProtoWriter {
 
     public void writeRawBytes(Slice bytes) {
         int offset = reserveBytes(bytes.getLength());
+        bytes.copyTo(array, offset);
+    }
+
+    public void writeRawBytes(ByteString bytes) {
+        int offset = reserveBytes(bytes.size());
         bytes.copyTo(array, offset);
     }
 

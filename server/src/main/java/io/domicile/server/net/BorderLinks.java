@@ -10,7 +10,7 @@ import io.domicile.transport.TlsContexts;
 
 /** A shard's links to nodes of other jurisdictions, one per node and lane. They trust only the other authorities. */
 final class BorderLinks extends LinkSet {
-    private static final long MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
+    private static final long MAX_UNACKNOWLEDGED_BYTES = 48 << 20;
 
     BorderLinks(LinkContext context, Topology topology, TlsContexts borderTls) {
         super(ConnectionKind.CONNECTION_KIND_BORDER, context, topology, borderTls);

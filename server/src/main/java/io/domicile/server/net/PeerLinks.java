@@ -22,7 +22,7 @@ final class PeerLinks extends LinkSet {
         switch (lane) {
             case HEARTBEAT -> sendFrame(nodeId, 0, 2 << 20, frame);
             case REPLICATION -> sendFrame(nodeId, 1, 32 << 20, frame);
-            case BULK -> sendFrame(nodeId, 2, 16 << 20, frame);
+            case BULK -> sendFrame(nodeId, 2, 32 << 20, frame);
         }
     }
 

@@ -3,9 +3,8 @@ package io.domicile.storage.segment;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
-import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
-import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.RecordStore.Import;
 import io.domicile.storage.segment.cache.RecordCache;
@@ -167,10 +166,9 @@ final class RecordWriter {
         }
 
         @Override
-        public void add(List<StoredRecord> mutations) {
+        public void add(Slice mutations) {
             Changes open = getOpenChanges();
-            ChangeView change = ChangeView.copyOf(
-                    Change.newBuilder().addAllMutations(mutations).build());
+            ChangeView change = new ChangeView().wrap(mutations);
             EncodedRecord.checkSizes(change);
             buffer.addMutations(open, change);
             hasUnversionedRecord |= open.memtable.hasUnversionedRecord();

@@ -28,9 +28,7 @@ class BorderRulesTest {
         // The lists of an inventory hold only messages of integers, or their fields would be listed too.
         assertThat(listVariableLengthFields(BorderMessage.getDescriptor(), ""))
                 .containsExactly(
-                        "chunk.mutations",
-                        "chunk.mutations.key",
-                        "chunk.mutations.value",
+                        "chunk.data.mutations",
                         "inventory_reply.customers",
                         "inventory_reply.customers.moves",
                         "inventory_reply.erasures");

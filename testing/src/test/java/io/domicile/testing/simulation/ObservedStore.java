@@ -43,7 +43,7 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     private Import observeImport(Digest digest, Import delegateImport) {
         return new Import() {
             @Override
-            public void add(List<StoredRecord> mutations) {
+            public void add(Slice mutations) {
                 delegateImport.add(mutations);
             }
 

@@ -61,14 +61,14 @@ enum PlantedBug {
             Invariant.REPLICAS_AGREE),
     REPAIR_WITHOUT_RECORDS(
             "core.partition.Customers",
-            "addToImport(digest, damage.listMutationsAfter(header.getSequence()));",
-            "beginImport(digest, header.getGeneration());",
+            "installImport(digest, getHeader(digest));",
+            "beginImport(digest, header.getGeneration()); installImport(digest, getHeader(digest));",
             Invariant.HISTORY,
             Invariant.REPLICAS_AGREE),
     REPAIR_WITHOUT_ROLL_FORWARD(
             "core.partition.Customers",
-            "addToImport(digest, damage.listMutationsAfter(header.getSequence()));",
-            "",
+            "damage.listMutationsAfter(header.getSequence())",
+            "List.of()",
             Invariant.HISTORY,
             Invariant.REPLICAS_AGREE),
     WRITE_DURING_FREEZE(
@@ -164,10 +164,9 @@ enum PlantedBug {
     RECOVERY_REPEATS_VERSIONS(
             "core.move.Floors", "header.setVersion(Math.max(header.getVersion(), version));", "", Invariant.RECOVERY),
     IDEMPOTENCY_STATE_LEFT_BEHIND(
-            "core.move.Transfer",
-            "return chunk.build();",
-            "var kept = chunk.getMutationsList().stream().filter(each -> each.getExpiresAtMillis() == 0).toList();"
-                    + " return chunk.clearMutations().addAllMutations(kept).build();",
+            "core.partition.Export",
+            "record.getExpiresAtMillis() <= header.getWatermarkMillis()",
+            "(header.hasUnfinishedMoves() || record.getExpiresAtMillis() <= header.getWatermarkMillis())",
             Invariant.HISTORY),
     RETRY_APPLIED_TWICE(
             "core.request.Deduplicator",

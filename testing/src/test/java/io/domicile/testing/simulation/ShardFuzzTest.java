@@ -17,10 +17,12 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BorderMessage;
+import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.PeerFrame;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestId;
+import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.storage.schedule.Scheduler;
@@ -90,6 +92,16 @@ class ShardFuzzTest {
                             .setDigestHigh(0)
                             .setDigestLow(customer)
                             .setOriginNodeId(FOREIGN_NODE_ID);
+                    if (message.hasChunk() && random.nextBoolean()) {
+                        // Random bytes are hardly ever a batch.
+                        Change batch = Change.newBuilder()
+                                .addMutations(fillFields(StoredRecord.newBuilder(), random))
+                                .build();
+                        message.getChunkBuilder()
+                                .getDataBuilder()
+                                .setStream(random.nextInt(1, 4))
+                                .setMutations(batch.toByteString());
+                    }
                     if (!hasIncarnation) {
                         message.clearSenderIncarnation();
                     }

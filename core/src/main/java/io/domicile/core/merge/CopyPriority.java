@@ -1,0 +1,29 @@
+package io.domicile.core.merge;
+
+import io.domicile.core.partition.Partition;
+import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.runtime.WorkClass;
+import io.domicile.protocol.wire.CopyRequest;
+
+/** Selects the share of the loop's time that each end of a copy gets. */
+final class CopyPriority {
+    /** A request for fewer customers fills gaps, repairs damage or ends a merge. */
+    private static final int MIN_MERGE_CUSTOMER_COUNT = 64;
+
+    /** A longer stream copies a large customer, which must not slow the others. */
+    private static final int MAX_URGENT_CHUNK_COUNT = 32;
+
+    private CopyPriority() {}
+
+    /** {@code peer} is the other end, and {@code chunkCount} the length of the stream so far. */
+    static WorkClass selectWorkClass(Partition partition, RemoteReplica peer, CopyRequest request, long chunkCount) {
+        for (RemoteReplica other : partition.getReplicas().getListedOthers()) {
+            if (other.id() != peer.id() && other.peer().isHealthy()) {
+                return request.getCustomersCount() < MIN_MERGE_CUSTOMER_COUNT && chunkCount < MAX_URGENT_CHUNK_COUNT
+                        ? WorkClass.REQUEST_BLOCKING
+                        : WorkClass.CATCH_UP;
+            }
+        }
+        return WorkClass.QUORUM_RECOVERY;
+    }
+}

@@ -1,0 +1,178 @@
+package io.domicile.core.move;
+
+import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.stream.Batches;
+import io.domicile.core.stream.StreamSender;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.BorderMessage;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.FinalState;
+import io.domicile.protocol.wire.MoveChunk;
+import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.Residence;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.protocol.wire.StreamAcknowledgement;
+import io.domicile.protocol.wire.StreamChunk;
+
+/**
+ * The receiving end of a move's stream. Its position and its fragments are replicated state, so a new leader continues it,
+ * and it acknowledges only what it has committed. Only the first and the final chunk change the placement, so the others
+ * are pipelined like writes.
+ */
+final class ChunkStager {
+    /** Half of a follower's replication window, so that other customers' writes do not wait behind chunks. */
+    private static final int MAX_UNCOMMITTED_CHUNKS = 32;
+
+    private static final int MAX_UNCOMMITTED_FRAGMENTS = 4;
+
+    private final Counters counters;
+    private final ShardHealth health;
+    private final Border border;
+    private final ProtoWriter encodedChange = new ProtoWriter();
+
+    ChunkStager(Counters counters, ShardHealth health, Border border) {
+        this.counters = counters;
+        this.health = health;
+        this.border = border;
+    }
+
+    /** Returns false if the chunk must wait for an earlier one to arrive or to commit. */
+    boolean receiveChunk(OwnedCustomer customer, BorderMessage message) {
+        StreamChunk data = message.getChunk().getData();
+        Placement placement = customer.getPlacement();
+        int generation = customer.getHeader().getGeneration();
+        long stagedStream =
+                Destination.isStaging(placement) && generation == message.getAttempt() ? placement.getStream() : 0;
+        boolean continues = data.getStream() == stagedStream;
+        long committedCount = continues ? countChunks(placement, customer.getHeader()) : 0;
+        long proposedCount = continues ? countChunks(placement, customer.getNextHeader()) : 0;
+        if (message.getAttempt() < generation
+                || Customers.isResident(placement)
+                || placement.getErased()
+                || placement.getLost()
+                || data.getStream() < stagedStream
+                || data.getIndex() >= proposedCount + StreamSender.MAX_WINDOW_CHUNKS) {
+            counters.count(Counter.MOVE_CHUNKS_REFUSED);
+        } else if (data.getIndex() < proposedCount) {
+            acknowledgeChunks(message, committedCount);
+        } else if (data.getIndex() > proposedCount || proposedCount - committedCount >= getMaxUncommittedCount(data)) {
+            return false;
+        } else if (customer.admitsContents() && !health.isBacklogged()) {
+            counters.count(Counter.MOVE_CHUNKS_PIPELINED, proposedCount > committedCount ? 1 : 0);
+            stageChunk(customer, message);
+        }
+        return true;
+    }
+
+    /** Returns the number of chunks of the staged stream as of {@code header}. */
+    private static long countChunks(Placement placement, HeaderView header) {
+        return placement.getResidence() == Residence.RESIDENCE_STAGING
+                ? header.getLatestRequestMillis()
+                : placement.getNextChunk();
+    }
+
+    private static int getMaxUncommittedCount(StreamChunk data) {
+        return data.getIncomplete() ? MAX_UNCOMMITTED_FRAGMENTS : MAX_UNCOMMITTED_CHUNKS;
+    }
+
+    private void stageChunk(OwnedCustomer customer, BorderMessage message) {
+        StreamChunk data = message.getChunk().getData();
+        // The proposal outlives this call, and must not retain the contents.
+        BorderMessage address = message.toBuilder().clearBody().build();
+        StreamAcknowledgement.Builder acknowledgement =
+                StreamAcknowledgement.newBuilder().setStream(data.getStream()).setNextIndex(data.getIndex() + 1);
+        try {
+            encodedChange.writeFields(createChange(customer, message));
+            if (data.getIncomplete()) {
+                writeFragment(data.getFragmentIndex(), StoredRecord.newBuilder().setValue(data.getMutations()));
+            } else if (!tryWriteBatch(customer, data)) {
+                counters.count(Counter.MOVE_CHUNKS_REFUSED);
+                return;
+            }
+            customer.propose(encodedChange.getSlice(), committed -> {
+                if (committed) {
+                    border.sendReply(address, BorderMessage.newBuilder().setChunkReply(acknowledgement));
+                }
+            });
+        } finally {
+            encodedChange.clear();
+        }
+    }
+
+    /** Returns the change that stages a chunk, without its mutations. */
+    private Change createChange(OwnedCustomer customer, BorderMessage message) {
+        MoveChunk chunk = message.getChunk();
+        long chunkCount = chunk.getData().getIndex() + 1;
+        FinalState finalState = chunk.getFinalState();
+        Change.Builder change = customer.createChange().setClear(chunkCount == 1);
+        // Replicas may have dropped the records that expired by the final state of a cancelled freeze.
+        long stagedWatermarkMillis = change.getClear() ? 0 : change.getHeader().getWatermarkMillis();
+        change.getHeaderBuilder()
+                .setGeneration(message.getAttempt())
+                .setVersion(finalState.getVersion())
+                .setWatermarkMillis(Math.max(stagedWatermarkMillis, finalState.getWatermarkMillis()))
+                .setLatestRequestMillis(chunk.hasFinalState() ? finalState.getLatestRequestMillis() : chunkCount);
+        Placement placement = customer.getPlacement();
+        if (chunkCount == 1 || chunk.hasFinalState() || placement.getResidence() != Residence.RESIDENCE_STAGING) {
+            change.getHeaderBuilder()
+                    .setPlacement(placement.toBuilder()
+                            .setResidence(
+                                    chunk.hasFinalState() ? Residence.RESIDENCE_PREPARED : Residence.RESIDENCE_STAGING)
+                            .setHintJurisdiction(border.getJurisdiction(message.getOriginNodeId()))
+                            .setEpoch(chunk.getEpoch())
+                            .setStream(chunk.getData().getStream())
+                            .setNextChunk(chunk.hasFinalState() ? chunkCount : 0));
+        }
+        return change.build();
+    }
+
+    /**
+     * Writes the batch that {@code lastFragment} completes, and deletes its earlier fragments. Returns false if it is
+     * invalid, since a change that was committed but cannot be stored or replicated would stop every replica.
+     */
+    private boolean tryWriteBatch(OwnedCustomer customer, StreamChunk lastFragment) {
+        int batchOffset = encodedChange.getLength();
+        int maxEndOffset = batchOffset
+                + Batches.MAX_BATCH_BYTES
+                - lastFragment.getMutations().size();
+        RecordView fragment = new RecordView();
+        for (int index = 0; index < lastFragment.getFragmentIndex(); index++) {
+            if (!customer.readLatestRecord(Slice.copyOf(SystemKeys.forFragment(index)), fragment)
+                    || encodedChange.getLength() + fragment.getValue().getLength() > maxEndOffset) {
+                return false;
+            }
+            encodedChange.writeRawBytes(fragment.getValue());
+        }
+        encodedChange.writeRawBytes(lastFragment.getMutations());
+        Slice encoded = encodedChange.getSlice();
+        if (!Batches.isValidBatch(
+                new Slice().wrap(encoded.getArray(), batchOffset, encoded.getLength() - batchOffset))) {
+            return false;
+        }
+        for (int index = 0; index < lastFragment.getFragmentIndex(); index++) {
+            writeFragment(index, StoredRecord.newBuilder().setDeleted(true));
+        }
+        return true;
+    }
+
+    private void writeFragment(int index, StoredRecord.Builder mutation) {
+        encodedChange.writeMessage(
+                Change.MUTATIONS_FIELD_NUMBER,
+                mutation.setKey(SystemKeys.forFragment(index)).build());
+    }
+
+    private void acknowledgeChunks(BorderMessage message, long nextIndex) {
+        StreamAcknowledgement.Builder acknowledgement = StreamAcknowledgement.newBuilder()
+                .setStream(message.getChunk().getData().getStream())
+                .setNextIndex(nextIndex);
+        border.sendReply(message, BorderMessage.newBuilder().setChunkReply(acknowledgement));
+    }
+}
