@@ -10,7 +10,7 @@ import io.domicile.client.Move;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.server.TimeSlices;
-import io.domicile.server.memory.HugePages;
+import io.domicile.server.memory.HeapFile;
 import io.domicile.server.pki.InvalidReceiptException;
 import io.domicile.server.pki.ReceiptJson;
 import io.domicile.server.pki.Receipts;
@@ -35,7 +35,6 @@ public record DirectoryBenchCluster(
     /** The time within which the operator applies an external fault. Clients must not learn of it earlier. */
     private static final Duration EXTERNAL_FAULT_DELAY = Duration.ofSeconds(1);
 
-    private static final Duration HUGE_PAGE_BUDGET = Duration.ofMinutes(1);
     private static final Duration TIME_SLICE = Duration.ofNanos(500_000);
 
     @Override
@@ -59,7 +58,8 @@ public record DirectoryBenchCluster(
     @Override
     public void tuneGeneratorHeap() {
         try {
-            new HugePages().collapseHeap(HUGE_PAGE_BUDGET);
+            HeapFile.openFile()
+                    .ifPresent(file -> file.populatePrefix(Runtime.getRuntime().totalMemory()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

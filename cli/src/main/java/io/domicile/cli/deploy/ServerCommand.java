@@ -30,10 +30,11 @@ public final class ServerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        NodeConfig config = NodeConfig.read(configFile);
+        HeapSizer.startSizing(config.dataDirectory());
         VolumeCheck.requireErasableVolume(configFile);
         new FirstStart(configFile).prepareDataDirectory(bootstrap, restored);
-        HeapSizer.startSizing();
-        DomicileServer.start(NodeConfig.read(configFile), restored).awaitTermination();
+        DomicileServer.start(config, restored).awaitTermination();
         return ExitCode.OK;
     }
 }

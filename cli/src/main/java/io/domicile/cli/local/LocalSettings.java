@@ -37,6 +37,7 @@ record LocalSettings(
     // Half of the memory stays free for the page cache, the load generator and other clusters.
     private static final int HEAP_PERCENT = 35;
     private static final int STORE_PERCENT = 15;
+    private static final long INITIAL_HEAP_MIB = 32;
     private static final long MIN_HEAP_MIB = 384;
     private static final long MAX_HEAP_MIB = 16_384;
     private static final long MIN_STORE_MIB = 64;
@@ -93,8 +94,6 @@ record LocalSettings(
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(readJavaOptions("jvm.options"));
         command.addAll(readJavaOptions("collector.options"));
-        // The page faults of a growing heap can stall a node long enough for an election.
-        command.add("-XX:+AlwaysPreTouch");
         if (userOptions.stream().noneMatch(option -> option.startsWith("-Xm"))) {
             command.addAll(listHeapOptions());
         }
@@ -109,7 +108,7 @@ record LocalSettings(
     /** A node grows its heap in the background, so a small initial one shortens its start. */
     private List<String> listHeapOptions() {
         long maxMib = Math.clamp(memoryMib * HEAP_PERCENT / 100 / options.getNodeCount(), MIN_HEAP_MIB, MAX_HEAP_MIB);
-        return List.of("-Xms" + MIN_HEAP_MIB + "m", "-Xmx" + maxMib + "m");
+        return List.of("-Xms" + INITIAL_HEAP_MIB + "m", "-Xmx" + maxMib + "m");
     }
 
     private static List<String> readJavaOptions(String resourceName) {

@@ -49,6 +49,6 @@ class LocalTopologyTest {
         assertThat(settings.getStoreMemoryMib()).isEqualTo(409);
         assertThat(settings.createCommand(Path.of("node.json")))
                 .containsSequence("taskset", "-c", "4-5")
-                .contains("-Xms384m", "-Xmx955m", "-XX:+AlwaysPreTouch", "-XX:ActiveProcessorCount=2");
+                .contains("-Xms32m", "-Xmx955m", "-XX:ActiveProcessorCount=2");
     }
 }

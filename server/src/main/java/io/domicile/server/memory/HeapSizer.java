@@ -4,16 +4,17 @@ import com.sun.management.GarbageCollectorMXBean;
 import com.sun.management.GcInfo;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.ThreadMXBean;
+import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /**
  * Grows ZGC's heap ahead of need, on its own thread. The first touch of a GiB can take seconds, which must neither delay
@@ -21,58 +22,70 @@ import org.slf4j.LoggerFactory;
  */
 public final class HeapSizer {
     private static final Duration INTERVAL = Duration.ofMillis(250);
-    private static final Duration COLLAPSE_BUDGET = Duration.ofSeconds(1);
+
     /** Each collection slows every thread for some milliseconds, so the free space should last this long. */
     private static final long COLLECTION_INTERVAL_SECONDS = 20;
 
     private static final long MIN_FREE_BYTES = 128 << 20;
+
     /** Unless the live objects are larger. */
     private static final long MAX_FREE_BYTES = 1_280L << 20;
+
     /** The allocation rate is averaged over this time, so that the start of an empty node does not grow its heap. */
     private static final double AVERAGING_SECONDS = 30;
 
-    /** The heap grows once it is too small by this factor, and is then too large by it, so that it grows rarely. */
-    private static final double MIN_GROWTH_FACTOR = 1.2;
+    /** A heap that is too small becomes too large by this factor, so that it grows rarely. */
+    private static final double GROWTH_FACTOR = 1.1;
+
     /** The rest of the maximum heap absorbs bursts of allocation. */
     private static final double MAX_HEAP_FRACTION = 0.8;
 
-    private static final long MIN_HEAP_BYTES_FOR_HUGE_PAGES = 512 << 20;
-    private static final long RESERVED_BYTES = 1 << 30;
-    private static final int MIN_ARRAY_BYTES = 32 << 20;
-    private static final int MAX_ARRAY_BYTES = 1 << 30;
+    private static final long MIN_INITIAL_BYTES = 256 << 20;
+    private static final long MAX_INITIAL_BYTES = 3L << 30;
+
+    /** The collector gives a large array new memory even above the soft limit. This much of that is ready for it. */
+    private static final long SPARE_BYTES = 32 << 20;
+
     private static final String SOFT_LIMIT_OPTION = "SoftMaxHeapSize";
-    private static final Logger LOG = LoggerFactory.getLogger(HeapSizer.class);
 
     private final Runtime runtime = Runtime.getRuntime();
     private final HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    private final GarbageCollectorMXBean majorCollector;
+    private final List<GarbageCollectorMXBean> collectors =
+            ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
+                    .filter(collector -> collector.getName().endsWith("Cycles"))
+                    .toList();
+    private final HeapFile file;
     private final long maxBytes;
     private long softLimitBytes;
     private long sampleNanos = System.nanoTime();
     private long allocatedBytes = threads.getTotalThreadAllocatedBytes();
     private double allocatedBytesPerSecond;
-    private long collapsedBytes;
 
-    private HeapSizer(GarbageCollectorMXBean majorCollector) {
-        this.majorCollector = majorCollector;
-        maxBytes = Math.min(readOption(SOFT_LIMIT_OPTION), (long) ((double) runtime.maxMemory() * MAX_HEAP_FRACTION));
-        setSoftLimit(Math.min(readOption(SOFT_LIMIT_OPTION), Math.max(MIN_FREE_BYTES, readOption("InitialHeapSize"))));
+    private HeapSizer(HeapFile file, long dataBytes) {
+        this.file = file;
+        long initialBytes = readOption("InitialHeapSize");
+        maxBytes = Math.min(readOption(SOFT_LIMIT_OPTION), Math.max(initialBytes, (long)
+                ((double) runtime.maxMemory() * MAX_HEAP_FRACTION)));
+        setSoftLimit(Math.min(
+                maxBytes, Math.max(initialBytes, Math.clamp(dataBytes, MIN_INITIAL_BYTES, MAX_INITIAL_BYTES))));
     }
 
-    /** Starts the sizing for the rest of the process's life. It does nothing with another collector than ZGC. */
-    @SuppressWarnings("FutureReturnValueIgnored") // After a failure, the collector grows the heap by itself.
-    public static void startSizing() {
-        for (GarbageCollectorMXBean collector : ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class)) {
-            if (collector.getName().equals("ZGC Major Cycles")) {
-                HeapSizer sizer = new HeapSizer(collector);
-                HugePages hugePages = new HugePages();
-                Executors.newSingleThreadScheduledExecutor(
-                                Thread.ofPlatform().name("heap").daemon().factory())
-                        .scheduleWithFixedDelay(
-                                () -> sizer.adjustHeap(hugePages), 0, INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-            }
-        }
+    /**
+     * Starts the sizing for the rest of the process's life. It does nothing with another collector than ZGC.
+     *
+     * <p>The heap at once gets the size of the files in {@code dataDirectory}, up to 3 GiB. The recovery needs memory,
+     * and that of the previous process is cheap to touch until a hypervisor has reclaimed it.
+     */
+    public static void startSizing(Path dataDirectory) throws IOException {
+        HeapFile.openFile()
+                .ifPresent(file -> Thread.ofPlatform()
+                        .name("heap")
+                        .daemon()
+                        .start(() -> new HeapSizer(
+                                        file,
+                                        sumFileBytes(dataDirectory.resolve(".").toFile()))
+                                .runSizing()));
     }
 
     static long computeTargetBytes(long liveBytes, double allocatedBytesPerSecond) {
@@ -83,28 +96,33 @@ public final class HeapSizer {
         return liveBytes + liveBytes / 4 + freeBytes;
     }
 
-    private void adjustHeap(HugePages hugePages) {
-        sampleAllocation();
-        long targetBytes = computeTargetBytes(estimateLiveBytes(), allocatedBytesPerSecond);
-        if ((double) targetBytes >= (double) softLimitBytes * MIN_GROWTH_FACTOR && softLimitBytes < maxBytes) {
-            growHeap(Math.min((long) ((double) targetBytes * MIN_GROWTH_FACTOR), maxBytes));
+    /** Stops counting at {@link #MAX_INITIAL_BYTES}. */
+    private static long sumFileBytes(File file) {
+        long totalBytes = file.length();
+        File[] children = Files.isSymbolicLink(file.toPath()) ? null : file.listFiles();
+        for (int index = 0; children != null && index < children.length && totalBytes < MAX_INITIAL_BYTES; index++) {
+            totalBytes += sumFileBytes(children[index]);
         }
-        long committedBytes = runtime.totalMemory();
-        try {
-            if (committedBytes >= MIN_HEAP_BYTES_FOR_HUGE_PAGES
-                    && committedBytes > collapsedBytes
-                    && hugePages.collapseHeap(COLLAPSE_BUDGET)) {
-                collapsedBytes = committedBytes;
+        return totalBytes;
+    }
+
+    private void runSizing() {
+        while (true) {
+            file.populatePrefix(Math.max(softLimitBytes, runtime.totalMemory() + SPARE_BYTES));
+            LockSupport.parkNanos(INTERVAL.toNanos());
+            sampleAllocation();
+            long targetBytes = computeTargetBytes(estimateLiveBytes(), allocatedBytesPerSecond);
+            if (targetBytes > softLimitBytes) {
+                long limitBytes = Math.min((long) ((double) targetBytes * GROWTH_FACTOR), maxBytes);
+                file.populatePrefix(limitBytes);
+                setSoftLimit(limitBytes);
             }
-        } catch (IOException e) {
-            collapsedBytes = Long.MAX_VALUE;
-            LOG.warn("Cannot move the heap to huge pages: {}", e.toString());
         }
     }
 
     private void sampleAllocation() {
         long nowNanos = System.nanoTime();
-        long totalBytes = threads.getTotalThreadAllocatedBytes() - threads.getCurrentThreadAllocatedBytes();
+        long totalBytes = threads.getTotalThreadAllocatedBytes();
         double decay = Math.exp((double) (sampleNanos - nowNanos) / 1e9 / AVERAGING_SECONDS);
         allocatedBytesPerSecond =
                 allocatedBytesPerSecond * decay + (double) (totalBytes - allocatedBytes) / AVERAGING_SECONDS;
@@ -112,36 +130,15 @@ public final class HeapSizer {
         allocatedBytes = totalBytes;
     }
 
+    /** Includes the garbage of the old generation, which takes space until the next major collection. */
     private long estimateLiveBytes() {
-        GcInfo collection = majorCollector.getLastGcInfo();
-        return collection == null
-                ? 0
-                : Math.min(
-                        getUsedBytes(),
-                        collection.getMemoryUsageAfterGc().values().stream()
-                                .mapToLong(MemoryUsage::getUsed)
-                                .sum());
-    }
-
-    /** The JVM has no call that commits heap memory, so this allocates arrays until it has done so. */
-    private void growHeap(long targetBytes) {
-        setSoftLimit(targetBytes);
-        List<byte[]> arrays = new ArrayList<>();
-        // The arrays may take only part of the unused heap, because a starting node needs memory quickly.
-        long budgetBytes = (runtime.maxMemory() - getUsedBytes() - RESERVED_BYTES) / 2;
-        for (long bytes; (bytes = Math.min(targetBytes - runtime.totalMemory(), budgetBytes)) >= MIN_ARRAY_BYTES; ) {
-            // A large array gets new memory, and leaves the free pages that are touched already to the other threads.
-            arrays.add(new byte[(int) Math.min(bytes, MAX_ARRAY_BYTES)]);
-            budgetBytes -= arrays.getLast().length;
-        }
-        if (!arrays.isEmpty()) {
-            arrays.clear();
-            System.gc();
-        }
-    }
-
-    private long getUsedBytes() {
-        return runtime.totalMemory() - runtime.freeMemory();
+        return collectors.stream()
+                .flatMap(collector -> Stream.ofNullable(collector.getLastGcInfo()))
+                .max(Comparator.comparingLong(GcInfo::getStartTime))
+                .stream()
+                .flatMap(collection -> collection.getMemoryUsageAfterGc().values().stream())
+                .mapToLong(MemoryUsage::getUsed)
+                .sum();
     }
 
     private long readOption(String name) {

@@ -2,9 +2,9 @@ package io.domicile.server.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class HeapSizerTest {
     private static final int LIVE_BYTES = 320 << 20;
+    private static final int STAT_BLOCK_BYTES = 512;
 
     @ParameterizedTest
     @CsvSource({"40, 1, 178", "400, 30, 1100", "400, 900, 1780", "4000, 900, 9000"})
@@ -51,13 +52,32 @@ class HeapSizerTest {
             new SplittableRandom(1).nextBytes(live);
             int hashCode = Arrays.hashCode(live);
             System.gc();
-            HeapSizer.startSizing();
-            while (Runtime.getRuntime().totalMemory() < HeapSizer.computeTargetBytes(LIVE_BYTES, 0) * 0.9) {
+            HeapSizer.startSizing(Path.of("absent"));
+            while (readHeapFileBytes() < HeapSizer.computeTargetBytes(LIVE_BYTES, 0)) {
                 Thread.sleep(10);
             }
-            new HugePages().collapseHeap(Duration.ofSeconds(1));
-            System.out.println("intact " + (Arrays.hashCode(live) == hashCode) + ", bounded "
-                    + (Runtime.getRuntime().totalMemory() < 1L << 30));
+            System.out.println(
+                    "intact " + (Arrays.hashCode(live) == hashCode) + ", bounded " + (readHeapFileBytes() < 1L << 30));
+        }
+
+        /** Returns the memory that the heap's file occupies. The JDK does not report a file's allocated blocks. */
+        private static long readHeapFileBytes() throws IOException {
+            Process process = new ProcessBuilder(
+                            "find",
+                            "/proc/" + ProcessHandle.current().pid() + "/fd",
+                            "-lname",
+                            "/memfd:java_heap*",
+                            "-exec",
+                            "stat",
+                            "-L",
+                            "-c",
+                            "%b",
+                            "{}",
+                            ";")
+                    .start();
+            try (BufferedReader output = process.inputReader()) {
+                return Long.parseLong(output.readLine()) * STAT_BLOCK_BYTES;
+            }
         }
     }
 }
