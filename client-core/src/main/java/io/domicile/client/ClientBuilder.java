@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Configures a {@link DomicileClient}. It needs credentials, and either endpoints or a topology. */
@@ -33,6 +34,7 @@ public final class ClientBuilder {
     private @Nullable Topology topology;
     private @Nullable TlsContexts sharedTls;
     private byte[] clusterSecret = {};
+    private BooleanSupplier isolationCheck = () -> false;
 
     ClientBuilder() {}
 
@@ -78,6 +80,15 @@ public final class ClientBuilder {
     /** Sets how many requests may be unfinished before new ones fail as {@code overloaded}. The default is 100,000. */
     public ClientBuilder setMaxOutstandingRequests(int maxOutstandingRequests) {
         this.maxOutstandingRequests = maxOutstandingRequests;
+        return this;
+    }
+
+    /**
+     * For a gateway whose callers can use another one. While {@code isolationCheck} says that this machine is cut off, a
+     * request fails at once if no replica in another region is reachable. The I/O threads call it every 10 ms.
+     */
+    public ClientBuilder setIsolationCheck(BooleanSupplier isolationCheck) {
+        this.isolationCheck = isolationCheck;
         return this;
     }
 
@@ -144,7 +155,8 @@ public final class ClientBuilder {
         SharedTopology sharedTopology = new SharedTopology(clusterTopology);
         List<IoWorker> workers = new ArrayList<>();
         for (EventExecutor loop : loops) {
-            workers.add(new IoWorker((EventLoop) loop, sharedTopology, identity.region(), settings, connector));
+            workers.add(new IoWorker(
+                    (EventLoop) loop, sharedTopology, identity.region(), settings, connector, isolationCheck));
         }
         return new DomicileClient(sharedTopology, secret, location, new CallDispatcher(workers, ownedGroup));
     }

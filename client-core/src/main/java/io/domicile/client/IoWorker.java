@@ -26,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jctools.queues.atomic.MpscChunkedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,7 @@ final class IoWorker implements ClientNetwork {
     private final SharedTopology topology;
     private final Connector connector;
 
+    private final BooleanSupplier isolationCheck;
     private final ClientCore core;
     private final Future<?> ticker;
     private final Queue<Call> inbox;
@@ -72,7 +74,14 @@ final class IoWorker implements ClientNetwork {
     private boolean isLocalFlushQueued;
     private boolean isClosed;
 
-    IoWorker(EventLoop loop, SharedTopology topology, String region, ClientSettings settings, Connector connector) {
+    IoWorker(
+            EventLoop loop,
+            SharedTopology topology,
+            String region,
+            ClientSettings settings,
+            Connector connector,
+            BooleanSupplier isolationCheck) {
+        this.isolationCheck = isolationCheck;
         this.loop = loop;
         this.topology = topology;
         this.connector = connector;
@@ -165,6 +174,7 @@ final class IoWorker implements ClientNetwork {
 
     private void tick() {
         core.tick();
+        core.setHostIsolated(isolationCheck.getAsBoolean());
         core.flush();
     }
 

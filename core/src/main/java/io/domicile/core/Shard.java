@@ -410,6 +410,11 @@ public final class Shard {
         return counters.getCount(Counter.REQUESTS) + counters.getCount(Counter.ENTRIES_APPLIED);
     }
 
+    /** Returns whether the shard is cut off from all its peers in other regions. Any thread may call it. */
+    public boolean isIsolated() {
+        return heartbeats.isIsolated();
+    }
+
     public boolean isLeading() {
         return partitions.getGroups().stream().anyMatch(group -> group.getLeader() != null);
     }

@@ -253,6 +253,7 @@ public final class DomicileServer implements AutoCloseable {
                 .setTopology(setup.applyDialOverrides(holder.getTopology()), setup.clusterSecret)
                 .setEventLoopGroup(httpLoops)
                 .setRequestTimeout(HttpApi.REQUEST_TIMEOUT)
+                .setIsolationCheck(() -> shards.stream().anyMatch(ShardRunner::isIsolated))
                 .build();
         gatewayClient = client;
         holder.addListener(topology -> client.updateTopology(setup.applyDialOverrides(topology)));

@@ -189,6 +189,11 @@ final class ShardRunner implements ShardInput {
         postEvent(shard::beginShutdown);
     }
 
+    /** Any thread may call it. */
+    boolean isIsolated() {
+        return shard.isIsolated();
+    }
+
     CompletableFuture<Boolean> isLeading() {
         return callOnLoop(shard::isLeading);
     }

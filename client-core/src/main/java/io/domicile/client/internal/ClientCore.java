@@ -101,6 +101,11 @@ public final class ClientCore {
         sharedTopology.mergeTopology(update);
     }
 
+    /** While the host knows that it is cut off, calls that reach no other region fail at once. */
+    public void setHostIsolated(boolean isolated) {
+        router.setHostIsolated(isolated);
+    }
+
     /** Queues a call, which starts at the next {@link #flush}. Its request has a digest, an issuer and a command. */
     public void submit(Call call) {
         submittedCalls.add(call);

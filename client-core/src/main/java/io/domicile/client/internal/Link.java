@@ -125,6 +125,14 @@ final class Link {
         }
     }
 
+    /** Makes a connection without recent frames unreachable until it answers a ping. */
+    void suspendIfSilent(long nowNanos) {
+        if (isConnected() && nowNanos - lastFrameNanos >= PING_AFTER_NANOS + PING_TIMEOUT_NANOS) {
+            sendPing(nowNanos);
+            markUnreachable(nowNanos);
+        }
+    }
+
     /** Skips the rest of the reconnect delay, because there is evidence that the node is up. */
     void reconnectNow(long nowNanos) {
         if (state == State.AWAITING_RECONNECT) {
@@ -302,9 +310,7 @@ final class Link {
     private void detectSilence(long nowNanos) {
         if (!isPingPending) {
             if ((!attempts.isEmpty() || hasQueuedCalls()) && nowNanos - quietSinceNanos >= PING_AFTER_NANOS) {
-                isPingPending = true;
-                pingDeadlineNanos = nowNanos + Math.max(0, uploadEndNanos - nowNanos) + PING_TIMEOUT_NANOS;
-                attemptWriter.sendFrame(network, address);
+                sendPing(nowNanos);
             }
         } else if (nowNanos - pingDeadlineNanos >= DISCONNECT_AFTER_NANOS) {
             network.disconnect(address);
@@ -312,6 +318,12 @@ final class Link {
         } else if (nowNanos - pingDeadlineNanos >= 0) {
             markUnreachable(nowNanos);
         }
+    }
+
+    private void sendPing(long nowNanos) {
+        isPingPending = true;
+        pingDeadlineNanos = nowNanos + Math.max(0, uploadEndNanos - nowNanos) + PING_TIMEOUT_NANOS;
+        attemptWriter.sendFrame(network, address);
     }
 
     private void expireAttempts(long nowNanos) {

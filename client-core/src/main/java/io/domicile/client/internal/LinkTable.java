@@ -65,6 +65,11 @@ final class LinkTable {
         return links;
     }
 
+    /** Returns whether {@code link} leads to another region than the client's. */
+    boolean isRemote(Link link) {
+        return link.region != clientRegion;
+    }
+
     /** Returns the ids of the nodes that are not removed. */
     List<Integer> listNodeIds() {
         return List.copyOf(regionsByNodeId.keySet());

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,11 @@ final class Router {
     /** The replicas may have moved, so calls wait longer while other nodes are asked for a newer map. */
     private static final long FAIL_DURING_SEARCH_AFTER_NANOS = MILLISECONDS.toNanos(1_500);
 
+    // The backlog leaves twice as fast as the nodes answer, so they are never idle while it lasts.
+    private static final int BACKLOG_CALLS_PER_RESPONSE = 2;
+    private static final int BACKLOG_CALLS_PER_GROUP = 128;
+    private static final int BACKLOG_CALLS_PER_TICK = 512;
+
     private static final Failure NO_QUORUM = Requests.createFailure(
             FailureCode.FAILURE_CODE_UNAVAILABLE, "every replica of the customer is unreachable or isolated");
     private static final Failure NO_LEADER = Requests.createFailure(
@@ -56,8 +62,17 @@ final class Router {
     private final PriorityQueue<Call> backoffQueue =
             new PriorityQueue<>((first, second) -> Long.signum(first.retryNanos - second.retryNanos));
 
+    /**
+     * The calls of groups that have a leader again, oldest first. The oldest calls of one group would otherwise wait at
+     * the new leader behind all calls of the others.
+     */
+    private final PriorityQueue<Call> backlog =
+            new PriorityQueue<>((first, second) -> Long.signum(first.startNanos - second.startNanos));
+
     /** The time of the event that is being handled. */
     private long nowNanos;
+
+    private boolean isHostIsolated;
 
     Router(
             SharedTopology sharedTopology,
@@ -89,6 +104,16 @@ final class Router {
 
     void setTime(long nowNanos) {
         this.nowNanos = nowNanos;
+    }
+
+    /** An isolated host sends nothing more to another region without a sign of life, so its refusals are definite. */
+    void setHostIsolated(boolean isolated) {
+        if (isolated && !isHostIsolated) {
+            List.copyOf(links.getLinks()).stream()
+                    .filter(links::isRemote)
+                    .forEach(link -> link.suspendIfSilent(nowNanos));
+        }
+        isHostIsolated = isolated;
     }
 
     /** Queues the next attempt of {@code call} on a link, or makes the call wait. */
@@ -222,6 +247,7 @@ final class Router {
 
     void tick() {
         fetcher.tick(nowNanos);
+        routeBacklog(BACKLOG_CALLS_PER_TICK);
         while (!backoffQueue.isEmpty() && nowNanos - backoffQueue.element().retryNanos >= 0) {
             routeCall(backoffQueue.remove());
         }
@@ -343,9 +369,17 @@ final class Router {
         group.isolatedReplicas.clear();
         if (group.isBlocked) {
             group.isBlocked = false;
-            for (int remaining = group.blockedCalls.size(); remaining > 0; remaining--) {
-                routeCall(group.blockedCalls.remove());
-            }
+            backlog.addAll(group.blockedCalls);
+            group.blockedCalls.clear();
+            routeBacklog(BACKLOG_CALLS_PER_GROUP);
+        } else if (!backlog.isEmpty()) {
+            routeBacklog(BACKLOG_CALLS_PER_RESPONSE);
+        }
+    }
+
+    private void routeBacklog(int maxCount) {
+        for (int count = 0; count < maxCount && !backlog.isEmpty(); count++) {
+            routeCall(backlog.remove());
         }
     }
 
@@ -395,12 +429,16 @@ final class Router {
 
     private void startTrial(Group group) {
         group.nextTrialNanos = nowNanos + random.nextLong(TRIAL_INTERVAL_NANOS / 2, TRIAL_INTERVAL_NANOS);
-        if (!hasUsableReplica(group)) {
-            Link[] replicas = links.getReplicaLinks(group.partition);
+        Link[] replicas = links.getReplicaLinks(group.partition);
+        if (isHostIsolated
+                && Stream.of(replicas).noneMatch(link -> links.isRemote(link) && link.checkReachable(nowNanos))) {
+            fetcher.searchNodes(replicas, nowNanos);
+            failBlockedCalls(group, call -> true);
+        } else if (!hasUsableReplica(group)) {
             fetcher.searchNodes(replicas, nowNanos);
             // A slow connect or a short silence alone is no proof: it needs an isolated replica, or only failed links.
             if (!group.isolatedReplicas.isEmpty() || Stream.of(replicas).allMatch(Link::isDown)) {
-                failBlockedCalls(group, fetcher.isBusy() ? FAIL_DURING_SEARCH_AFTER_NANOS : FAIL_FAST_AFTER_NANOS);
+                failBlockedCalls(group, this::mayFailEarly);
             }
         }
         while (!group.blockedCalls.isEmpty()) {
@@ -424,20 +462,30 @@ final class Router {
     }
 
     /** A call with an unknown outcome keeps trying until its timeout, since it may still get a definite result. */
-    private void failBlockedCalls(Group group, long minAgeNanos) {
+    private boolean mayFailEarly(Call call) {
+        // The customer of a call with a hint probably lives abroad, so a newer map would not help.
+        boolean awaitsMap =
+                fetcher.isBusy() && getLastFailure(call).getHintJurisdiction().isEmpty();
+        return !call.hasUnknownOutcome
+                && nowNanos - call.startNanos >= (awaitsMap ? FAIL_DURING_SEARCH_AFTER_NANOS : FAIL_FAST_AFTER_NANOS);
+    }
+
+    private static Failure getLastFailure(Call call) {
+        return Objects.requireNonNullElse(call.lastFailure, NO_LEADER);
+    }
+
+    private void failBlockedCalls(Group group, Predicate<Call> selector) {
         List<Call> blockedCalls = new ArrayList<>(group.blockedCalls);
         group.blockedCalls.clear();
         for (Call call : blockedCalls) {
             if (discardIfAbandoned(call)) {
                 continue;
             }
-            Failure last = Objects.requireNonNullElse(call.lastFailure, NO_LEADER);
-            // The customer of a call with a hint probably lives abroad, so a newer map would not help.
-            long waitNanos = last.getHintJurisdiction().isEmpty() ? minAgeNanos : FAIL_FAST_AFTER_NANOS;
-            if (call.hasUnknownOutcome || nowNanos - call.startNanos < waitNanos) {
+            if (!selector.test(call)) {
                 group.blockedCalls.add(call);
                 continue;
             }
+            Failure last = getLastFailure(call);
             Failure failure = addHint(NO_QUORUM, last.getHintJurisdiction(), last.getHintEpoch());
             if (call instanceof Probe) {
                 call.reject(failure);

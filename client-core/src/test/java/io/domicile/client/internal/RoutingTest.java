@@ -7,6 +7,7 @@ import static io.domicile.client.internal.ScriptedCluster.createWrite;
 import static io.domicile.client.internal.ScriptedCluster.fail;
 import static io.domicile.client.internal.ScriptedCluster.redirect;
 import static io.domicile.client.internal.ScriptedCluster.serve;
+import static io.domicile.protocol.wire.FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN;
 import static io.domicile.protocol.wire.FailureCode.FAILURE_CODE_OVERLOADED;
 import static io.domicile.protocol.wire.FailureCode.FAILURE_CODE_UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -179,6 +180,55 @@ class RoutingTest {
         cluster.advanceMillis(500);
 
         assertThat(call.getFailureCode()).isEqualTo(FAILURE_CODE_UNAVAILABLE);
+    }
+
+    @Test
+    void isolatedHostFailsAtOnceAndSendsNoWriteIntoASilentConnection() {
+        cluster.script = attempt -> serve(attempt, (int) attempt.request().getDigestLow());
+        cluster.runCall(createWrite(1));
+        cluster.runCall(createWrite(2));
+        cluster.advanceMillis(5_000);
+        cluster.nodeStates[1] = NodeState.SILENT;
+        cluster.nodeStates[2] = NodeState.SILENT;
+        cluster.script = attempt -> attempt.isProbe() || attempt.region() != 0
+                ? serve(attempt, (int) attempt.request().getDigestLow())
+                : redirect((int) attempt.request().getDigestLow(), null);
+        RecordedCall sentCall = cluster.runCall(createWrite(1));
+        cluster.advanceMillis(200);
+
+        cluster.core.setHostIsolated(true);
+        RecordedCall laterCall = cluster.runCall(createWrite(2));
+        cluster.advanceMillis(30);
+
+        assertThat(sentCall.getFailureCode()).isEqualTo(FAILURE_CODE_OUTCOME_UNKNOWN);
+        assertThat(laterCall.getFailureCode()).isEqualTo(FAILURE_CODE_UNAVAILABLE);
+
+        cluster.nodeStates[2] = NodeState.UP;
+        cluster.advanceMillis(2_000);
+        assertThat(cluster.runCall(createWrite(2)).hasSucceeded()).isTrue();
+    }
+
+    @Test
+    void sendsTheBacklogsOfSeveralGroupsOldestFirst() {
+        cluster.script = attempt -> attempt.isProbe()
+                ? serve(attempt, (int) attempt.request().getDigestLow() % 2)
+                : redirect((int) attempt.request().getDigestLow() % 2, null);
+        for (int index = 0; index < 8_000; index++) {
+            cluster.runCall(createRead(index));
+            cluster.advanceMillis(index % 200 == 0 ? 10 : 0);
+        }
+        cluster.script = attempt -> null;
+        cluster.attempts.clear();
+        cluster.advanceMillis(20);
+
+        for (int index = 0; index < cluster.attempts.size(); index++) {
+            ScriptedCluster.Attempt attempt = cluster.attempts.get(index);
+            cluster.sendResponse(attempt, serve(attempt, (int) attempt.request().getDigestLow() % 2));
+        }
+
+        assertThat(cluster.attempts).hasSize(8_000);
+        assertThat(cluster.attempts.subList(2_000, 8_000))
+                .allMatch(attempt -> attempt.request().getDigestLow() > 1_000);
     }
 
     @Test

@@ -38,6 +38,9 @@ public final class Heartbeats {
     private static final Logger LOG = LoggerFactory.getLogger(Heartbeats.class);
     private static final int HEARTBEATS_PER_SUPPORT_TIME = 8;
 
+    /** Counted in ticks, because after a pause of this process every peer appears silent for one round trip. */
+    private static final int ISOLATION_TICK_COUNT = 15;
+
     /** What heartbeats report to, and ask of, the rest of the shard. */
     public interface Listener {
         /** A peer has seen a later state of this shard's disk than the one that this session started from. */
@@ -101,6 +104,9 @@ public final class Heartbeats {
     private final Map<Peer, Link> links = new LinkedHashMap<>();
     private final Utilization utilization = new Utilization();
     private long round;
+    private boolean arePeersSilent;
+    private int silentTickCount;
+    private volatile boolean isolated;
     private long nextRoundMillis;
 
     public Heartbeats(
@@ -147,10 +153,17 @@ public final class Heartbeats {
 
     public void recordTick() {
         utilization.recordTick(clock.getNowMillis());
+        silentTickCount = arePeersSilent ? Math.min(silentTickCount + 1, ISOLATION_TICK_COUNT) : 0;
+        isolated = silentTickCount == ISOLATION_TICK_COUNT;
     }
 
     public void setWarmingUp(boolean warmingUp) {
         failbackRamp.setHostWarmingUp(warmingUp);
+    }
+
+    /** Returns whether no replica in another region has answered for about 600 ms. Any thread may call it. */
+    public boolean isIsolated() {
+        return isolated;
     }
 
     /** Sends a round at the next flush, and returns its number. */
@@ -165,6 +178,7 @@ public final class Heartbeats {
             nextRoundMillis = nowMillis + settings.supportMillis() / HEARTBEATS_PER_SUPPORT_TIME;
             round++;
             failbackRamp.sampleLoad();
+            arePeersSilent = checkPeersSilent();
             links.forEach((peer, link) -> {
                 if (link.sharesPartition || peer.isInContact() || nowMillis < link.answerUntilMillis) {
                     sendHeartbeat(peer, link, nowMillis);
@@ -258,6 +272,18 @@ public final class Heartbeats {
             failbackRamp.rewindStep(groups.getGroups());
         }
         balancer.balanceGroups(groups.getGroups(), from, utilization.getPercent(), link.utilizationPercent);
+    }
+
+    private boolean checkPeersSilent() {
+        boolean hasRemotePeer = false;
+        boolean hasReply = false;
+        for (Map.Entry<Peer, Link> entry : links.entrySet()) {
+            if (entry.getValue().sharesPartition && entry.getKey().getRegion() != localShard.getRegion()) {
+                hasRemotePeer = true;
+                hasReply |= entry.getKey().getSilenceMillis() <= settings.supportMillis();
+            }
+        }
+        return hasRemotePeer && !hasReply;
     }
 
     private void changeSession(Peer peer, Link link, long newSession, HeartbeatReply reply) {

@@ -124,6 +124,10 @@ final class SimulatedShard implements Network {
         execute(() -> shard.setUtilization(percent));
     }
 
+    boolean isIsolated() {
+        return shard.isIsolated();
+    }
+
     void setWarmingUp(boolean warmingUp) {
         execute(() -> shard.setWarmingUp(warmingUp));
     }

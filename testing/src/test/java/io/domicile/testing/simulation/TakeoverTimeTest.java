@@ -65,6 +65,28 @@ class TakeoverTimeTest {
     }
 
     @Test
+    void onlyANodeWithoutBothPeersReportsIsolation() {
+        FaultScript.run(script -> {
+            SimulatedNode node = script.getNode(EU, 0);
+            pauseNode(script, node, 2_000);
+            for (int elapsedMillis = 0; elapsedMillis < 500; elapsedMillis += 10) {
+                script.runForMillis(10);
+                assertThat(node.findShard(0).isIsolated()).isFalse();
+            }
+
+            script.cutLinks((from, to) -> from == node.machine || to == node.machine);
+            script.runForMillis(650);
+            assertThat(script.cluster.listNodes(EU))
+                    .filteredOn(each -> each.findShard(0).isIsolated())
+                    .containsExactly(node);
+
+            script.healLinks();
+            script.runForMillis(500);
+            assertThat(node.findShard(0).isIsolated()).isFalse();
+        });
+    }
+
+    @Test
     void nodeWithAnotherSupportTimeGetsNoLease() {
         FaultScript.run(script -> {
             SimulatedNode home = script.getNode(EU, 0);
