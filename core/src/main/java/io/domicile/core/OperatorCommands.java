@@ -106,6 +106,7 @@ final class OperatorCommands {
                 .addAllHolders(holders.listHolders())
                 .setMovingCustomerCount(driver.countMovingCustomers())
                 .putAllCounters(counters.getCounts())
+                .putCounters("customers_read_ahead", store.getCacheCounts().readAheadCustomerCount())
                 .putCounters("record_cache_hits", store.getCacheCounts().hitCount())
                 .putCounters("record_cache_misses", store.getCacheCounts().missCount());
         for (Partition partition : partitions.getAll()) {

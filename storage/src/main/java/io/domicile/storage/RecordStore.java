@@ -43,7 +43,7 @@ public interface RecordStore extends AutoCloseable {
     record IndexEntry(Digest digest, long sequence) {}
 
     /** The calls of {@link #readRecord} and {@link #scanPrefix} that a cache answered, and those that it did not. */
-    record CacheCounts(long hitCount, long missCount) {}
+    record CacheCounts(long hitCount, long missCount, long readAheadCustomerCount) {}
 
     /** The result of {@link #verifySlice}. */
     record VerifiedSlice(long byteCount, boolean endsPass) {}

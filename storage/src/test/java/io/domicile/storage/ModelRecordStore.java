@@ -86,7 +86,7 @@ public final class ModelRecordStore implements RecordStore {
 
     @Override
     public CacheCounts getCacheCounts() {
-        return new CacheCounts(0, 0);
+        return new CacheCounts(0, 0, 0);
     }
 
     @Override

@@ -35,6 +35,7 @@ import io.domicile.storage.segment.job.Spiller;
 import io.domicile.storage.segment.job.Storage;
 import io.domicile.storage.segment.read.Loader;
 import io.domicile.storage.segment.read.Prefetcher;
+import io.domicile.storage.segment.read.ReadAhead;
 import io.domicile.storage.segment.read.RecordReader;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -59,6 +60,7 @@ public final class SegmentStore implements RecordStore {
     private final CustomerIndex index;
     private final RecordCache cache;
     private final Prefetcher prefetcher;
+    private final ReadAhead readAhead;
     private final RecordReader reader;
     private final RecordWriter writer;
     private final ChangeBuffer buffer;
@@ -104,6 +106,7 @@ public final class SegmentStore implements RecordStore {
         cache = new RecordCache(storage.settings().recordCacheBytes(), disk.openQueue("cache"));
         prefetcher = new Prefetcher(index, cache.createPrefetch());
         DeletedRanges deletedRanges = new DeletedRanges();
+        readAhead = new ReadAhead(storage.settings(), disk.openQueue("read-ahead"), storage.files(), cache, buffer);
         reader = new RecordReader(
                 index,
                 recovered.headerCache(),
@@ -113,7 +116,8 @@ public final class SegmentStore implements RecordStore {
                 damage,
                 storage.shardReader(),
                 storage.salvageReader(),
-                new Loader(disk, storage.files(), storage.shardReader().getSource()));
+                new Loader(disk, storage.files(), storage.shardReader().getSource()),
+                readAhead);
         writer = new RecordWriter(recovered, cache, deletedRanges, spiller, pipeline);
         recovered.customers().forEach(merger::considerCustomer);
     }
@@ -310,7 +314,7 @@ public final class SegmentStore implements RecordStore {
                 customers.stream().map(this::eraseCacheIfRemoved).iterator(),
                 new ExtentEraser(storage, customers),
                 () -> {},
-                onErased);
+                () -> readAhead.runAfterBatches(onErased));
     }
 
     @Override
@@ -378,6 +382,7 @@ public final class SegmentStore implements RecordStore {
     public void close() {
         pipeline.close();
         reader.close();
+        readAhead.close();
         cache.close();
         storage.files().close();
     }

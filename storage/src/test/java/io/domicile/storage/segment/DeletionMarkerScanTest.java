@@ -1,6 +1,5 @@
 package io.domicile.storage.segment;
 
-import io.domicile.storage.segment.format.SegmentStoreSettings;
 import static io.domicile.storage.segment.TestRecords.createDeletion;
 import static io.domicile.storage.segment.TestRecords.createDigest;
 import static io.domicile.storage.segment.TestRecords.createHeader;
@@ -12,6 +11,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ScanView;
 import io.domicile.protocol.wire.Scan;
 import io.domicile.storage.RecordStore;
+import io.domicile.storage.segment.format.SegmentStoreSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;

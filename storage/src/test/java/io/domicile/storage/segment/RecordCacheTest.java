@@ -129,7 +129,7 @@ class RecordCacheTest {
                     .as("bytes allocated at step %d", step)
                     .isZero();
         }
-        assertThat(store.getCacheCounts()).isEqualTo(new RecordStore.CacheCounts(19 * 3, 3));
+        assertThat(store.getCacheCounts()).isEqualTo(new RecordStore.CacheCounts(19 * 3, 3, 0));
     }
 
     private void openStores(int capacityBytes) {

@@ -100,6 +100,11 @@ enum PlantedBug {
             Invariant.HISTORY),
     STALE_KEY_FILTER(
             "storage.segment.cache.RecordCache", "keyFilters.addKey(customer, keyHash);", "", Invariant.HISTORY),
+    READ_AHEAD_WITHOUT_UNSAVED_CHANGES(
+            "storage.segment.read.ReadAheadBatch",
+            "buffer.visitChanges(customer, mutation -> cache.applyMutation(customer, mutation));",
+            "",
+            Invariant.HISTORY),
     CACHE_SURVIVES_IMPORT(
             "storage.segment.RecordWriter", "cache.eraseCustomer(installed.customer);", "", Invariant.HISTORY),
     LEASE_CHECK_OUTLIVES_BATCH("core.partition.Router", "forgetLeases();", "", Invariant.ONE_LEADER),

@@ -67,6 +67,10 @@ final class CacheArena {
         return blockLines * LINE_BYTES;
     }
 
+    long getLapPosition() {
+        return lapPosition;
+    }
+
     boolean isEvicted(long position) {
         return position < blockEndPosition - ringLines;
     }

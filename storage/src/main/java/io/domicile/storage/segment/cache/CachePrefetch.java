@@ -23,7 +23,11 @@ public final class CachePrefetch {
     }
 
     public void addRecord(long digestLow, Slice key) {
-        addLookup(EntryTable.computeHash(digestLow, Kind.RECORD, table.hashKey(key)));
+        addRecord(digestLow, table.hashKey(key));
+    }
+
+    public void addRecord(long digestLow, int keyHash) {
+        addLookup(EntryTable.computeHash(digestLow, Kind.RECORD, keyHash));
     }
 
     public void addKeyFilter(long digestLow) {

@@ -107,6 +107,11 @@ final class EntryTable {
         return payloadBytes;
     }
 
+    /** Returns a number of bytes that grows by the capacity with each lap of the ring. */
+    long getLapBytes() {
+        return arena.getLapPosition() * LINE_BYTES;
+    }
+
     ByteBuffer getBytes() {
         return bytes;
     }

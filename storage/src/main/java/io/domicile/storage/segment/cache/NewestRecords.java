@@ -8,6 +8,7 @@ import io.domicile.storage.segment.format.Bytes;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.index.Customer;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * One cache entry per customer with the records that its last reverse scan of a prefix visited: the greatest keys of the
@@ -99,6 +100,14 @@ public final class NewestRecords {
         prefix.copyTo(payload, PREFIX_OFFSET);
         customer.scannedPrefixTag = selectTag(prefix);
         table.putEntry(customer, Kind.NEWEST_RECORDS, emptyKey, 0, payload, payloadBytes);
+    }
+
+    /** Replaces the customer's entry. The prefix has no other records if these are fewer than {@code maxRecordCount}. */
+    public void putRecords(Customer customer, Slice prefix, List<EncodedRecord> records, int maxRecordCount) {
+        payloadBytes = PREFIX_OFFSET + prefix.getLength();
+        hasOverflowed = payloadBytes > payload.length;
+        records.forEach(this::appendRecord);
+        finishScan(customer, prefix, maxRecordCount, records.size() < maxRecordCount);
     }
 
     void applyMutation(Customer customer, RecordView mutation) {

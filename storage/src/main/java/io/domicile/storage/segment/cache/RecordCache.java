@@ -18,11 +18,16 @@ import java.util.Arrays;
  * <p>The payload of a record is its version (8 bytes) and its value, or empty if the key is absent.
  */
 public final class RecordCache implements AutoCloseable {
+    private static final int THRASHING_BYTES_PER_READ = 256;
+
     private final WorkQueue populationQueue;
     private final EntryTable table;
     private final KeyFilters keyFilters;
     private final NewestRecords newestRecords;
     private final byte[] payload;
+    private long lapBytes;
+    private long lapReadCount;
+    private boolean isThrashing;
 
     /** Takes ownership of {@code populationQueue}, whose thread touches the cache's memory before the shard does. */
     public RecordCache(int capacityBytes, WorkQueue populationQueue) {
@@ -31,6 +36,7 @@ public final class RecordCache implements AutoCloseable {
         keyFilters = new KeyFilters(table);
         newestRecords = new NewestRecords(table);
         payload = new byte[table.getMaxContentBytes()];
+        lapBytes = table.getLapBytes();
     }
 
     public KeyFilters getKeyFilters() {
@@ -43,6 +49,21 @@ public final class RecordCache implements AutoCloseable {
 
     public CachePrefetch createPrefetch() {
         return new CachePrefetch(table);
+    }
+
+    /** Returns false if the customer has no entry, without a cache miss. */
+    public boolean mayHaveEntries(Customer customer) {
+        return table.mayHaveEntries(customer);
+    }
+
+    /** Returns whether few reads were served during the ring's last lap, given the number of all reads so far. */
+    public boolean isThrashing(long readCount) {
+        if (table.getLapBytes() != lapBytes) {
+            isThrashing = table.getLapBytes() - lapBytes > (readCount - lapReadCount) * THRASHING_BYTES_PER_READ;
+            lapBytes = table.getLapBytes();
+            lapReadCount = readCount;
+        }
+        return isThrashing;
     }
 
     /** Returns the {@code keyHash} of the other methods. */
@@ -89,14 +110,18 @@ public final class RecordCache implements AutoCloseable {
             return;
         }
         for (RecordView mutation = change.readFirstMutation(); mutation != null; mutation = change.readNextMutation()) {
-            Slice key = mutation.getKey();
-            int keyHash = hashKey(key);
-            keyFilters.addKey(customer, keyHash);
-            if (isCacheable(key) && table.findPayload(customer, Kind.RECORD, key, keyHash) != EntryTable.NOT_FOUND) {
-                putRecord(customer, mutation, keyHash);
-            }
-            newestRecords.applyMutation(customer, mutation);
+            applyMutation(customer, mutation);
         }
+    }
+
+    public void applyMutation(Customer customer, RecordView mutation) {
+        Slice key = mutation.getKey();
+        int keyHash = hashKey(key);
+        keyFilters.addKey(customer, keyHash);
+        if (isCacheable(key) && table.findPayload(customer, Kind.RECORD, key, keyHash) != EntryTable.NOT_FOUND) {
+            putRecord(customer, mutation, keyHash);
+        }
+        newestRecords.applyMutation(customer, mutation);
     }
 
     /** Zeroes all entries of a customer whose records are being replaced or removed. */
@@ -116,7 +141,7 @@ public final class RecordCache implements AutoCloseable {
     }
 
     /** A system record is rarely read twice, and each write would have to look for its entry. */
-    static boolean isCacheable(Slice key) {
+    public static boolean isCacheable(Slice key) {
         return key.isEmpty() || key.getByte(0) != RecordStore.SYSTEM_KEY_PREFIX;
     }
 }

@@ -95,6 +95,23 @@ public final class SegmentFiles implements AutoCloseable {
         }
     }
 
+    /** Runs {@code reads} while the files of {@code addresses} stay open, unless one has been released or is too short. */
+    public void runIfReadable(long[] addresses, Runnable reads) {
+        releaseLock.readLock().lock();
+        try {
+            for (long address : addresses) {
+                Handle handle = handles.get(Address.getSlot(address));
+                if (handle == null
+                        || Address.getOffset(address) + (long) Address.getLength(address) > handle.sizeBytes) {
+                    return;
+                }
+            }
+            reads.run();
+        } finally {
+            releaseLock.readLock().unlock();
+        }
+    }
+
     public DiskFile openFile(int slot, @Nullable Segment segment) {
         DiskFile file = disk.openFileForRandomReads(getFileName(slot));
         handles.put(slot, new Handle(file, segment, file.getSizeBytes()));

@@ -114,6 +114,10 @@ public final class Extent {
         return offset == getBlockStart(0) ? Long.MAX_VALUE : Bytes.getLong(bytes, startOffset + offset);
     }
 
+    public Slice getMetadata() {
+        return new Slice().wrap(bytes, startOffset, peekMetadataLength(bytes, startOffset));
+    }
+
     public int getFilterBytes() {
         return Bytes.getInt(bytes, startOffset + FILTER_LENGTH_OFFSET);
     }

@@ -4,10 +4,13 @@ import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.segment.format.Bytes;
+import io.domicile.storage.segment.format.EncodedRecord;
+import io.domicile.storage.segment.format.RecordCursor;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import io.domicile.storage.segment.memtable.ChangeRing;
 import io.domicile.storage.segment.memtable.ChangeSorter;
 import io.domicile.storage.segment.memtable.Memtable;
+import io.domicile.storage.segment.run.MergingCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -142,9 +145,37 @@ public final class ChangeBuffer {
         return sorter.findMutation(customer.lastChangePosition, customer.unsortedBytes, key, target);
     }
 
-    /** Visits the keys that have changed since {@link Customer#pending} was last completed. */
-    public void visitUnsortedKeys(Customer customer, Consumer<Slice> visitor) {
-        sorter.visitKeys(customer.lastChangePosition, customer.unsortedBytes, visitor);
+    /** Visits the mutations since {@link Customer#pending} was last completed, from the oldest on. */
+    public void visitUnsortedMutations(Customer customer, Consumer<RecordView> visitor) {
+        sorter.visitMutations(customer.lastChangePosition, customer.unsortedBytes, visitor);
+    }
+
+    /** Returns whether the customer's records are its runs plus a few mutations in memory. */
+    public boolean hasFewChanges(Customer customer) {
+        Changes pending = customer.pending;
+        return customer.present
+                && customer.flushing == null
+                && (pending == null || !pending.cleared)
+                && customer.unsortedBytes + (pending == null ? 0 : pending.memtable.getEncodedBytes())
+                        <= (long) MAX_NODE_PAGES * maxPageBytes;
+    }
+
+    /** Visits mutations that turn the runs of a customer that {@link #hasFewChanges} into its records, in order. */
+    public void visitChanges(Customer customer, Consumer<RecordView> visitor) {
+        if (customer.pending != null && !customer.pending.memtable.isEmpty()) {
+            RecordCursor cursor = customer.pending.memtable.openCursor(MergingCursor.MIN_KEY, false);
+            RecordView mutation = new RecordView();
+            for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
+                if (record.isDeleted()) {
+                    mutation.getKey().wrap(record.copyKey());
+                    mutation.setMetadata(0, true, 0);
+                } else {
+                    record.decode(mutation);
+                }
+                visitor.accept(mutation);
+            }
+        }
+        visitUnsortedMutations(customer, visitor);
     }
 
     /** Sorts all the customer's changes into the memtables of its layers. */

@@ -49,15 +49,19 @@ public final class ChangeSorter {
 
     /** Inserts the newest nodes of a list, which add up to {@code byteCount}, from the oldest on. */
     public void insertNodes(long lastPosition, int byteCount, Memtable target) {
+        pushPositions(lastPosition, byteCount);
+        while (!positions.isEmpty()) {
+            insertMutations(ring.readMutations(positions.popLong(), nodeMutations), target);
+        }
+        nodeMutations.clear();
+    }
+
+    private void pushPositions(long lastPosition, int byteCount) {
         long position = lastPosition;
         for (int remainingBytes = byteCount; remainingBytes > 0; position = ring.getPreviousPosition(position)) {
             positions.add(position);
             remainingBytes -= ring.getNodeBytes(position);
         }
-        while (!positions.isEmpty()) {
-            insertMutations(ring.readMutations(positions.popLong(), nodeMutations), target);
-        }
-        nodeMutations.clear();
     }
 
     /** Points {@code target} at the newest mutation of {@code key} in the nodes of {@link #insertNodes}, or returns false. */
@@ -81,13 +85,14 @@ public final class ChangeSorter {
         return found;
     }
 
-    /** Visits the key of each mutation in the nodes of {@link #insertNodes}. */
-    public void visitKeys(long lastPosition, int byteCount, Consumer<Slice> visitor) {
-        long position = lastPosition;
-        for (int remainingBytes = byteCount; remainingBytes > 0; position = ring.getPreviousPosition(position)) {
-            remainingBytes -= ring.getNodeBytes(position);
-            for (RecordView each = readFirstMutation(position); each != null; each = cursor.readNextMutation()) {
-                visitor.accept(each.getKey());
+    /** Visits each mutation in the nodes of {@link #insertNodes}, from the oldest on. */
+    public void visitMutations(long lastPosition, int byteCount, Consumer<RecordView> visitor) {
+        pushPositions(lastPosition, byteCount);
+        while (!positions.isEmpty()) {
+            for (RecordView each = readFirstMutation(positions.popLong());
+                    each != null;
+                    each = cursor.readNextMutation()) {
+                visitor.accept(each);
             }
         }
         cursor.clear();

@@ -78,7 +78,7 @@ final class LayerReader {
 
     private IntList listPendingKeyHashes(Customer customer, RecordCache cache) {
         IntList keyHashes = new IntArrayList();
-        buffer.visitUnsortedKeys(customer, key -> keyHashes.add(cache.hashKey(key)));
+        buffer.visitUnsortedMutations(customer, mutation -> keyHashes.add(cache.hashKey(mutation.getKey())));
         if (customer.pending != null) {
             MergingCursor cursor = new MergingCursor(extentReader, MergingCursor.MIN_KEY, false);
             customer.pending.addSourcesTo(cursor);

@@ -39,6 +39,7 @@ public final class RecordReader implements AutoCloseable {
     private final ExtentReader extentReader;
     private final SalvageReader salvageReader;
     private final Loader loader;
+    private final ReadAhead readAhead;
     private final RecordView scannedRecord = new RecordView();
 
     /** Above 1 while the visitor of {@link #scanRecords} reads. */
@@ -56,7 +57,9 @@ public final class RecordReader implements AutoCloseable {
             DamageTracker damage,
             ExtentReader extentReader,
             SalvageReader salvageReader,
-            Loader loader) {
+            Loader loader,
+            ReadAhead readAhead) {
+        this.readAhead = readAhead;
         this.index = index;
         this.headerCache = headerCache;
         this.cache = cache;
@@ -69,7 +72,7 @@ public final class RecordReader implements AutoCloseable {
     }
 
     public RecordStore.CacheCounts getCacheCounts() {
-        return new RecordStore.CacheCounts(readCount - missCount, missCount);
+        return new RecordStore.CacheCounts(readCount - missCount, missCount, readAhead.getCachedCustomerCount());
     }
 
     public boolean isCold() {
@@ -96,6 +99,9 @@ public final class RecordReader implements AutoCloseable {
         }
         readCount++;
         int keyHash = cache.hashKey(key);
+        if (readAhead.isSampling() && RecordCache.isCacheable(key)) {
+            readAhead.sampleKey(keyHash);
+        }
         if (cache.readRecord(customer, key, keyHash, target)) {
             return !target.isDeleted();
         }
@@ -116,6 +122,7 @@ public final class RecordReader implements AutoCloseable {
                 return !readLayers(customer, true, () -> scanPage(customer, scan, visitor) == Outcome.INTERRUPTED);
             } else if (!scanCachedRecords(customer, scan, visitor)) {
                 missCount++;
+                readAhead.recordMiss(customer, readCount);
                 return !readLayers(
                         customer, true, () -> scanOlderRecords(customer, scan, visitor) == Outcome.INTERRUPTED);
             }
@@ -188,12 +195,14 @@ public final class RecordReader implements AutoCloseable {
     public void zeroBuffers() {
         extentReader.releaseBlocks();
         cache.zeroBuffers();
+        readAhead.restartSample();
     }
 
     /** Reads what the cache has missed, and caches it. Returns false if the key is absent. */
     private boolean loadRecord(
             Customer customer, Slice key, int keyHash, KeyFilters.Result filtered, RecordView target) {
         missCount++;
+        readAhead.recordMiss(customer, readCount);
         if (layers.readRecord(customer, key, filtered != KeyFilters.Result.UNCHANGED, target)) {
             cache.putRecord(customer, target, keyHash);
             return true;
@@ -228,6 +237,9 @@ public final class RecordReader implements AutoCloseable {
 
     /** Returns whether the scan has ended. */
     private boolean scanCachedRecords(Customer customer, ScanView scan, Predicate<RecordView> visitor) {
+        if (readAhead.isSampling()) {
+            readAhead.sampleScan(scan);
+        }
         NewestRecords newest = cache.getNewestRecords();
         newest.beginScan(customer, scan.getPrefix());
         while (newest.readNext(scannedRecord)) {
@@ -275,7 +287,7 @@ public final class RecordReader implements AutoCloseable {
         }
     }
 
-    private static byte[] appendByte(byte[] key, byte suffix) {
+    static byte[] appendByte(byte[] key, byte suffix) {
         byte[] extended = Arrays.copyOf(key, key.length + 1);
         extended[key.length] = suffix;
         return extended;
