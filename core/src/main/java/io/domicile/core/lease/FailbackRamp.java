@@ -1,126 +1,144 @@
 package io.domicile.core.lease;
 
 import io.domicile.core.raft.RaftGroup;
-import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
- * Lets a new process under load take its groups back one at a time. Until the JVM has compiled the request path, a request
- * costs several times more, and all groups at once would saturate the shard. The first groups drive the compiler with a
- * fraction of the traffic. A shard with little load takes every group at once.
+ * Decides when this shard takes its region's groups back. No group returns while a catch-up would delay its requests.
  *
- * <p>The ramp pauses while this shard is busier than a node that leads one of its groups.
+ * <p>A new process under load takes them one at a time, because a request costs several times more until its code is
+ * compiled and its records are cached. It pauses while it is busier than a node that leads one of its groups.
  */
 final class FailbackRamp {
-    /** A compiler thread is busy for 15 to 25 s after a node starts under load. */
-    private static final long DURATION_MILLIS = 30_000;
+    /** The time for all groups, without pauses and handovers. */
+    private static final long DURATION_MILLIS = 4_000;
 
     /** The home region is the best leader for its clients, so a shard that stays busy gets its groups all the same. */
     private static final long MAX_PAUSE_MILLIS = 60_000;
 
-    /** From this age of the process, a group that has not caught up no longer delays the ramp. */
+    /** A longer catch-up no longer delays the groups that have finished theirs. */
     private static final long MAX_CATCH_UP_MILLIS = 90_000;
+
+    /** A handover that takes longer does not delay the next. */
+    private static final long MAX_HANDOVER_MILLIS = 2_000;
+
+    /** How long a returned group stays away, and how long after the last step one can be returned. */
+    private static final long REWIND_MILLIS = 4_000;
 
     /** Short cycles keep a shard 70% busy long before it is saturated. */
     private static final int MIN_PAUSE_UTILIZATION_PERCENT = 80;
 
-    private static final long SAMPLE_MILLIS = 500;
+    /** Longer than the interval of heartbeats. */
+    private static final long MAX_CALL_INTERVAL_MILLIS = 500;
 
-    /** Requests and applied entries per second, from which the shard counts as loaded. */
-    private static final long MIN_WORK_RATE = 500;
-
-    /** A shorter pause in the load, as at the start of a catch-up, does not end the ramp. */
-    private static final long MIN_IDLE_MILLIS = 2_000;
-
-    private static final long NOT_STARTED = -1;
+    private static final long NOT_WAITING = Long.MAX_VALUE;
 
     private final LocalShard localShard;
     private final LocalClock clock;
-    private final Counters counters;
-    private long startMillis = NOT_STARTED;
-    private long sampleMillis;
-    private long sampledWorkCount;
-    private long idleMillis;
-    private boolean loaded;
+    private final RequestLoad load;
+    private final Set<RaftGroup> grantedGroups = new HashSet<>();
     private boolean isHostWarmingUp;
-    private boolean awaitsCatchUp = true;
-
+    private boolean isFinished;
+    private long catchUpStartMillis = NOT_WAITING;
+    private long lastGrantMillis;
+    private long nextGrantMillis;
     private long pausedMillis;
-
-    /** When a leader last asked about a group of this region during the ramp, or 0. */
     private long lastCallMillis;
 
-    FailbackRamp(LocalShard localShard, LocalClock clock, Counters counters) {
+    FailbackRamp(LocalShard localShard, LocalClock clock, RequestLoad load) {
         this.localShard = localShard;
         this.clock = clock;
-        this.counters = counters;
+        this.load = load;
     }
 
     void setHostWarmingUp(boolean warmingUp) {
         isHostWarmingUp = warmingUp;
     }
 
-    void sampleLoad() {
-        long elapsedMillis = clock.getNowMillis() - sampleMillis;
-        if (elapsedMillis >= SAMPLE_MILLIS) {
-            long workCount = counters.getCount(Counter.REQUESTS) + counters.getCount(Counter.ENTRIES_APPLIED);
-            boolean isIdle = (workCount - sampledWorkCount) * 1_000 < MIN_WORK_RATE * elapsedMillis;
-            idleMillis = isIdle ? idleMillis + elapsedMillis : 0;
-            loaded = !isIdle || (loaded && idleMillis < MIN_IDLE_MILLIS);
-            sampleMillis += elapsedMillis;
-            sampledWorkCount = workCount;
+    /** Notes the start and the end of a catch-up, and the end of the ramp. */
+    void observeGroups(List<RaftGroup> allGroups) {
+        long nowMillis = clock.getNowMillis();
+        boolean isBehind = false;
+        for (RaftGroup group : allGroups) {
+            isBehind |= isBehind(group);
+        }
+        catchUpStartMillis = isBehind ? Math.min(catchUpStartMillis, nowMillis) : NOT_WAITING;
+        if (!isFinished && !isHostWarmingUp && nowMillis - lastGrantMillis >= REWIND_MILLIS) {
+            List<RaftGroup> homeGroups = listHomeGroups(allGroups);
+            isFinished = !homeGroups.isEmpty() && homeGroups.stream().allMatch(group -> group.getLeader() != null);
+            grantedGroups.retainAll(isFinished ? List.of() : homeGroups);
         }
     }
 
     /**
-     * Returns whether the shard prefers not to lead {@code group} yet. The ramp starts with the first call after the
-     * host has warmed up and all groups have caught up. The caller asks only about a group that has.
+     * Returns whether the shard prefers not to lead {@code group} yet, although that has caught up.
      *
      * @param leaderPercent the utilization of the shard that leads {@code group}
      */
     boolean isPostponed(RaftGroup group, List<RaftGroup> allGroups, int localPercent, int leaderPercent) {
-        long nowMillis = clock.getNowMillis();
-        awaitsCatchUp = awaitsCatchUp
-                && nowMillis < MAX_CATCH_UP_MILLIS
-                && allGroups.stream().anyMatch(each -> each.getLeader() == null && !each.isCaughtUpFollower());
-        if (loaded && (isHostWarmingUp || awaitsCatchUp)) {
-            startMillis = NOT_STARTED;
+        if (awaitsCatchUp(group, allGroups)) {
             return true;
         }
-        startMillis = startMillis == NOT_STARTED ? nowMillis : startMillis;
-        if (!isRunning()) {
+        if (isFinished || !load.isLoaded()) {
             return false;
         }
-        if (group.getHome() != localShard.getRegion()) {
-            return true;
-        }
-        boolean isPaused = localPercent >= Math.max(MIN_PAUSE_UTILIZATION_PERCENT, leaderPercent)
-                && pausedMillis < MAX_PAUSE_MILLIS;
-        pausedMillis += isPaused ? Math.min(nowMillis - Math.max(lastCallMillis, startMillis), SAMPLE_MILLIS) : 0;
-        lastCallMillis = nowMillis;
-        List<RaftGroup> homeGroups = listHomeGroups(allGroups);
-        return isPaused
-                || nowMillis - startMillis - pausedMillis
-                        < DURATION_MILLIS * homeGroups.indexOf(group) / homeGroups.size();
+        return group.getHome() != localShard.getRegion()
+                || !tryGrantGroup(
+                        group, allGroups, localPercent >= Math.max(MIN_PAUSE_UTILIZATION_PERCENT, leaderPercent));
     }
 
     /** Returns whether the shard may still return a group that it has taken. */
     boolean mayRewind() {
-        return lastCallMillis > 0 && isRunning() && pausedMillis < MAX_PAUSE_MILLIS;
+        return !grantedGroups.isEmpty() && load.isLoaded() && pausedMillis < MAX_PAUSE_MILLIS;
     }
 
-    /** Postpones the last group again, after the shard has returned it. */
-    void rewindStep(List<RaftGroup> allGroups) {
-        pausedMillis += DURATION_MILLIS / listHomeGroups(allGroups).size();
+    /** Postpones {@code group} again, after the shard has returned it. */
+    void rewindStep(RaftGroup group) {
+        grantedGroups.remove(group);
+        pausedMillis += REWIND_MILLIS;
+        nextGrantMillis = clock.getNowMillis() + REWIND_MILLIS;
     }
 
-    private boolean isRunning() {
-        return loaded
-                && startMillis != NOT_STARTED
-                && clock.getNowMillis() - startMillis < DURATION_MILLIS + pausedMillis;
+    /**
+     * A re-homed customer needs all logs of its partition. The catch-up of other partitions matters only if their leaders
+     * are not busy: they then send at full speed, which saturates this shard's thread and log.
+     */
+    private boolean awaitsCatchUp(RaftGroup group, List<RaftGroup> allGroups) {
+        return catchUpStartMillis != NOT_WAITING
+                && clock.getNowMillis() - catchUpStartMillis < MAX_CATCH_UP_MILLIS
+                && allGroups.stream()
+                        .filter(FailbackRamp::isBehind)
+                        .filter(other -> other.getRemoteLeader() != null || load.isLoaded())
+                        .anyMatch(other ->
+                                other.getPartition() == group.getPartition() || (other.isVoter() && !load.isBusy()));
+    }
+
+    private boolean tryGrantGroup(RaftGroup group, List<RaftGroup> allGroups, boolean isBusierThanLeader) {
+        long nowMillis = clock.getNowMillis();
+        boolean isPaused = isBusierThanLeader && pausedMillis < MAX_PAUSE_MILLIS;
+        pausedMillis += isPaused ? Math.min(nowMillis - lastCallMillis, MAX_CALL_INTERVAL_MILLIS) : 0;
+        lastCallMillis = nowMillis;
+        if (isPaused || (isHostWarmingUp && load.isBusy())) {
+            return false;
+        }
+        if (nowMillis >= nextGrantMillis && grantedGroups.add(group)) {
+            lastGrantMillis = nowMillis;
+        }
+        boolean isGranted = grantedGroups.contains(group);
+        if (isGranted && nowMillis - lastGrantMillis < MAX_HANDOVER_MILLIS) {
+            // A leader asks until it has handed the group over, so the step counts from then.
+            nextGrantMillis =
+                    nowMillis + DURATION_MILLIS / listHomeGroups(allGroups).size();
+        }
+        return isGranted;
+    }
+
+    private static boolean isBehind(RaftGroup group) {
+        return group.getLeader() == null && !group.isCaughtUpFollower();
     }
 
     private List<RaftGroup> listHomeGroups(List<RaftGroup> allGroups) {

@@ -99,6 +99,7 @@ public final class Heartbeats {
     private final Listener listener;
     private final Peers peers;
     private final Groups groups;
+    private final RequestLoad load;
     private final FailbackRamp failbackRamp;
     private final TakeoverBalancer balancer;
     private final Map<Peer, Link> links = new LinkedHashMap<>();
@@ -133,7 +134,8 @@ public final class Heartbeats {
         this.session = session;
         this.listener = listener;
         balancer = new TakeoverBalancer(localShard, clock, counters);
-        failbackRamp = new FailbackRamp(localShard, clock, counters);
+        load = new RequestLoad(settings.busyRequestRate());
+        failbackRamp = new FailbackRamp(localShard, clock, load);
     }
 
     /** Finds the peers that share a partition with this shard. Only they, and those kept in contact, get heartbeats. */
@@ -177,7 +179,8 @@ public final class Heartbeats {
         if (session.isOpen() && nowMillis >= nextRoundMillis) {
             nextRoundMillis = nowMillis + settings.supportMillis() / HEARTBEATS_PER_SUPPORT_TIME;
             round++;
-            failbackRamp.sampleLoad();
+            load.sampleLocalRate(nowMillis, counters.getCount(Counter.REQUESTS));
+            failbackRamp.observeGroups(groups.getGroups());
             arePeersSilent = checkPeersSilent();
             links.forEach((peer, link) -> {
                 if (link.sharesPartition || peer.isInContact() || nowMillis < link.answerUntilMillis) {
@@ -226,14 +229,13 @@ public final class Heartbeats {
                 && heartbeat.getSupportMillis() == settings.supportMillis()
                 && heartbeat.getRound() > link.lastReceivedRound) {
             link.lastReceivedRound = heartbeat.getRound();
+            load.recordLeaderRate(heartbeat.getClaimsCount() > 0 ? heartbeat.getRequestRate() : 0);
             for (Claim claim : heartbeat.getClaimsList()) {
                 RaftGroup group = groups.findGroup(claim.getPartition(), claim.getHome());
                 if (group != null && group.getReplicaId() == claim.getToReplicaId()) {
                     ClaimReply.Builder answer = group.receiveClaim(
                             from.describeReplica(claim.getFromReplicaId()), claim, heartbeat.getRound());
-                    reply.addClaims(answer.setWarmingUp(answer.getReady()
-                            && failbackRamp.isPostponed(
-                                    group, groups.getGroups(), utilization.getPercent(), link.utilizationPercent)));
+                    reply.addClaims(answer.setWarmingUp(answer.getReady() && isPostponed(group, claim, link)));
                 }
             }
             groups.getGroups().forEach(group -> group.checkWithdrawal(from.getNodeId(), heartbeat.getRound()));
@@ -266,12 +268,18 @@ public final class Heartbeats {
                 group.receiveClaimReply(claim, reply);
             }
         }
-        if (failbackRamp.mayRewind()
-                && balancer.tryReturnGroup(
-                        groups.getGroups(), from, utilization.getPercent(), link.utilizationPercent)) {
-            failbackRamp.rewindStep(groups.getGroups());
+        if (failbackRamp.mayRewind()) {
+            balancer.tryReturnGroup(groups.getGroups(), from, utilization.getPercent(), link.utilizationPercent)
+                    .ifPresent(failbackRamp::rewindStep);
         }
         balancer.balanceGroups(groups.getGroups(), from, utilization.getPercent(), link.utilizationPercent);
+    }
+
+    /** A leader serves only once it has applied its log, which a replica with many unsaved changes does slowly. */
+    private boolean isPostponed(RaftGroup group, Claim claim, Link link) {
+        return group.getCommitIndex() < claim.getCommitIndex()
+                || failbackRamp.isPostponed(
+                        group, groups.getGroups(), utilization.getPercent(), link.utilizationPercent);
     }
 
     private boolean checkPeersSilent() {
@@ -325,6 +333,7 @@ public final class Heartbeats {
                 .setSentAtMillis(nowMillis)
                 .setSentAtWallMillis(clock.getWallMillis())
                 .setSupportMillis(settings.supportMillis())
+                .setRequestRate(load.getLocalRate())
                 .setBacklogMillis(network.getBacklogMillis(peer.getNodeId()))
                 .setStaleSession(link.staleSession)
                 .setTrusted(link.sharesPartition

@@ -10,6 +10,7 @@ import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Topology.Replica;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,18 +61,18 @@ final class TakeoverBalancer {
     }
 
     /** Starts to transfer the last of this region's own groups, if this shard is saturated and {@code peer} is not. */
-    boolean tryReturnGroup(List<RaftGroup> groups, Peer peer, int localPercent, int peerPercent) {
+    Optional<RaftGroup> tryReturnGroup(List<RaftGroup> groups, Peer peer, int localPercent, int peerPercent) {
         if (localPercent < Utilization.SATURATED_PERCENT
                 || peerPercent > localPercent - MIN_DIFFERENCE_PERCENT
                 || clock.getNowMillis() < nextTransferMillis) {
-            return false;
+            return Optional.empty();
         }
         for (RaftGroup group : groups.reversed()) {
             if (group.getHome() == localShard.getRegion() && !isCatalog(group) && tryTransfer(group, peer)) {
-                return true;
+                return Optional.of(group);
             }
         }
-        return false;
+        return Optional.empty();
     }
 
     private boolean isCatalog(RaftGroup group) {

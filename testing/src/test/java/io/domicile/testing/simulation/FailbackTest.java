@@ -20,16 +20,20 @@ class FailbackTest {
     }
 
     @Test
-    void loadedNodeTakesItsGroupsOverThirtySeconds() {
+    void loadedNodeTakesItsGroupsOneAtATime() {
         FaultScript.run(script -> {
             SimulatedNode home = restartFirstRegion(script);
 
-            runUnderLoad(script, home, 3_000);
-            assertThat(script.countLedGroups(home)).isEqualTo(1);
-            runUnderLoad(script, home, 12_000);
-            assertThat(script.countLedGroups(home)).isEqualTo(4);
-            runUnderLoad(script, home, 15_000);
-            assertThat(script.countLedGroups(home)).isEqualTo(HOME_GROUP_COUNT);
+            assertGradualFailback(script, home, home);
+        });
+    }
+
+    @Test
+    void readsAtTheLeaderCountAsLoad() {
+        FaultScript.run(script -> {
+            SimulatedNode home = restartFirstRegion(script);
+
+            assertGradualFailback(script, home, script.getNode(EU, 1));
         });
     }
 
@@ -38,16 +42,17 @@ class FailbackTest {
         FaultScript.run(script -> {
             SimulatedNode home = restartFirstRegion(script);
             home.findShard(0).setUtilization(90);
-
             runUnderLoad(script, home, 10_000);
             assertThat(script.countLedGroups(home)).isZero();
+
             home.findShard(0).setUtilization(30);
-            runUnderLoad(script, home, 2_000);
+            runUnderLoad(script, home, 400);
             assertThat(script.countLedGroups(home)).isEqualTo(1);
+
             home.findShard(0).setUtilization(90);
             runUnderLoad(script, home, 15_000);
             assertThat(script.countLedGroups(home)).isEqualTo(1);
-            runUnderLoad(script, home, 65_000);
+            runUnderLoad(script, home, 42_000);
             assertThat(script.countLedGroups(home)).isEqualTo(HOME_GROUP_COUNT);
         });
     }
@@ -56,33 +61,36 @@ class FailbackTest {
     void saturatedNodeReturnsItsGroupsAndTakesThemAgainOneByOne() {
         FaultScript.run(script -> {
             SimulatedNode home = restartFirstRegion(script);
-            runUnderLoad(script, home, 15_000);
-            assertThat(script.countLedGroups(home)).isEqualTo(4);
+            runUntilLeading(script, home, home, 4);
 
             home.findShard(0).setUtilization(100);
             runUnderLoad(script, home, 2_000);
             assertThat(script.countLedGroups(home)).isZero();
+
             home.findShard(0).setUtilization(30);
-            runUnderLoad(script, home, 6_000);
-            assertThat(script.countLedGroups(home)).isEqualTo(1);
-            runUnderLoad(script, home, 30_000);
-            assertThat(script.countLedGroups(home)).isEqualTo(HOME_GROUP_COUNT);
+            assertGradualFailback(script, home, home);
         });
     }
 
     @Test
-    void loadedNodeStartsItsRampOnlyAfterTheWarmUp() {
+    void nodeWaitsForItsWarmUpOnlyUnderHeavyLoad() {
         FaultScript.run(script -> {
             SimulatedNode home = restartFirstRegion(script);
             home.findShard(0).setWarmingUp(true);
             // The node is ready before it sees any load.
             script.runForMillis(700);
-
-            runUnderLoad(script, home, 12_000);
+            runAtRate(script, home, 4_000, 10);
             assertThat(script.countLedGroups(home)).isZero();
+
             home.findShard(0).setWarmingUp(false);
-            runUnderLoad(script, home, 2_000);
+            runAtRate(script, home, 400, 10);
             assertThat(script.countLedGroups(home)).isEqualTo(1);
+
+            home.findShard(0).setWarmingUp(true);
+            runAtRate(script, home, 2_000, 10);
+            assertThat(script.countLedGroups(home)).isEqualTo(1);
+            runUnderLoad(script, home, 7_000);
+            assertThat(script.countLedGroups(home)).isEqualTo(HOME_GROUP_COUNT);
         });
     }
 
@@ -92,12 +100,11 @@ class FailbackTest {
             SimulatedNode home = restartFirstRegion(script);
             Machine leader = script.getNode(EU, 2).machine;
             script.cutLinks((from, to) -> from == leader && to == home.machine);
-
             runUnderLoad(script, home, 35_000);
             assertThat(script.countLedGroups(home)).isZero();
+
             script.healLinks();
-            runUnderLoad(script, home, 3_000);
-            assertThat(script.countLedGroups(home)).isEqualTo(1);
+            assertGradualFailback(script, home, home);
         });
     }
 
@@ -105,7 +112,8 @@ class FailbackTest {
     void stoppingNodePrefersWarmSuccessorButUsesAnyReadyOne() {
         FaultScript.run(script -> {
             SimulatedNode home = restartFirstRegion(script);
-            runUnderLoad(script, home, 3_000);
+            runUntilLeading(script, home, home, 1);
+            home.findShard(0).setUtilization(90);
 
             script.getNode(EU, 1).findShard(0).beginShutdown();
             runUnderLoad(script, home, 500);
@@ -129,8 +137,31 @@ class FailbackTest {
 
     /** Sends 1,000 reads per second to {@code node}. */
     static void runUnderLoad(FaultScript script, SimulatedNode node, long durationMillis) {
+        runAtRate(script, node, durationMillis, 1);
+    }
+
+    /** Loads {@code loadedNode} until {@code home} leads exactly {@code groupCount} groups, and returns the duration. */
+    static long runUntilLeading(FaultScript script, SimulatedNode home, SimulatedNode loadedNode, int groupCount) {
+        long startMillis = script.getNowMillis();
+        while (script.countLedGroups(home) < groupCount && script.getNowMillis() - startMillis < 6_000) {
+            runUnderLoad(script, loadedNode, 20);
+        }
+        assertThat(script.countLedGroups(home)).isEqualTo(groupCount);
+        return script.getNowMillis() - startMillis;
+    }
+
+    private static void assertGradualFailback(FaultScript script, SimulatedNode home, SimulatedNode loadedNode) {
+        runUntilLeading(script, home, loadedNode, 1);
+        for (int groupCount = 2; groupCount <= HOME_GROUP_COUNT; groupCount++) {
+            assertThat(runUntilLeading(script, home, loadedNode, groupCount)).isBetween(400L, 1_200L);
+        }
+    }
+
+    private static void runAtRate(FaultScript script, SimulatedNode node, long durationMillis, int readsPerMilli) {
         for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis++) {
-            script.askNode(node, script.createGet("key"));
+            for (int count = 0; count < readsPerMilli; count++) {
+                script.askNode(node, script.createGet("key"));
+            }
             script.runForMillis(1);
         }
     }

@@ -65,8 +65,8 @@ class HomeFollowingTest {
     void customerStaysWhileItsRegionTakesItsGroupsBack() {
         FaultScript.run(script -> {
             SimulatedNode home = FailbackTest.restartFirstRegion(script);
-            FailbackTest.runUnderLoad(script, home, 24_000);
-            home.findShard(0).setWarmingUp(true);
+            FailbackTest.runUntilLeading(script, home, home, FaultScript.PARTITION_COUNT);
+            home.findShard(0).setUtilization(90);
 
             for (long endMillis = script.getNowMillis() + FOLLOW_MILLIS + 5_000; script.getNowMillis() < endMillis; ) {
                 script.startCall(findRemoteClient(script), script.createGet("key"));

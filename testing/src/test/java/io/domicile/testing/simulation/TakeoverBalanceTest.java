@@ -24,8 +24,10 @@ class TakeoverBalanceTest {
             script.runForMillis(5_000);
             assertThat(countTakenGroups(script, leader)).isEqualTo(PARTITION_COUNT);
 
-            leader.findShard(0).setUtilization(leaderPercent);
             other.findShard(0).setUtilization(otherPercent);
+            // A reply with the previous utilization may be in flight.
+            script.runForMillis(200);
+            leader.findShard(0).setUtilization(leaderPercent);
             script.runForMillis(10_000);
 
             assertThat(countTakenGroups(script, other)).isEqualTo(expectedCount);

@@ -1,6 +1,7 @@
 package io.domicile.storage.segment.format;
 
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.Slice;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
