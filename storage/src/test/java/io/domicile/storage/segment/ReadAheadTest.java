@@ -36,7 +36,7 @@ class ReadAheadTest {
     private int version;
 
     @Test
-    void customerMissesOnlyOnce() {
+    void avoidsMostMissesAfterTheFirst() {
         createCustomers(4 << 20);
         IntStream.range(0, 100).forEach(this::compareCustomer);
         simulated.scheduler.runUntilIdle();
@@ -50,8 +50,8 @@ class ReadAheadTest {
 
         IntStream.range(100, 190).forEach(this::compareCustomer);
 
-        // The lookup of an absent key can be a false positive of its filter.
-        assertThat(store.getCacheCounts().missCount() - missCount).isLessThan(5);
+        // The simulated disk reports some extents as absent from the page cache, and those are not read ahead.
+        assertThat(store.getCacheCounts().missCount() - missCount).isLessThan(90 * (CARD_COUNT + 1) / 4);
     }
 
     @ParameterizedTest

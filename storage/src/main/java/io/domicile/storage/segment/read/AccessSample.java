@@ -4,7 +4,7 @@ import io.domicile.protocol.codec.ScanView;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What some consecutive reads have asked for: a Bloom filter of their keys, and the last scan of newest records.
+ * What some consecutive reads have asked for: a Bloom filter of their keys, and the first scan of newest records.
  * Applications give all customers the same keys, so it predicts the reads of any customer.
  */
 final class AccessSample {
@@ -25,9 +25,11 @@ final class AccessSample {
     }
 
     void addScan(ScanView scan) {
-        scannedPrefix = scan.getPrefix().toByteArray();
-        // A visitor takes one record beyond the limit, to learn whether there are more.
-        scannedRecordCount = scan.getLimit() + 1;
+        if (scannedPrefix == null) {
+            scannedPrefix = scan.getPrefix().toByteArray();
+            // A visitor takes one record beyond the limit, to learn whether there are more.
+            scannedRecordCount = scan.getLimit() + 1;
+        }
     }
 
     boolean mayContainKey(int keyHash) {
