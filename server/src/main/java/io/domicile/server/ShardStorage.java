@@ -19,7 +19,7 @@ record ShardStorage(WriteAheadLog log, RecordStore store, Scheduler scheduler, W
     /** The store's cache gets this fraction of the shard's memory. */
     private static final int CACHE_DIVISOR = 8;
 
-    private static final int RECORD_CACHE_DIVISOR = 3;
+    private static final int RECORD_CACHE_DIVISOR = 2;
 
     /** The record caches are outside the heap, so they also stay below this fraction of the machine's or cgroup's memory. */
     private static final int PHYSICAL_MEMORY_DIVISOR = 16;
