@@ -36,6 +36,7 @@ import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.recovery.RecoveryCoordinator;
 import io.domicile.core.request.CommandExecutor;
+import io.domicile.core.request.HotCustomers;
 import io.domicile.core.request.PlacementFeed;
 import io.domicile.core.request.Relay;
 import io.domicile.core.request.RequestHandler;
@@ -448,6 +449,7 @@ public final class Shard {
                 executor,
                 responses,
                 relay,
+                new HotCustomers(settings, clock, loopScheduler),
                 placementFeed,
                 operatorCommands::execute);
     }

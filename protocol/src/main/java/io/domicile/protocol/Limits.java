@@ -39,6 +39,9 @@ public final class Limits {
     /** A shard refuses a request that it could not start within this time. */
     public static final long MAX_SERVER_WAIT_MILLIS = 1_000;
 
+    /** A shard refuses a request with a deadline that has waited this long for its turn. */
+    public static final long MAX_QUEUE_DELAY_MILLIS = 1_000;
+
     /** A request id older than this, by the customer's watermark, is refused. */
     public static final long REQUEST_ID_RETENTION_MILLIS = 120_000;
 

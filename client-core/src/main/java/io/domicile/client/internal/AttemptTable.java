@@ -22,6 +22,10 @@ final class AttemptTable {
         return oldestCallId == nextCallId;
     }
 
+    long getNextCallId() {
+        return nextCallId;
+    }
+
     /** Adds an attempt of {@code call} and returns its call id, which is never used again. */
     long addCall(Call call) {
         if (nextCallId - oldestCallId == calls.length) {

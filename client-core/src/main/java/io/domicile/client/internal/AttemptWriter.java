@@ -2,15 +2,22 @@ package io.domicile.client.internal;
 
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.wire.RequestFrame;
+import java.util.concurrent.TimeUnit;
 
 /** Encodes a {@link RequestFrame} in a buffer that all links of a core share. It keeps no contents after a send. */
 final class AttemptWriter {
     private final ProtoWriter frame = new ProtoWriter();
     private final ProtoWriter attemptFields = new ProtoWriter();
+    private final long originNanos;
+
+    /** Creates a writer whose times are positive from {@code nowNanos} on. */
+    AttemptWriter(long nowNanos) {
+        originNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(1);
+    }
 
     /** Appends the current attempt of {@code call}. */
     void addAttempt(Call call) {
-        call.writeAttemptFields(attemptFields);
+        call.writeAttemptFields(attemptFields, originNanos);
         frame.writeLengthPrefix(RequestFrame.REQUESTS_FIELD_NUMBER, call.getRequestBytes() + attemptFields.getLength());
         frame.writeRawBytes(call.getEncodedRequest());
         frame.writeRawBytes(attemptFields.getSlice());
@@ -18,7 +25,11 @@ final class AttemptWriter {
     }
 
     /** Sends the added attempts. A frame without any is a ping. */
-    void sendFrame(ClientNetwork network, ShardAddress address) {
+    void sendFrame(ClientNetwork network, ShardAddress address, long nowNanos) {
+        if (frame.getLength() > 0) {
+            frame.writeVarint(
+                    RequestFrame.SENT_MILLIS_FIELD_NUMBER, TimeUnit.NANOSECONDS.toMillis(nowNanos - originNanos));
+        }
         try {
             network.sendFrame(address, frame.getSlice());
         } finally {

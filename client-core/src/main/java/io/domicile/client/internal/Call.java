@@ -51,6 +51,10 @@ public abstract class Call {
 
     // Set on admission.
     long startNanos;
+
+    /** It is 0 for the client's own calls, which have no timeout. */
+    int timeoutMillis;
+
     int partition;
 
     RequestIds.@Nullable Id requestId;
@@ -87,6 +91,14 @@ public abstract class Call {
 
     int backoffCount;
     long retryNanos;
+
+    /** The budget from which the next attempt needs a token, because the last one was refused as overloaded. */
+    @Nullable
+    RetryBudget refusingBudget;
+
+    /** The budget whose token the call holds until its next response. */
+    @Nullable
+    RetryBudget tokenSource;
 
     // Residence state.
     private boolean hasResidence;
@@ -213,6 +225,19 @@ public abstract class Call {
         return isInFlight ? prefetchReceiver() : encodedRequest.getArray().length;
     }
 
+    final boolean accessesRecords() {
+        return command == Request.CommandCase.TRANSACTION || command == Request.CommandCase.SCAN;
+    }
+
+    /**
+     * Returns whether a third of the timeout has passed. A throttled queue whose oldest call is overdue sends its newest
+     * first, or every call would wait until just before its deadline.
+     */
+    final boolean isOverdue(long nowNanos) {
+        return getAgeMillis(nowNanos) * 3
+                >= (timeoutMillis > 0 ? timeoutMillis : ClientSettings.DEFAULT.requestTimeoutMillis());
+    }
+
     final boolean canChangeState() {
         return switch (command) {
             case ABORT_MOVE, RESTORE_RECORDS, RETIRE_DISK, FORCE_REBUILD -> true;
@@ -286,8 +311,13 @@ public abstract class Call {
         return encodedRequest;
     }
 
-    /** Writes the other fields of the attempt that has just started. */
-    final void writeAttemptFields(ProtoWriter writer) {
+    /** Writes the other fields of the attempt that has just started. Its deadline counts from {@code originNanos}. */
+    final void writeAttemptFields(ProtoWriter writer, long originNanos) {
+        if (timeoutMillis > 0) {
+            writer.writeVarint(
+                    Request.DEADLINE_MILLIS_FIELD_NUMBER,
+                    TimeUnit.NANOSECONDS.toMillis(startNanos - originNanos) + timeoutMillis);
+        }
         writer.writeVarint(Request.CALL_ID_FIELD_NUMBER, callId);
         writer.writeVarint(Request.MIN_SEQUENCE_FIELD_NUMBER, minSequence);
         writer.writeBool(Request.RELAY_FIELD_NUMBER, isRelayed);

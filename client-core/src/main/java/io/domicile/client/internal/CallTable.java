@@ -39,6 +39,11 @@ final class CallTable {
         return callCount;
     }
 
+    /** Returns how many calls of one throttled customer may wait. They leave room for the others of its partition. */
+    int getMaxCustomerCalls() {
+        return settings.maxOutstandingRequests() / 2;
+    }
+
     /** Adds {@code call}, whose partition is set, or rejects it as overloaded and returns false. */
     boolean admitCall(Call call) {
         int size = call.getRequestBytes();
@@ -51,6 +56,7 @@ final class CallTable {
                             + partitionCallCounts[call.partition] + " of them in the partition of this one"));
             return false;
         }
+        call.timeoutMillis = Math.toIntExact(settings.requestTimeoutMillis());
         callCount++;
         partitionCallCounts[call.partition]++;
         byteCount += size;

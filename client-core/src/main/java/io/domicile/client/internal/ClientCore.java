@@ -37,6 +37,7 @@ public final class ClientCore {
     private static final int PREFETCH_COUNT = 16;
 
     private static final int RESPONSE_TAG = (ResponseFrame.RESPONSES_FIELD_NUMBER << 3) | ProtoReader.LENGTH_DELIMITED;
+    private static final int MAX_CALL_ID_TAG = (ResponseFrame.MAX_CALL_ID_FIELD_NUMBER << 3) | ProtoReader.VARINT;
 
     private final SharedTopology sharedTopology;
     private final int regionIndex;
@@ -208,7 +209,12 @@ public final class ClientCore {
         @Nullable Call[] answeredCalls = new Call[PREFETCH_COUNT];
         int count = 0;
         for (; count < PREFETCH_COUNT && frameReader.hasRemaining(); count++) {
-            if (frameReader.readTag() != RESPONSE_TAG) {
+            int tag = frameReader.readTag();
+            if (tag == MAX_CALL_ID_TAG) {
+                link.setMaxCallId(frameReader.readVarint());
+                break;
+            }
+            if (tag != RESPONSE_TAG) {
                 throw new MalformedMessageException("a frame has a field that is no response");
             }
             requireWellFormed(responses[count].wrap(frameReader.readBytes(encodedResponse)));
@@ -242,9 +248,7 @@ public final class ClientCore {
             call.reject(failure);
         } else if (calls.admitCall(call)) {
             call.startNanos = nowNanos;
-            boolean accessesRecords =
-                    call.command == Request.CommandCase.TRANSACTION || call.command == Request.CommandCase.SCAN;
-            if (accessesRecords && call.partition != topology.getCatalogPartition()) {
+            if (call.accessesRecords() && call.partition != topology.getCatalogPartition()) {
                 call.clientRegion = regionIndex;
             }
             if (call.isWrite) {

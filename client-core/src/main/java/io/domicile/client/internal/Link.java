@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Link {
     static final int LARGE_REQUEST_BYTES = 64 << 10;
     private static final int TARGET_FRAME_BYTES = 64 << 10;
+    private static final long UNLIMITED = Long.MAX_VALUE;
     private static final int MAX_FRAME_CALLS = 4096;
     private static final long PING_AFTER_NANOS = MILLISECONDS.toNanos(100);
     private static final long PING_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
@@ -47,6 +48,7 @@ final class Link {
     final ShardAddress address;
     final int region;
     final ResidenceLease lease;
+    final RetryBudget retryBudget = new RetryBudget();
 
     /** The map lists this shard as a replica of a partition that the client uses. */
     boolean isReplica;
@@ -58,6 +60,10 @@ final class Link {
     private final AttemptWriter attemptWriter;
     private final RandomGenerator random;
     private final Consumer<Call> rerouter;
+
+    /** The calls that address the shard itself, such as lease renewals. They do not wait for {@link #maxCallId}. */
+    private final ArrayDeque<Call> controlCalls = new ArrayDeque<>(0);
+
     private final ArrayDeque<Call> smallCalls = new ArrayDeque<>();
     private final ArrayDeque<Call> largeCalls = new ArrayDeque<>();
 
@@ -82,6 +88,9 @@ final class Link {
     private long reconnectDelayNanos = MIN_RECONNECT_NANOS;
     private long lastNeededNanos;
     private long minRoundTripNanos;
+
+    /** The highest call id that a shard with a backlog accepts at present. */
+    private long maxCallId = UNLIMITED;
 
     /** The bytes of small requests that were sent while the first of {@link #largeCalls} waited. */
     private long overtakingByteCount;
@@ -143,7 +152,11 @@ final class Link {
     /** Closes the link if nothing has needed it for a while, and returns whether it did. It then stays unreachable. */
     boolean closeIfIdle(long nowNanos) {
         boolean isNeeded = state != State.UNUSED && nowNanos - lastNeededNanos < CLOSE_AFTER_NANOS;
-        if (isNeeded || state == State.CONNECTING || !attempts.isEmpty() || hasQueuedCalls()) {
+        if (isNeeded
+                || state == State.CONNECTING
+                || !attempts.isEmpty()
+                || hasQueuedCalls()
+                || retryBudget.getIdleTickCount() == 0) {
             return false;
         }
         if (state == State.CONNECTED) {
@@ -168,7 +181,7 @@ final class Link {
     }
 
     boolean hasQueuedCalls() {
-        return !smallCalls.isEmpty() || !largeCalls.isEmpty();
+        return !smallCalls.isEmpty() || !largeCalls.isEmpty() || !controlCalls.isEmpty();
     }
 
     void enqueueCall(Call call, long nowNanos) {
@@ -177,11 +190,29 @@ final class Link {
         } else if (state == State.CONNECTED && attempts.isEmpty() && !hasQueuedCalls()) {
             quietSinceNanos = nowNanos;
         }
-        (call.getRequestBytes() < LARGE_REQUEST_BYTES ? smallCalls : largeCalls).add(call);
+        if (maxCallId != UNLIMITED) {
+            call.lastFailure = OverloadControl.THROTTLED;
+        }
+        if (maxCallId != UNLIMITED && call.target != null) {
+            controlCalls.add(call);
+        } else {
+            (call.getRequestBytes() < LARGE_REQUEST_BYTES ? smallCalls : largeCalls).add(call);
+        }
+    }
+
+    void setMaxCallId(long newMaxCallId) {
+        if (maxCallId == UNLIMITED) {
+            smallCalls.stream().filter(call -> call.target != null).forEach(controlCalls::add);
+            smallCalls.removeIf(call -> call.target != null);
+        }
+        maxCallId = newMaxCallId;
     }
 
     boolean canSendFrame() {
-        return state == State.CONNECTED && hasQueuedCalls() && network.isWritable(address);
+        return state == State.CONNECTED
+                && hasQueuedCalls()
+                && (attempts.getNextCallId() <= maxCallId || !controlCalls.isEmpty())
+                && network.isWritable(address);
     }
 
     /**
@@ -193,12 +224,16 @@ final class Link {
         Call largeCall = largeCalls.peek();
         boolean sendsLarge =
                 largeCall != null && (smallCalls.isEmpty() || overtakingByteCount >= largeCall.getRequestBytes());
-        ArrayDeque<Call> queue = sendsLarge ? largeCalls : smallCalls;
+        boolean sendsControl = !controlCalls.isEmpty();
+        ArrayDeque<Call> queue = sendsControl ? controlCalls : sendsLarge ? largeCalls : smallCalls;
+        long maxCount =
+                sendsControl ? MAX_FRAME_CALLS : Math.min(MAX_FRAME_CALLS, maxCallId - attempts.getNextCallId() + 1);
+        boolean sendsNewest = maxCallId != UNLIMITED && queue.element().isOverdue(nowNanos);
         int byteCount = 0;
-        for (int remaining = Math.min(queue.size(), MAX_FRAME_CALLS);
+        for (long remaining = Math.min(queue.size(), maxCount);
                 remaining > 0 && byteCount < TARGET_FRAME_BYTES;
                 remaining--) {
-            Call call = queue.remove();
+            Call call = sendsNewest ? queue.removeLast() : queue.remove();
             if (call.isDone || !call.maySendAt(nowNanos)) {
                 rerouter.accept(call);
             } else {
@@ -215,7 +250,7 @@ final class Link {
                 uploadEndNanos =
                         nowNanos + Math.min(MAX_UPLOAD_NANOS, backlogNanos + byteCount * UPLOAD_NANOS_PER_BYTE);
             }
-            attemptWriter.sendFrame(network, address);
+            attemptWriter.sendFrame(network, address, nowNanos);
         }
     }
 
@@ -242,6 +277,7 @@ final class Link {
     void handleConnect(long nowNanos) {
         state = State.CONNECTED;
         isDown = false;
+        maxCallId = UNLIMITED;
         uploadEndNanos = nowNanos;
         downloadEndNanos = nowNanos;
         markReachable(nowNanos);
@@ -275,6 +311,10 @@ final class Link {
 
     /** Runs the timers. During {@code stalledNanos} this thread did not run, which is not the node's fault. */
     void tick(long nowNanos, long stalledNanos) {
+        retryBudget.tick();
+        retryBudget.releaseCalls(nowNanos, rerouter);
+        dropAbandonedCalls(smallCalls);
+        dropAbandonedCalls(largeCalls);
         switch (state) {
             case UNUSED -> {}
             case CONNECTING -> {
@@ -301,6 +341,12 @@ final class Link {
         }
     }
 
+    private void dropAbandonedCalls(ArrayDeque<Call> queue) {
+        while (!queue.isEmpty() && queue.element().isAbandoned()) {
+            rerouter.accept(queue.remove());
+        }
+    }
+
     private void startConnecting(long nowNanos) {
         state = State.CONNECTING;
         quietSinceNanos = nowNanos;
@@ -323,7 +369,7 @@ final class Link {
     private void sendPing(long nowNanos) {
         isPingPending = true;
         pingDeadlineNanos = nowNanos + Math.max(0, uploadEndNanos - nowNanos) + PING_TIMEOUT_NANOS;
-        attemptWriter.sendFrame(network, address);
+        attemptWriter.sendFrame(network, address, nowNanos);
     }
 
     private void expireAttempts(long nowNanos) {
@@ -362,7 +408,9 @@ final class Link {
         calls.forEach(Call::abandonAttempt);
         calls.addAll(smallCalls);
         calls.addAll(largeCalls);
+        calls.addAll(controlCalls);
 
+        controlCalls.clear();
         smallCalls.clear();
         largeCalls.clear();
         calls.forEach(rerouter);

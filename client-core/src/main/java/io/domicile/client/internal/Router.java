@@ -55,6 +55,7 @@ final class Router {
     private final LinkTable links;
     private final ResidenceChecker residence;
     private final TopologyFetcher fetcher;
+    private final OverloadControl overloadControl;
     private final Clock clock;
     private final RandomGenerator random;
     private final @Nullable Group[] groups;
@@ -88,13 +89,14 @@ final class Router {
         this.clock = clock;
         this.random = random;
         this.groups = new Group[(topology.getCatalogPartition() + 1) * Topology.REGION_COUNT];
-        AttemptWriter attemptWriter = new AttemptWriter();
+        AttemptWriter attemptWriter = new AttemptWriter(nowNanos);
         this.links = new LinkTable(
                 topology,
                 location,
                 (address, region) -> new Link(
                         address, region, network, attemptWriter, random, new ResidenceLease(cache), this::routeCall));
         this.residence = new ResidenceChecker(cache, calls, links, this::routeCall);
+        this.overloadControl = new OverloadControl(calls, this::routeCall);
         this.fetcher = new TopologyFetcher(sharedTopology, links, random, nowNanos);
     }
 
@@ -118,7 +120,7 @@ final class Router {
 
     /** Queues the next attempt of {@code call} on a link, or makes the call wait. */
     void routeCall(Call call) {
-        if (discardIfAbandoned(call)) {
+        if (discardIfAbandoned(call) || !overloadControl.admitCall(call, nowNanos)) {
             return;
         }
         if (call.target != null) {
@@ -190,6 +192,7 @@ final class Router {
             call.complete(response);
             return;
         }
+        overloadControl.recordResponse(call, link, response, nowNanos);
         if (response.hasRedirect()) {
             Redirect redirect = response.getRedirect();
             call.recordRedirect(link.region);
@@ -248,6 +251,7 @@ final class Router {
     void tick() {
         fetcher.tick(nowNanos);
         routeBacklog(BACKLOG_CALLS_PER_TICK);
+        overloadControl.tick(nowNanos);
         while (!backoffQueue.isEmpty() && nowNanos - backoffQueue.element().retryNanos >= 0) {
             routeCall(backoffQueue.remove());
         }

@@ -3,6 +3,7 @@ package io.domicile.core.partition;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.Leader;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.storage.RecordStore;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ public abstract class RoutedTask {
 
     /** When the task first had to wait, or -1. */
     long waitingSinceMillis = -1;
+
+    long maxWaitMillis = Limits.MAX_SERVER_WAIT_MILLIS;
 
     /** The leadership for which the task awaits the confirmation of {@link #awaitedRound}. */
     @Nullable
@@ -37,6 +40,11 @@ public abstract class RoutedTask {
         awaitedLeader = null;
         this.minSequence = minSequence;
         this.needsQuorum = needsQuorum;
+    }
+
+    /** Shortens the time after which a waiting task is refused. */
+    protected final void limitWait(long waitMillis) {
+        maxWaitMillis = Math.min(maxWaitMillis, waitMillis);
     }
 
     Digest getDigest() {

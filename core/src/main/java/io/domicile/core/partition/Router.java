@@ -11,7 +11,6 @@ import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.storage.DamagedCustomerException;
@@ -229,7 +228,7 @@ public final class Router {
     }
 
     private void resume(RoutedTask task) {
-        if (getWaitedMillis(task) >= Limits.MAX_SERVER_WAIT_MILLIS) {
+        if (getWaitedMillis(task) >= task.maxWaitMillis) {
             counters.count(Counter.REQUESTS_EXPIRED);
             CustomerHeader header = customers.getHeader(task.getDigest());
             if (customers.isDamaged(task.getDigest())) {

@@ -13,6 +13,7 @@ import io.domicile.core.peer.Session;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Permission;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
@@ -45,6 +46,16 @@ public final class RequestHandler {
     /** The year 3000. It keeps expiry times far from overflow. */
     private static final long MAX_REQUEST_TIME_MILLIS = 32_503_680_000_000L;
 
+    private static final Response PAST_DEADLINE = Failures.create(
+                    FailureCode.FAILURE_CODE_OVERLOADED, "the request waited too long for its shard")
+            .build();
+    private static final Response HOT_CUSTOMER = Response.newBuilder()
+            .setFailure(Failure.newBuilder()
+                    .setCode(FailureCode.FAILURE_CODE_OVERLOADED)
+                    .setDetail("the customer's requests exceed its share of the shard")
+                    .setHotCustomer(true))
+            .build();
+
     private final LocalShard localShard;
     private final Counters counters;
     private final Session session;
@@ -53,10 +64,12 @@ public final class RequestHandler {
     private final Router router;
     private final CommandExecutor executor;
     private final Relay relay;
+    private final HotCustomers hotCustomers;
     private final PlacementFeed placementFeed;
     private final Function<Request, Response.Builder> operatorCommands;
     private final ResponseWriter responses;
     private final Slice[] jurisdictionNames;
+    private final RequestView queuedRequest = new RequestView();
     private final HeaderView probedHeader = new HeaderView();
 
     /** The task of the request that is being received. It is replaced when a request has to wait. */
@@ -72,6 +85,7 @@ public final class RequestHandler {
             CommandExecutor executor,
             ResponseWriter responses,
             Relay relay,
+            HotCustomers hotCustomers,
             PlacementFeed placementFeed,
             Function<Request, Response.Builder> operatorCommands) {
         this.localShard = localShard;
@@ -84,6 +98,7 @@ public final class RequestHandler {
         this.operatorCommands = operatorCommands;
         this.executor = executor;
         this.relay = relay;
+        this.hotCustomers = hotCustomers;
         this.responses = responses;
         jurisdictionNames = localShard.getTopology().jurisdictions().stream()
                 .map(jurisdiction -> Slice.copyOf(ByteString.copyFromUtf8(jurisdiction.name())))
@@ -105,8 +120,10 @@ public final class RequestHandler {
                 responder.addHostState(answer.getShardStatusBuilder());
             }
             responses.sendResponse(responder, request.getCallId(), answer);
+        } else if (hotCustomers.isHot(request)) {
+            queueHotRequest(request, role, responder);
         } else if (!request.hasProbe() || !tryConfirmLocally(request, responder)) {
-            reusableTask.dispatchRequest(request, role, responder);
+            startRequest(request, role, responder);
         }
     }
 
@@ -135,7 +152,39 @@ public final class RequestHandler {
 
     public void tick() {
         relay.tick();
+        hotCustomers.startPeriod();
         executor.setFailingBack(partitions.hasHomeGroupLedElsewhere());
+    }
+
+    private void startRequest(RequestView request, Role role, Responder responder) {
+        if (request.getRemainingMillis() <= 0) {
+            counters.count(Counter.REQUESTS_PAST_DEADLINE);
+            sendRefusal(request, responder, PAST_DEADLINE);
+            return;
+        }
+        long sentByteCount = responses.getSentByteCount();
+        reusableTask.dispatchRequest(request, role, responder);
+        hotCustomers.chargeRequest(request, responses.getSentByteCount() - sentByteCount);
+    }
+
+    private void queueHotRequest(RequestView request, Role role, Responder responder) {
+        byte[] encoded = request.getEncoded().toByteArray();
+        long remainingMillis = Math.min(request.getRemainingMillis(), Limits.MAX_SERVER_WAIT_MILLIS);
+        boolean isQueued = hotCustomers.tryQueueRequest(request, waitedMillis -> {
+            queuedRequest.wrap(new Slice().wrap(encoded)).setRemainingMillis(remainingMillis - waitedMillis);
+            startRequest(queuedRequest, role, responder);
+            queuedRequest.clear();
+        });
+        counters.count(isQueued ? Counter.HOT_CUSTOMER_REQUESTS_QUEUED : Counter.HOT_CUSTOMER_REQUESTS_SHED);
+        if (!isQueued) {
+            sendRefusal(request, responder, HOT_CUSTOMER);
+        }
+    }
+
+    private void sendRefusal(RequestView request, Responder responder, Response refusal) {
+        counters.count(Counter.REQUESTS_SHED);
+        responses.beginResponse().writeFields(refusal);
+        responses.sendResponse(responder, request.getCallId());
     }
 
     /** Returns the answer to a request that is refused or addresses the shard, or null. */
@@ -228,6 +277,7 @@ public final class RequestHandler {
         @Override
         protected void prepareToWait() {
             reusableTask = new ClientTask();
+            limitWait(request.getRemainingMillis());
             request = request.copyRequest();
         }
 

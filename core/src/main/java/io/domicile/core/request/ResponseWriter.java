@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 public final class ResponseWriter {
     private final Incarnations incarnations;
     private final ProtoWriter fields = new ProtoWriter();
+    private long sentByteCount;
 
     public ResponseWriter(Incarnations incarnations) {
         this.incarnations = incarnations;
@@ -37,6 +38,7 @@ public final class ResponseWriter {
     void sendResponse(Responder responder, long callId) {
         fields.writeVarint(Response.CALL_ID_FIELD_NUMBER, callId);
         fields.writeVarint(Response.INCARNATION_FIELD_NUMBER, incarnations.getCurrent());
+        sentByteCount += fields.getLength();
         responder.respond(fields.getSlice());
         fields.clear();
     }
@@ -58,6 +60,10 @@ public final class ResponseWriter {
             }
             sendResponse(responder, callId);
         };
+    }
+
+    long getSentByteCount() {
+        return sentByteCount;
     }
 
     void discardResponse() {

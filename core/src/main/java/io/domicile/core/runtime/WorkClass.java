@@ -8,6 +8,9 @@ public enum WorkClass {
     /** Work for which requests wait: the cutover of a move, and the copy of a customer with a gap or with damage. */
     REQUEST_BLOCKING(0.2),
 
+    /** The requests of customers who would otherwise take most of the loop. */
+    HOT_CUSTOMERS(0.15),
+
     /** The loop's part of checkpoints, purges and cleaning. */
     STORE_MAINTENANCE(0.08),
 

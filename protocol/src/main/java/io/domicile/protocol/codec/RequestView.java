@@ -58,6 +58,8 @@ public final class RequestView {
     private boolean hasClientRegion;
     private int clientRegion;
     private long clockReading;
+    private long deadlineMillis;
+    private long remainingMillis = Long.MAX_VALUE;
     private @Nullable Request message;
 
     public static RequestView copyOf(Request request) {
@@ -116,6 +118,8 @@ public final class RequestView {
         hasClientRegion = false;
         clientRegion = 0;
         clockReading = 0;
+        deadlineMillis = 0;
+        remainingMillis = Long.MAX_VALUE;
         message = null;
     }
 
@@ -184,6 +188,19 @@ public final class RequestView {
 
     public long getClockReading() {
         return clockReading;
+    }
+
+    public long getDeadlineMillis() {
+        return deadlineMillis;
+    }
+
+    /** Returns the time until the deadline, which only the host can compute. It is unlimited in a copy. */
+    public long getRemainingMillis() {
+        return remainingMillis;
+    }
+
+    public void setRemainingMillis(long remainingMillis) {
+        this.remainingMillis = remainingMillis;
     }
 
     public boolean isForCatalog() {
@@ -267,6 +284,7 @@ public final class RequestView {
                 clientRegion = (int) reader.readVarint();
             }
             case (Request.CLOCK_READING_FIELD_NUMBER << 3) | FIXED64 -> clockReading = reader.readFixed64();
+            case (Request.DEADLINE_MILLIS_FIELD_NUMBER << 3) | VARINT -> deadlineMillis = reader.readVarint();
             default -> {
                 int fieldNumber = WireFormat.getTagFieldNumber(tag);
                 if (WireFormat.getTagWireType(tag) == LENGTH_DELIMITED && CommandCase.forNumber(fieldNumber) != null) {

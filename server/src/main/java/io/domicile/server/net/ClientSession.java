@@ -1,6 +1,7 @@
 package io.domicile.server.net;
 
 import io.domicile.core.host.Responder;
+import io.domicile.core.request.ClientClock;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.codec.MalformedMessageException;
@@ -15,6 +16,7 @@ import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,10 +56,15 @@ final class ClientSession implements ConnectionListener {
     private final ConnectionLimit.@Nullable Entry limitEntry;
 
     private final RequestQueue waitingRequests = new RequestQueue();
+    private final ClientClock clientClock = new ClientClock();
+    private final ReceiveWindow window = new ReceiveWindow();
     private final Responder readResponder = response -> addResponse(response, FailureCode.FAILURE_CODE_OVERLOADED);
     private final Responder writeResponder =
             response -> addResponse(response, FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
 
+    private long startedCallId;
+    private long previousTickMillis;
+    private boolean wasEmptyAtTick;
     private long bytesSinceWritable;
     private int unwritableTicks;
     private int idleTicks;
@@ -110,6 +117,7 @@ final class ClientSession implements ConnectionListener {
             hasPing = true;
             queueToFlush();
         } else {
+            clientClock.observeFrame(waitingRequests.getSentMillis(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
             queueToRun();
         }
     }
@@ -153,12 +161,14 @@ final class ClientSession implements ConnectionListener {
     }
 
     /** Passes the next decoded request to the shard, unless its response would have to wait. */
-    void submitRequest(RequestView request) {
+    void submitRequest(RequestView request, long nowMillis) {
         isTurnOver |= closed || !canWrite();
         if (isTurnOver) {
             return;
         }
         waitingRequests.markSubmitted(request);
+        clientClock.applyDeadline(request, nowMillis);
+        startedCallId = Math.max(startedCallId, request.getCallId());
         Responder responder = request.isWrite() ? writeResponder : readResponder;
         int byteCount = request.getEncoded().getLength();
         if (byteCount <= SMALL_MESSAGE_BYTES) {
@@ -206,7 +216,8 @@ final class ClientSession implements ConnectionListener {
         connection.getChannel().close();
     }
 
-    void tick() {
+    void tick(long nowMillis) {
+        updateWindow(nowMillis);
         if (idleTicks == 0 && limitEntry != null) {
             limitEntry.markUsed();
         }
@@ -234,6 +245,24 @@ final class ClientSession implements ConnectionListener {
 
     boolean isClosed() {
         return closed;
+    }
+
+    private void updateWindow(long nowMillis) {
+        boolean isEmpty = waitingRequests.isEmpty();
+        // After a pause, a tick can precede the first poll. So only two successive ticks show an empty socket.
+        boolean isDrained = isEmpty && wasEmptyAtTick;
+        if (isDrained) {
+            clientClock.markDrained(previousTickMillis);
+        }
+        wasEmptyAtTick = isEmpty;
+        previousTickMillis = nowMillis;
+        long delayMillis = isEmpty ? 0 : clientClock.getDelayMillis(nowMillis);
+        if (canWrite() && window.updateWindow(nowMillis, startedCallId, delayMillis, isDrained)) {
+            connection.send(ResponseFrame.newBuilder()
+                    .setMaxCallId(window.getMaxCallId())
+                    .build());
+            queueToFlush();
+        }
     }
 
     private boolean canWrite() {

@@ -75,10 +75,12 @@ final class ClientSessions {
         while (!auditedOrders.isEmpty()) {
             auditedOrders.remove().run();
         }
-        long deadlineNanos = System.nanoTime() + TIME_SLICE_NANOS;
+        long nowNanos = System.nanoTime();
+        long deadlineNanos = nowNanos + TIME_SLICE_NANOS;
         while (!awaitsPoll && !runQueue.isEmpty()) {
-            batch.runSessions(runQueue);
-            if (!runQueue.isEmpty() && System.nanoTime() - deadlineNanos >= 0) {
+            batch.runSessions(runQueue, TimeUnit.NANOSECONDS.toMillis(nowNanos));
+            nowNanos = System.nanoTime();
+            if (!runQueue.isEmpty() && nowNanos - deadlineNanos >= 0) {
                 awaitsPoll = true;
                 exhaustedSliceCount++;
                 runQueue.forEach(ClientSession::updateAutoRead);
@@ -86,7 +88,6 @@ final class ClientSessions {
                 loop.schedule(this::resumeRequests, 0, TimeUnit.NANOSECONDS);
             }
         }
-        long nowNanos = System.nanoTime();
         backlogNanos += hadBacklog ? nowNanos - previousRunEndNanos : 0;
         previousRunEndNanos = nowNanos;
         hadBacklog = awaitsPoll;
@@ -100,7 +101,10 @@ final class ClientSessions {
 
     void tick() {
         sessions.removeIf(ClientSession::isClosed);
-        sessions.forEach(ClientSession::tick);
+        long nowMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+        for (int index = 0; index < sessions.size(); index++) {
+            sessions.get(index).tick(nowMillis);
+        }
     }
 
     int countConnections() {

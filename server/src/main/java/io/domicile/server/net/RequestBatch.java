@@ -20,13 +20,15 @@ final class RequestBatch {
     private final List<ClientSession> sessionsByRequest = new ArrayList<>(MAX_REQUESTS);
     private final List<ClientSession> sessions = new ArrayList<>(MAX_REQUESTS);
     private final Runnable submitter = this::submitRequests;
+    private long startMillis;
 
     RequestBatch(ShardInput shard) {
         this.shard = shard;
     }
 
     /** Gives the first sessions of {@code runQueue} one turn each. */
-    void runSessions(Queue<ClientSession> runQueue) {
+    void runSessions(Queue<ClientSession> runQueue, long nowMillis) {
+        startMillis = nowMillis;
         while (requests.size() < MAX_REQUESTS && !runQueue.isEmpty()) {
             addSession(runQueue.remove());
         }
@@ -52,7 +54,7 @@ final class RequestBatch {
 
     private void submitRequests() {
         for (int index = 0; index < requests.size(); index++) {
-            sessionsByRequest.get(index).submitRequest(requests.get(index));
+            sessionsByRequest.get(index).submitRequest(requests.get(index), startMillis);
         }
     }
 }

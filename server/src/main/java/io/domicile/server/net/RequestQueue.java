@@ -10,6 +10,7 @@ import java.util.Arrays;
 /** The encoded requests that wait in one session, in one reused array. A request is zeroed when it is removed. */
 final class RequestQueue {
     private static final int REQUEST_TAG = (RequestFrame.REQUESTS_FIELD_NUMBER << 3) | ProtoReader.LENGTH_DELIMITED;
+    private static final int SENT_MILLIS_TAG = (RequestFrame.SENT_MILLIS_FIELD_NUMBER << 3) | ProtoReader.VARINT;
     private static final int MAX_REQUESTS_PER_FRAME = 1 << 19;
     private static final int MAX_RETAINED_BYTES = 64 << 10;
     private static final byte[] EMPTY_ARRAY = new byte[0];
@@ -21,15 +22,21 @@ final class RequestQueue {
     private int submittedOffset;
     private int decodedOffset;
     private int endOffset;
+    private long sentMillis;
 
     /** Copies the requests of a {@link RequestFrame}, or adds none and throws {@link MalformedMessageException}. */
     void addFrame(Slice frame) {
-        validateFrame(frame);
-        if (frame.getLength() > array.length - endOffset) {
-            resizeArray(getByteCount() + frame.getLength());
+        int byteCount = readFrameFields(frame);
+        if (byteCount > array.length - endOffset) {
+            resizeArray(getByteCount() + byteCount);
         }
-        frame.copyTo(array, endOffset);
-        endOffset += frame.getLength();
+        System.arraycopy(frame.getArray(), frame.getOffset(), array, endOffset, byteCount);
+        endOffset += byteCount;
+    }
+
+    /** Returns the {@code sent_millis} of the last frame. */
+    long getSentMillis() {
+        return sentMillis;
     }
 
     boolean isEmpty() {
@@ -83,11 +90,21 @@ final class RequestQueue {
         return endOffset - startOffset;
     }
 
-    private void validateFrame(Slice frame) {
+    /** Validates {@code frame}, sets {@link #sentMillis}, and returns the size of the requests at its start. */
+    private int readFrameFields(Slice frame) {
         reader.wrap(frame);
+        sentMillis = 0;
         try {
             for (int count = 0; reader.hasRemaining(); count++) {
-                if (reader.readTag() != REQUEST_TAG) {
+                int byteCount = reader.getPosition() - frame.getOffset();
+                int tag = reader.readTag();
+                if (tag == SENT_MILLIS_TAG) {
+                    sentMillis = reader.readVarint();
+                    if (!reader.hasRemaining()) {
+                        return byteCount;
+                    }
+                }
+                if (tag != REQUEST_TAG) {
                     throw new MalformedMessageException("message " + count + " has an unexpected tag");
                 }
                 if (count == MAX_REQUESTS_PER_FRAME) {
@@ -95,6 +112,7 @@ final class RequestQueue {
                 }
                 reader.skipField(REQUEST_TAG);
             }
+            return frame.getLength();
         } finally {
             reader.clear();
         }

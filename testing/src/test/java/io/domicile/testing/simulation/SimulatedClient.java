@@ -9,6 +9,8 @@ import io.domicile.client.internal.ClientNetwork;
 import io.domicile.client.internal.ClientSettings;
 import io.domicile.client.internal.ResponseView;
 import io.domicile.client.internal.ShardAddress;
+import io.domicile.core.Shard;
+import io.domicile.core.request.ClientClock;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Request;
@@ -19,6 +21,7 @@ import io.domicile.testing.simulation.Environment.TraceLevel;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -31,6 +34,7 @@ final class SimulatedClient implements ClientNetwork {
     private final class Connection {
         final ShardAddress address;
         final SimulatedNode node;
+        final ClientClock clientClock = new ClientClock();
         SimulatedShard shard;
 
         Connection(ShardAddress address) {
@@ -59,12 +63,36 @@ final class SimulatedClient implements ClientNetwork {
             if (shard.isStopped() && node.isRunning()) {
                 reset();
             }
+            if (!node.machine.isPaused()) {
+                clientClock.markDrained(getNodeMillis());
+            }
             shard.execute(() -> {
                 if (frame.getRequestsCount() == 0) {
                     notifyClient(() -> core.receiveFrame(address, new Slice()));
+                    return;
                 }
-                shard.receiveRequests(frame.getRequestsList(), this::sendResponse);
+                clientClock.observeFrame(frame.getSentMillis(), getNodeMillis());
+                shard.receiveRequests(
+                        frame.getRequestsList(),
+                        view -> clientClock.applyDeadline(view, getNodeMillis()),
+                        this::sendResponse);
+                long lastCallId = frame.getRequestsList().getLast().getCallId();
+                if (clientClock.getDelayMillis(getNodeMillis()) > 0) {
+                    // Like the server after a backlog, it closes the client's window for a tick.
+                    sendMaxCallId(lastCallId);
+                    environment.events.scheduleMillis(Shard.TICK_MILLIS, () -> sendMaxCallId(Long.MAX_VALUE));
+                }
             });
+        }
+
+        private long getNodeMillis() {
+            return TimeUnit.NANOSECONDS.toMillis(node.machine.clock.getMonotonicNanos());
+        }
+
+        private void sendMaxCallId(long maxCallId) {
+            byte[] frame =
+                    ResponseFrame.newBuilder().setMaxCallId(maxCallId).build().toByteArray();
+            notifyClient(() -> core.receiveFrame(address, new Slice().wrap(frame)));
         }
 
         private void sendResponse(Response response) {

@@ -171,12 +171,13 @@ final class SimulatedShard implements Network {
 
     /** Must be called from a task of {@link #execute}. */
     void receiveRequest(Request request, Consumer<Response> responder) {
-        receiveRequests(List.of(request), responder);
+        receiveRequests(List.of(request), _ -> {}, responder);
     }
 
     /** Passes one batch. Like the server, it overwrites the requests' bytes afterwards. */
-    void receiveRequests(List<Request> requests, Consumer<Response> responder) {
+    void receiveRequests(List<Request> requests, Consumer<RequestView> deadlineSetter, Consumer<Response> responder) {
         List<RequestView> views = requests.stream().map(RequestView::copyOf).toList();
+        views.forEach(deadlineSetter);
         shard.receiveBatch(views, () -> {
             for (int requestIndex = 0; requestIndex < views.size(); requestIndex++) {
                 submitRequest(requests.get(requestIndex), views.get(requestIndex), responder);

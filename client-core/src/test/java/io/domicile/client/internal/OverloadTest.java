@@ -1,0 +1,119 @@
+package io.domicile.client.internal;
+
+import static io.domicile.client.internal.ScriptedCluster.createRead;
+import static io.domicile.client.internal.ScriptedCluster.createWrite;
+import static io.domicile.client.internal.ScriptedCluster.fail;
+import static io.domicile.client.internal.ScriptedCluster.serve;
+import static io.domicile.protocol.wire.FailureCode.FAILURE_CODE_OVERLOADED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.client.internal.ScriptedCluster.RecordedCall;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.ResponseFrame;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class OverloadTest {
+    private static final int TICKS_PER_SECOND = 100;
+
+    private final ScriptedCluster cluster = new ScriptedCluster(ClientSettings.DEFAULT);
+
+    @BeforeEach
+    void confirmResidence() {
+        cluster.runCall(createRead(1));
+        cluster.runCall(createRead(2));
+    }
+
+    @Test
+    void sendsTheSameDeadlineWithEveryAttempt() {
+        cluster.attempts.clear();
+        cluster.answerRequests(attempt -> fail(FAILURE_CODE_OVERLOADED));
+        cluster.runCall(createRead(1));
+        cluster.advanceMillis(500);
+
+        assertThat(cluster.attempts.stream().map(attempt -> attempt.request().getDeadlineMillis()))
+                .hasSizeGreaterThan(1)
+                .containsOnly(1 + ClientSettings.DEFAULT.requestTimeoutMillis());
+    }
+
+    @Test
+    void failsAWriteBeyondTheWindowDefinitelyAndStillRenewsTheLease() {
+        List<ScriptedCluster.Attempt> renewals = new ArrayList<>();
+        cluster.leaseScript = attempt -> {
+            renewals.add(attempt);
+            return null;
+        };
+        extendWindow(1);
+        List<RecordedCall> calls = submitWrites(2);
+        cluster.advanceMillis(4_500);
+
+        assertThat(calls.get(0).hasSucceeded()).isTrue();
+        assertThat(calls.get(1).getAttemptCount()).isZero();
+        assertThat(calls.get(1).getFailureCode()).isEqualTo(FAILURE_CODE_OVERLOADED);
+        assertThat(renewals).isNotEmpty();
+    }
+
+    @Test
+    void sendsTheNewestCallFirstOnceTheOldestIsOverdue() {
+        cluster.leaseScript = attempt -> null;
+        cluster.advanceMillis(10);
+        cluster.runCall(createRead(1));
+        extendWindow(0);
+        List<RecordedCall> calls = submitWrites(3);
+        extendWindow(1);
+        cluster.advanceMillis(1_500);
+        extendWindow(1);
+
+        assertThat(calls).map(RecordedCall::hasSucceeded).containsExactly(true, false, true);
+    }
+
+    @Test
+    void boundsRetriesWhileNothingSucceedsAndThenServesTheBacklog() {
+        cluster.answerRequests(attempt -> fail(FAILURE_CODE_OVERLOADED));
+        List<RecordedCall> calls = submitWrites(1_000);
+        cluster.attempts.clear();
+        cluster.advanceMillis(1_000);
+        assertThat(cluster.attempts).hasSizeBetween(1, TICKS_PER_SECOND + 1);
+
+        cluster.answerRequests(attempt -> serve(attempt, 0));
+        cluster.advanceMillis(200);
+        assertThat(calls).allMatch(RecordedCall::hasSucceeded);
+    }
+
+    @Test
+    void throttlesTheFirstAttemptsOfAHotCustomerOnly() {
+        Response.Builder refusal = fail(FAILURE_CODE_OVERLOADED);
+        refusal.getFailureBuilder().setHotCustomer(true);
+        cluster.answerRequests(attempt -> attempt.request().getDigestLow() == 1 ? refusal : serve(attempt, 0));
+        submitWrites(1);
+        cluster.attempts.clear();
+
+        List<RecordedCall> calls = submitWrites(1_000);
+        assertThat(cluster.attempts).isEmpty();
+        assertThat(cluster.runCall(createRead(2)).hasSucceeded()).isTrue();
+
+        cluster.answerRequests(attempt -> serve(attempt, 0));
+        cluster.advanceMillis(100);
+        assertThat(calls).allMatch(RecordedCall::hasSucceeded);
+    }
+
+    private List<RecordedCall> submitWrites(int count) {
+        List<RecordedCall> calls = Stream.generate(() -> cluster.submitCall(createWrite(1)))
+                .limit(count)
+                .toList();
+        cluster.deliverEvents();
+        return calls;
+    }
+
+    private void extendWindow(int callCount) {
+        ResponseFrame frame = ResponseFrame.newBuilder()
+                .setMaxCallId(cluster.attempts.getLast().request().getCallId() + callCount)
+                .build();
+        cluster.core.receiveFrame(new ShardAddress(0, 0), new Slice().wrap(frame.toByteArray()));
+        cluster.deliverEvents();
+    }
+}
