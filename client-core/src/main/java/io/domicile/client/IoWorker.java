@@ -164,6 +164,12 @@ final class IoWorker implements ClientNetwork {
     }
 
     @Override
+    public boolean isUploading(ShardAddress address) {
+        Connection connection = connections.get(address);
+        return connection != null && connection.hasQueuedFragments();
+    }
+
+    @Override
     public void sendFrame(ShardAddress address, Slice frame) {
         Connection connection = connections.get(address);
         if (connection != null) {

@@ -1,7 +1,9 @@
 package io.domicile.transport;
 
 import com.google.protobuf.MessageLite;
+import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.protocol.wire.Hello;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -21,6 +23,10 @@ public final class Connection {
     /** The version of the handshake and of every frame that follows it. */
     public static final int FORMAT_VERSION = 3;
 
+    /** A larger frame is sent in fragments. On a client's connection, later small frames overtake it. */
+    public static final int MAX_UNFRAGMENTED_BYTES = 768 << 10;
+
+    private static final int MAX_QUEUED_FRAGMENT_BYTES = 12 << 20;
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(512 << 10, 1 << 20);
 
     private final Channel channel;
@@ -28,6 +34,11 @@ public final class Connection {
     private final Hello hello;
     private final TlsRecordWriter records;
     private final FrameWriter writer;
+    private final FragmentQueue fragments;
+    private final boolean keepsOrder;
+    private Runnable writabilityListener = () -> {};
+    private boolean hasQueuedFragments;
+    private boolean isFragmentQueueFull;
     private @Nullable DelayHandler delayHandler;
     private boolean needsFlush;
     private boolean closed;
@@ -38,6 +49,8 @@ public final class Connection {
         this.hello = hello;
         records = new TlsRecordWriter(channel.pipeline().context(SslHandler.class));
         writer = new FrameWriter(records::writeRecord);
+        fragments = new FragmentQueue(channel, writer, this::finishFragment);
+        keepsOrder = hello.getKind() != ConnectionKind.CONNECTION_KIND_CLIENT;
     }
 
     public Channel getChannel() {
@@ -59,7 +72,11 @@ public final class Connection {
 
     /** Queues one frame of opaque bytes. */
     public void send(Slice bytes) {
-        writer.addFrame(bytes);
+        if (bytes.getLength() > MAX_UNFRAGMENTED_BYTES || (hasQueuedFragments && keepsOrder)) {
+            queueFragments(new Slice().wrap(bytes.toByteArray()));
+        } else {
+            writer.addFrame(bytes);
+        }
         finishSend();
     }
 
@@ -70,7 +87,13 @@ public final class Connection {
 
     /** Like {@link #sendBatched(MessageLite)}, for an encoded message. */
     public void sendBatched(Slice message) {
-        writer.addBatchedMessage(message);
+        if (message.getLength() > MAX_UNFRAGMENTED_BYTES) {
+            ProtoWriter frame = new ProtoWriter(ProtoWriter.computeFieldBytes(1, message));
+            frame.writeBytes(1, message);
+            queueFragments(frame.getSlice());
+        } else {
+            writer.addBatchedMessage(message);
+        }
         finishSend();
     }
 
@@ -82,9 +105,14 @@ public final class Connection {
         }
     }
 
-    /** Returns false once the connection is closed, or while about 1 MiB waits for the socket. */
+    /** Returns false once the connection is closed, or while about 1 MiB waits for the socket, or 12 MiB for fragmentation. */
     public boolean isWritable() {
-        return channel.isWritable();
+        return !isFragmentQueueFull && channel.isWritable();
+    }
+
+    /** Returns whether a large frame has not been written completely. */
+    public boolean hasQueuedFragments() {
+        return hasQueuedFragments;
     }
 
     /** Returns the size of the frames that were sent and have not reached the socket yet. */
@@ -92,6 +120,7 @@ public final class Connection {
         ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
         return (buffer == null ? 0 : buffer.totalPendingWriteBytes())
                 + writer.getBufferedBytes()
+                + fragments.getQueuedBytes()
                 + (delayHandler == null ? 0 : delayHandler.getHeldBytes());
     }
 
@@ -105,7 +134,7 @@ public final class Connection {
 
     /** Resets the connection. Unsent bytes are discarded, also in the kernel, so that they cannot arrive late. */
     public void close() {
-        writer.discardBuffer();
+        discardOutput();
         resetChannel(channel);
     }
 
@@ -138,6 +167,7 @@ public final class Connection {
         }
         ConnectionListener listener = listenerFactory.apply(this);
         ListenerHandler handler = new ListenerHandler(listener);
+        writabilityListener = listener::resumeWriting;
         FrameDecoder decoder = channel.pipeline().get(FrameDecoder.class);
         decoder.setAdmission(listener::admitFrame);
         decoder.setReceiver(handler::receiveFrame);
@@ -145,9 +175,34 @@ public final class Connection {
         channel.pipeline().remove(handshake);
     }
 
+    private void queueFragments(Slice frame) {
+        fragments.addFrame(frame);
+        updateFragmentState();
+    }
+
+    private void finishFragment() {
+        boolean wasFull = isFragmentQueueFull;
+        updateFragmentState();
+        finishSend();
+        flush();
+        if ((wasFull || !hasQueuedFragments) && isWritable()) {
+            writabilityListener.run();
+        }
+    }
+
+    private void updateFragmentState() {
+        hasQueuedFragments = !fragments.isEmpty();
+        isFragmentQueueFull = fragments.getQueuedBytes() >= MAX_QUEUED_FRAGMENT_BYTES;
+    }
+
+    private void discardOutput() {
+        writer.discardBuffer();
+        fragments.discardFrames();
+    }
+
     private void finishSend() {
         if (closed) {
-            writer.discardBuffer();
+            discardOutput();
         } else {
             needsFlush = true;
         }
@@ -178,7 +233,8 @@ public final class Connection {
 
         @Override
         public void channelWritabilityChanged(ChannelHandlerContext context) {
-            if (channel.isWritable()) {
+            fragments.requestTurn();
+            if (isWritable()) {
                 listener.resumeWriting();
             }
         }
@@ -186,7 +242,7 @@ public final class Connection {
         @Override
         public void channelInactive(ChannelHandlerContext context) {
             closed = true;
-            writer.discardBuffer();
+            discardOutput();
             listener.handleClose(failure);
         }
 

@@ -6,8 +6,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.util.concurrent.FastThreadLocal;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,12 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits a connection's input into frames. It buffers a frame only after its length has been admitted. */
 final class FrameDecoder extends ByteToMessageDecoder {
-    private static final int SHARED_ARRAY_BYTES = 64 << 10;
     /** Holds zeros between two frames. The connections of a thread share it, so it stays in the CPU cache. */
     private static final FastThreadLocal<byte[]> SHARED_ARRAY = new FastThreadLocal<>() {
         @Override
         protected byte[] initialValue() {
-            return new byte[SHARED_ARRAY_BYTES];
+            return new byte[ConnectionListener.MAX_SHARED_FRAME_BYTES];
         }
     };
 
@@ -29,6 +30,12 @@ final class FrameDecoder extends ByteToMessageDecoder {
     private IntPredicate admission = byteCount -> true;
     /** Null during the handshake, whose frames go to the next handler. */
     private @Nullable Consumer<Slice> receiver;
+
+    /** The frame that takes the next input bytes, up to its limit. */
+    private @Nullable ByteBuffer openFrame;
+
+    /** The frame whose fragments are arriving. */
+    private @Nullable ByteBuffer fragmentedFrame;
 
     private boolean isFrameAdmitted;
     private boolean isPaused;
@@ -59,28 +66,10 @@ final class FrameDecoder extends ByteToMessageDecoder {
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
         if (hasFailed) {
             input.skipBytes(input.readableBytes());
-        }
-        if (input.readableBytes() < Frames.HEADER_BYTES) {
-            return;
-        }
-        int byteCount = input.getInt(input.readerIndex());
-        if (byteCount < 0 || byteCount > Limits.MAX_FRAME_BYTES) {
-            hasFailed = true;
-            throw new TooLongFrameException(Frames.describeOversizedFrame(byteCount));
-        }
-        isFrameAdmitted = isFrameAdmitted || admission.test(byteCount);
-        isPaused = !isFrameAdmitted;
-        if (isPaused) {
-            context.channel().config().setAutoRead(false);
-        } else if (input.readableBytes() >= Frames.HEADER_BYTES + byteCount) {
-            isFrameAdmitted = false;
-            hasCompletedFrame = true;
-            input.skipBytes(Frames.HEADER_BYTES);
-            if (receiver == null) {
-                output.add(input.readRetainedSlice(byteCount));
-            } else {
-                deliverFrame(receiver, input, byteCount);
-            }
+        } else if (openFrame != null && receiver != null) {
+            continueFrame(receiver, openFrame, input);
+        } else if (input.readableBytes() >= Frames.HEADER_BYTES) {
+            beginFrame(context, input, output);
         }
     }
 
@@ -95,14 +84,67 @@ final class FrameDecoder extends ByteToMessageDecoder {
         context.fireChannelReadComplete();
     }
 
-    private void deliverFrame(Consumer<Slice> target, ByteBuf input, int byteCount) {
-        boolean isShared = byteCount <= SHARED_ARRAY_BYTES;
-        byte[] array = isShared ? SHARED_ARRAY.get() : new byte[byteCount];
-        input.readBytes(array, 0, byteCount);
+    private void beginFrame(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+        int header = input.getInt(input.readerIndex());
+        boolean isFragment = (header & Frames.FRAGMENT_FLAG) != 0 && receiver != null;
+        int byteCount = isFragment ? header & ~Frames.FRAGMENT_FLAG : header;
+        if (byteCount < 0 || byteCount > Limits.MAX_FRAME_BYTES) {
+            hasFailed = true;
+            throw new TooLongFrameException(Frames.describeOversizedFrame(byteCount));
+        }
+        isFrameAdmitted = isFrameAdmitted || (isFragment && fragmentedFrame != null) || admission.test(byteCount);
+        isPaused = !isFrameAdmitted;
+        if (isPaused) {
+            context.channel().config().setAutoRead(false);
+        } else if (isFragment) {
+            consumeHeader(input);
+            beginFragment(byteCount);
+        } else if (byteCount > ConnectionListener.MAX_SHARED_FRAME_BYTES && receiver != null) {
+            consumeHeader(input);
+            openFrame = ByteBuffer.allocate(byteCount);
+        } else if (input.readableBytes() >= Frames.HEADER_BYTES + byteCount) {
+            consumeHeader(input);
+            hasCompletedFrame = true;
+            if (receiver == null) {
+                output.add(input.readRetainedSlice(byteCount));
+            } else {
+                byte[] array = SHARED_ARRAY.get();
+                input.readBytes(array, 0, byteCount);
+                deliverFrame(receiver, array, byteCount);
+                Arrays.fill(array, 0, byteCount, (byte) 0);
+            }
+        }
+    }
+
+    private void consumeHeader(ByteBuf input) {
+        isFrameAdmitted = false;
+        input.skipBytes(Frames.HEADER_BYTES);
+    }
+
+    private void beginFragment(int frameBytes) {
+        ByteBuffer target = fragmentedFrame != null ? fragmentedFrame : ByteBuffer.allocate(frameBytes);
+        if (target.capacity() != frameBytes || frameBytes <= Frames.FRAGMENT_BYTES) {
+            hasFailed = true;
+            throw new CorruptedFrameException("a fragment states an invalid frame length of " + frameBytes + " bytes");
+        }
+        target.limit(Math.min(frameBytes, target.position() + Frames.FRAGMENT_BYTES));
+        openFrame = target;
+        fragmentedFrame = target.limit() < frameBytes ? target : null;
+    }
+
+    private void continueFrame(Consumer<Slice> target, ByteBuffer buffer, ByteBuf input) {
+        int byteCount = Math.min(buffer.remaining(), input.readableBytes());
+        input.readBytes(buffer.array(), buffer.position(), byteCount);
+        buffer.position(buffer.position() + byteCount);
+        openFrame = buffer.hasRemaining() ? buffer : null;
+        if (buffer.position() == buffer.capacity()) {
+            hasCompletedFrame = true;
+            deliverFrame(target, buffer.array(), buffer.capacity());
+        }
+    }
+
+    private void deliverFrame(Consumer<Slice> target, byte[] array, int byteCount) {
         target.accept(frame.wrap(array, 0, byteCount));
         frame.clear();
-        if (isShared) {
-            Arrays.fill(array, 0, byteCount, (byte) 0);
-        }
     }
 }

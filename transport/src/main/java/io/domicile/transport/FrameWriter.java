@@ -40,6 +40,12 @@ final class FrameWriter {
         appendBytes(frame);
     }
 
+    void addFragment(int frameBytes, Slice fragment) {
+        batchOffset = NO_BATCH;
+        reserveBytes(Frames.HEADER_BYTES).putInt(Frames.FRAGMENT_FLAG | frameBytes);
+        appendBytes(fragment);
+    }
+
     /** Adds one message of a frame that consists of repeated field 1. Only a frame with one message spans records. */
     void addBatchedMessage(Slice message) {
         int fieldBytes = 1 + CodedOutputStream.computeUInt32SizeNoTag(message.getLength()) + message.getLength();

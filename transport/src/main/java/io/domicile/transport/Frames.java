@@ -7,9 +7,15 @@ import io.domicile.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 
-/** The framing of every connection: a 32-bit big-endian length, then at most {@link Limits#MAX_FRAME_BYTES}. */
+/**
+ * The framing of every connection: a 32-bit big-endian length, then at most {@link Limits#MAX_FRAME_BYTES}. One frame at a
+ * time may be sent in fragments, with whole frames between them. Each fragment has the frame's length plus {@link
+ * #FRAGMENT_FLAG}, and then the next {@link #FRAGMENT_BYTES} or the rest.
+ */
 final class Frames {
     static final int HEADER_BYTES = Integer.BYTES;
+    static final int FRAGMENT_FLAG = 1 << 30;
+    static final int FRAGMENT_BYTES = 256 << 10;
 
     private Frames() {}
 

@@ -27,9 +27,11 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.TooLongFrameException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -99,6 +101,31 @@ class ConnectionTest {
             sendFrame(connection, ByteString.copyFrom(bytes));
             assertThat(echoedFrames.take().equals(ByteString.copyFrom(bytes))).isTrue();
         }
+    }
+
+    @Test
+    void letsSmallFramesOvertakeAFragmentedOneOnlyForAClient() throws Exception {
+        int largeBytes = 4 * Connection.MAX_UNFRAGMENTED_BYTES + 1;
+        Connection peer = connectLocal("O=bank,ST=eu,L=eu-2,OU=node,CN=eu-2-0", CONNECTION_KIND_PEER);
+
+        assertThat(echoFrames(connectLocal(APP, CONNECTION_KIND_CLIENT), largeBytes, 0, 300_000, largeBytes + 1))
+                .containsExactly(0, 300_000, largeBytes, largeBytes + 1);
+        assertThat(echoFrames(peer, largeBytes, 0, 300_000, largeBytes + 1))
+                .containsExactly(largeBytes, 0, 300_000, largeBytes + 1);
+    }
+
+    @Test
+    void refusesFragmentsWithDifferentFrameLengths() throws Exception {
+        Connection connection = connectLocal(APP, CONNECTION_KIND_CLIENT);
+
+        connection
+                .getChannel()
+                .writeAndFlush(Unpooled.buffer()
+                        .writeInt(Frames.FRAGMENT_FLAG | 2 * Frames.FRAGMENT_BYTES)
+                        .writeZero(Frames.FRAGMENT_BYTES)
+                        .writeInt(Frames.FRAGMENT_FLAG | 3 * Frames.FRAGMENT_BYTES));
+
+        assertThat(serverCloseCause.get()).containsInstanceOf(CorruptedFrameException.class);
     }
 
     @Test
@@ -225,6 +252,19 @@ class ConnectionTest {
         assertThat(welcome.get().getRefusal()).contains("format version 99 is not supported");
         assertThat(welcome.get().getClusterSecret().size()).isZero();
         channel.closeFuture().sync();
+    }
+
+    /** Sends frames of the given sizes in one task, and returns the sizes of the echoed ones. */
+    private List<Integer> echoFrames(Connection connection, int... byteCounts) throws InterruptedException {
+        connection.getChannel().eventLoop().execute(() -> {
+            IntStream.of(byteCounts).forEach(byteCount -> connection.send(new Slice().wrap(new byte[byteCount])));
+            connection.flush();
+        });
+        List<Integer> echoedCounts = new ArrayList<>();
+        while (echoedCounts.size() < byteCounts.length) {
+            echoedCounts.add(echoedFrames.take().size());
+        }
+        return echoedCounts;
     }
 
     private Connection connectLocal(String subject, ConnectionKind kind) throws Exception {

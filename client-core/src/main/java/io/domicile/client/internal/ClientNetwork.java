@@ -13,6 +13,11 @@ public interface ClientNetwork {
     /** Returns whether a frame would go to the socket now. When this turns true, call {@link ClientCore#flush}. */
     boolean isWritable(ShardAddress address);
 
+    /** Returns whether a large frame is still being written. When this turns false, call {@link ClientCore#flush}. */
+    default boolean isUploading(ShardAddress address) {
+        return false;
+    }
+
     /** Writes an encoded {@code RequestFrame} to an open connection at once. It is valid only during the call. */
     void sendFrame(ShardAddress address, Slice frame);
 }

@@ -209,10 +209,10 @@ final class Link {
     }
 
     boolean canSendFrame() {
-        return state == State.CONNECTED
-                && hasQueuedCalls()
-                && (attempts.getNextCallId() <= maxCallId || !controlCalls.isEmpty())
-                && network.isWritable(address);
+        boolean hasSendableCall = !controlCalls.isEmpty()
+                || ((!smallCalls.isEmpty() || findSendableLargeCall() != null)
+                        && attempts.getNextCallId() <= maxCallId);
+        return hasSendableCall && state == State.CONNECTED && network.isWritable(address);
     }
 
     /**
@@ -221,7 +221,7 @@ final class Link {
      * check of residence, and the send time from which a confirmation counts.
      */
     void sendFrame(long nowNanos) {
-        Call largeCall = largeCalls.peek();
+        Call largeCall = findSendableLargeCall();
         boolean sendsLarge =
                 largeCall != null && (smallCalls.isEmpty() || overtakingByteCount >= largeCall.getRequestBytes());
         boolean sendsControl = !controlCalls.isEmpty();
@@ -339,6 +339,11 @@ final class Link {
                 }
             }
         }
+    }
+
+    /** A large request that waited in the connection would leave long after its check of residence. */
+    private @Nullable Call findSendableLargeCall() {
+        return largeCalls.isEmpty() || network.isUploading(address) ? null : largeCalls.element();
     }
 
     private void dropAbandonedCalls(ArrayDeque<Call> queue) {

@@ -111,7 +111,11 @@ class OverloadTest {
 
     private void extendWindow(int callCount) {
         ResponseFrame frame = ResponseFrame.newBuilder()
-                .setMaxCallId(cluster.attempts.getLast().request().getCallId() + callCount)
+                .setMaxCallId(cluster.attempts
+                                .get(cluster.attempts.size() - 1)
+                                .request()
+                                .getCallId()
+                        + callCount)
                 .build();
         cluster.core.receiveFrame(new ShardAddress(0, 0), new Slice().wrap(frame.toByteArray()));
         cluster.deliverEvents();

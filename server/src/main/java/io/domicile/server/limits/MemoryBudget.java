@@ -58,20 +58,28 @@ public final class MemoryBudget {
             if (!exceedsUserLimit && usedBytes + addedBytes <= maxBytes + reserveBytes) {
                 return true;
             }
-            long nowNanos = nanoClock.getAsLong();
-            List<Account> stalled = evictableAccounts.stream()
-                    .takeWhile(each -> nowNanos - each.progressNanos >= STALL_NANOS)
-                    .filter(each -> !each.equals(account) && (!exceedsUserLimit || each.user.equals(account.user)))
-                    .limit(1)
-                    .toList();
-            if (stalled.isEmpty()) {
+            if (!evictStalledAccount(account, exceedsUserLimit)) {
                 return false;
             }
-            Account victim = stalled.getFirst();
-            warning.logWarning("Closing a stalled connection of {}, because memory for clients is short", victim.user);
-            victim.close();
-            victim.evictor.run();
         }
+    }
+
+    /** Evicts the account that has stalled longest, other than {@code account}, or returns false. */
+    private boolean evictStalledAccount(Account account, boolean onlyOfSameUser) {
+        long nowNanos = nanoClock.getAsLong();
+        List<Account> stalled = evictableAccounts.stream()
+                .takeWhile(each -> nowNanos - each.progressNanos >= STALL_NANOS)
+                .filter(each -> !each.equals(account) && (!onlyOfSameUser || each.user.equals(account.user)))
+                .limit(1)
+                .toList();
+        if (stalled.isEmpty()) {
+            return false;
+        }
+        Account victim = stalled.getFirst();
+        warning.logWarning("Closing a stalled connection of {}, because memory for clients is short", victim.user);
+        victim.close();
+        victim.evictor.run();
+        return true;
     }
 
     /** The bytes that one connection holds for one purpose. One thread at a time may use it. */
@@ -116,6 +124,21 @@ public final class MemoryBudget {
                 }
                 setCharge(charge);
                 return ensureCapacity(this, charge);
+            }
+        }
+
+        /**
+         * Returns whether the user may start work that adds large responses, after evicting its stalled accounts if necessary.
+         * It may while it holds fewer bytes than are free, so each user leaves about half of the rest to the next.
+         */
+        public boolean ensureFairShare() {
+            synchronized (MemoryBudget.this) {
+                while (bytesByUser.getOrDefault(user, 0L) >= maxBytes - usedBytes) {
+                    if (!evictStalledAccount(this, true) && !evictStalledAccount(this, bytesByUser.containsKey(user))) {
+                        return false;
+                    }
+                }
+                return true;
             }
         }
 

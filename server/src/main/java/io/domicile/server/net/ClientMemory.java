@@ -15,7 +15,7 @@ final class ClientMemory {
 
     private final Connection connection;
 
-    /** The frame that is arriving, and the requests that wait for their turn. */
+    /** The frames that are arriving, and the requests that wait for their turn. */
     private final MemoryBudget.Account input;
 
     /** The requests that the shard has not answered. Closing the connection does not free them. */
@@ -37,17 +37,17 @@ final class ClientMemory {
 
     boolean tryReserveFrame(int byteCount) {
         long charge = (long) CHARGE_PER_FRAME_BYTE * byteCount;
-        boolean fits = input.tryResize(waitingBytes + charge);
-        frameBytes = fits ? charge : 0;
+        boolean fits = input.tryResize(waitingBytes + frameBytes + charge);
+        frameBytes += fits ? charge : 0;
         return fits;
     }
 
-    /** Replaces the reserved frame by the new size of the waiting requests. */
-    boolean tryQueueFrame(int newWaitingBytes) {
+    /** Replaces a reserved frame of {@code byteCount} bytes by the new size of the waiting requests. */
+    boolean tryQueueFrame(int byteCount, int newWaitingBytes) {
         waitingBytes = newWaitingBytes;
-        input.recordTransfer(frameBytes / CHARGE_PER_FRAME_BYTE);
-        frameBytes = 0;
-        return input.tryResize(waitingBytes);
+        input.recordTransfer(byteCount);
+        frameBytes -= (long) CHARGE_PER_FRAME_BYTE * byteCount;
+        return input.tryResize(waitingBytes + frameBytes);
     }
 
     void setWaitingBytes(int newWaitingBytes) {
@@ -73,7 +73,7 @@ final class ClientMemory {
         long previousBytes = unsentBytes;
         unsentBytes = connection.getUnsentBytes();
         output.recordTransfer(Math.max(0, previousBytes - unsentBytes));
-        return output.forceResize(unsentBytes);
+        return output.forceResize(unsentBytes) && (!connection.hasQueuedFragments() || output.ensureFairShare());
     }
 
     boolean hasUnsentBytes() {

@@ -45,6 +45,9 @@ final class ClientSession implements ConnectionListener {
     /** The shard's limit on the number of pending requests bounds the memory of messages up to this size. */
     private static final int SMALL_MESSAGE_BYTES = 1 << 10;
 
+    /** After this many ticks without a backlog, a whole interval between two ticks had none. */
+    private static final int DRAINED_TICKS = 2;
+
     private static final int MAX_READS_PER_POLL = 4;
     private static final Logger LOG = LoggerFactory.getLogger(ClientSession.class);
 
@@ -64,7 +67,11 @@ final class ClientSession implements ConnectionListener {
 
     private long startedCallId;
     private long previousTickMillis;
-    private boolean wasEmptyAtTick;
+
+    /** The ticks since requests last had to wait for a later cycle, up to {@link #DRAINED_TICKS}. */
+    private int ticksWithoutBacklog;
+
+    private boolean hasBacklog;
     private long bytesSinceWritable;
     private int unwritableTicks;
     private int idleTicks;
@@ -110,7 +117,7 @@ final class ClientSession implements ConnectionListener {
             reportMalformedInput(e);
             throw e;
         }
-        if (!memory.tryQueueFrame(waitingRequests.getChargedBytes())) {
+        if (!memory.tryQueueFrame(bytes.getLength(), waitingRequests.getChargedBytes())) {
             throw new IOException("a frame of " + bytes.getLength() + " bytes exceeds the memory budget");
         }
         if (bytes.isEmpty()) {
@@ -129,6 +136,7 @@ final class ClientSession implements ConnectionListener {
 
     @Override
     public void resumeWriting() {
+        isOutputWithinBudget = isOutputWithinBudget || memory.measureOutput();
         unwritableTicks = 0;
         if (!waitingRequests.isEmpty()) {
             queueToRun();
@@ -207,7 +215,9 @@ final class ClientSession implements ConnectionListener {
 
     /** Reads only while no request waits, so that the socket's buffers push back on the client. */
     void updateAutoRead() {
-        connection.getChannel().config().setAutoRead(waitingRequests.isEmpty() && !isFrameWaiting);
+        hasBacklog = !waitingRequests.isEmpty();
+        ticksWithoutBacklog = hasBacklog ? 0 : ticksWithoutBacklog;
+        connection.getChannel().config().setAutoRead(!hasBacklog && !isFrameWaiting);
     }
 
     /** Closes in an orderly way, which a client does not report as a failure. */
@@ -248,15 +258,13 @@ final class ClientSession implements ConnectionListener {
     }
 
     private void updateWindow(long nowMillis) {
-        boolean isEmpty = waitingRequests.isEmpty();
-        // After a pause, a tick can precede the first poll. So only two successive ticks show an empty socket.
-        boolean isDrained = isEmpty && wasEmptyAtTick;
+        ticksWithoutBacklog = hasBacklog ? 0 : Math.min(ticksWithoutBacklog + 1, DRAINED_TICKS);
+        boolean isDrained = ticksWithoutBacklog == DRAINED_TICKS;
         if (isDrained) {
             clientClock.markDrained(previousTickMillis);
         }
-        wasEmptyAtTick = isEmpty;
         previousTickMillis = nowMillis;
-        long delayMillis = isEmpty ? 0 : clientClock.getDelayMillis(nowMillis);
+        long delayMillis = hasBacklog ? clientClock.getDelayMillis(nowMillis) : 0;
         if (canWrite() && window.updateWindow(nowMillis, startedCallId, delayMillis, isDrained)) {
             connection.send(ResponseFrame.newBuilder()
                     .setMaxCallId(window.getMaxCallId())
@@ -302,6 +310,11 @@ final class ClientSession implements ConnectionListener {
         } else {
             bytesSinceWritable += byteCount;
             connection.sendBatched(response);
+        }
+        if (byteCount > Connection.MAX_UNFRAGMENTED_BYTES) {
+            // The next request waits for a check of the time slice and of the memory budget.
+            isTurnOver = true;
+            isOutputWithinBudget &= memory.measureOutput();
         }
         queueToFlush();
     }

@@ -33,7 +33,7 @@ final class ReceiveWindow {
      *
      * @param startedCallId the call id of the last request that has started
      * @param delayMillis how long the waiting requests have waited, or 0 if there is none
-     * @param isDrained no request was waiting at this tick or the previous one
+     * @param isDrained the session has had no backlog since the previous tick
      */
     boolean updateWindow(long nowMillis, long startedCallId, long delayMillis, boolean isDrained) {
         double rate = (double) (startedCallId - previousCallId) / (double) Math.max(1, nowMillis - previousMillis);

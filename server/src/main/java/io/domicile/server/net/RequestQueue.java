@@ -5,18 +5,29 @@ import io.domicile.protocol.codec.ProtoReader;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.RequestFrame;
+import io.domicile.transport.ConnectionListener;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 
-/** The encoded requests that wait in one session, in one reused array. A request is zeroed when it is removed. */
+/**
+ * The encoded requests that wait in one session. They normally fit one reused array, in which a request is zeroed when it is
+ * removed. A backlog continues in further arrays, and a large frame keeps its own.
+ */
 final class RequestQueue {
     private static final int REQUEST_TAG = (RequestFrame.REQUESTS_FIELD_NUMBER << 3) | ProtoReader.LENGTH_DELIMITED;
     private static final int SENT_MILLIS_TAG = (RequestFrame.SENT_MILLIS_FIELD_NUMBER << 3) | ProtoReader.VARINT;
     private static final int MAX_REQUESTS_PER_FRAME = 1 << 19;
-    private static final int MAX_RETAINED_BYTES = 64 << 10;
+    private static final int MAX_RETAINED_BYTES = ConnectionListener.MAX_SHARED_FRAME_BYTES;
     private static final byte[] EMPTY_ARRAY = new byte[0];
 
     private final ProtoReader reader = new ProtoReader();
     private final Slice slice = new Slice();
+
+    /** The requests that follow those of {@link #array}. Each buffer holds them up to its position. */
+    private final ArrayDeque<ByteBuffer> laterBuffers = new ArrayDeque<>(0);
+
+    private int laterCapacityBytes;
     private byte[] array = EMPTY_ARRAY;
     private int startOffset;
     private int submittedOffset;
@@ -24,14 +35,18 @@ final class RequestQueue {
     private int endOffset;
     private long sentMillis;
 
-    /** Copies the requests of a {@link RequestFrame}, or adds none and throws {@link MalformedMessageException}. */
+    /** Adds the requests of a {@link RequestFrame}, or adds none and throws {@link MalformedMessageException}. */
     void addFrame(Slice frame) {
         int byteCount = readFrameFields(frame);
-        if (byteCount > array.length - endOffset) {
-            resizeArray(getByteCount() + byteCount);
+        if (frame.getLength() > MAX_RETAINED_BYTES) {
+            addBuffer(ByteBuffer.wrap(frame.getArray(), frame.getOffset(), byteCount)
+                    .slice()
+                    .position(byteCount));
+        } else if (laterCapacityBytes > 0 || getByteCount() + byteCount > MAX_RETAINED_BYTES) {
+            appendToLaterBuffer(frame, byteCount);
+        } else {
+            appendToArray(frame, byteCount);
         }
-        System.arraycopy(frame.getArray(), frame.getOffset(), array, endOffset, byteCount);
-        endOffset += byteCount;
     }
 
     /** Returns the {@code sent_millis} of the last frame. */
@@ -45,7 +60,7 @@ final class RequestQueue {
 
     /** Returns the memory that the waiting requests hold. The connection limit bounds an array that is retained. */
     int getChargedBytes() {
-        return array.length > MAX_RETAINED_BYTES ? array.length : getByteCount();
+        return laterCapacityBytes + (array.length > MAX_RETAINED_BYTES ? array.length : getByteCount());
     }
 
     boolean hasUndecodedRequests() {
@@ -67,19 +82,57 @@ final class RequestQueue {
     /** Removes the submitted requests. The other decoded ones are decoded again in a later batch. */
     void finishBatch() {
         if (submittedOffset == endOffset && array.length > MAX_RETAINED_BYTES) {
-            clear();
-            return;
+            dropArray();
         }
         Arrays.fill(array, startOffset, submittedOffset, (byte) 0);
         if (submittedOffset < endOffset) {
             setRange(submittedOffset, endOffset);
         } else {
             setRange(0, 0);
+            advanceIfEmpty();
         }
     }
 
-    /** Drops all requests and the array. */
+    /** Drops all requests and arrays. */
     void clear() {
+        laterBuffers.clear();
+        laterCapacityBytes = 0;
+        dropArray();
+    }
+
+    private void appendToLaterBuffer(Slice frame, int byteCount) {
+        if (byteCount > 0) {
+            if (laterBuffers.isEmpty() || laterBuffers.getLast().remaining() < byteCount) {
+                addBuffer(ByteBuffer.allocate(MAX_RETAINED_BYTES));
+            }
+            laterBuffers.getLast().put(frame.getArray(), frame.getOffset(), byteCount);
+        }
+    }
+
+    private void addBuffer(ByteBuffer buffer) {
+        laterBuffers.add(buffer);
+        laterCapacityBytes += buffer.capacity();
+        advanceIfEmpty();
+    }
+
+    private void advanceIfEmpty() {
+        if (laterCapacityBytes > 0 && isEmpty()) {
+            ByteBuffer next = laterBuffers.remove();
+            laterCapacityBytes -= next.capacity();
+            array = next.array();
+            setRange(next.arrayOffset(), next.arrayOffset() + next.position());
+        }
+    }
+
+    private void appendToArray(Slice frame, int byteCount) {
+        if (byteCount > array.length - endOffset) {
+            resizeArray(getByteCount() + byteCount);
+        }
+        System.arraycopy(frame.getArray(), frame.getOffset(), array, endOffset, byteCount);
+        endOffset += byteCount;
+    }
+
+    private void dropArray() {
         array = EMPTY_ARRAY;
         reader.clear();
         slice.clear();
@@ -120,9 +173,9 @@ final class RequestQueue {
 
     private void resizeArray(int requiredBytes) {
         int byteCount = getByteCount();
-        byte[] resized = new byte[requiredBytes + Math.min(byteCount, MAX_RETAINED_BYTES)];
+        byte[] resized = new byte[Math.min(requiredBytes + byteCount, MAX_RETAINED_BYTES)];
         System.arraycopy(array, startOffset, resized, 0, byteCount);
-        clear();
+        dropArray();
         array = resized;
         setRange(0, byteCount);
     }

@@ -11,11 +11,14 @@ import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestFrame;
 import io.domicile.protocol.wire.Transaction;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
 
 class RequestQueueTest {
     private static final RequestFrame FRAME = RequestFrame.newBuilder()
@@ -70,6 +73,38 @@ class RequestQueueTest {
         queue.finishBatch();
         assertThat(queue.isEmpty()).isTrue();
         assertThat(last.getEncoded().getArray()).containsOnly(0);
+    }
+
+    @Property(seed = "1", tries = 100)
+    void keepsTheOrderOfFramesOfAnySize(@ForAll @Size(max = 20) List<@IntRange(max = 100_000) Integer> keySizes) {
+        RequestQueue queue = new RequestQueue();
+        List<Integer> decodedSizes = new ArrayList<>();
+        for (int keySize : keySizes) {
+            queue.addFrame(Slice.copyOf(RequestFrame.newBuilder()
+                    .addRequests(
+                            Request.newBuilder().setCallId(1).setIdempotencyKey(ByteString.copyFrom(new byte[keySize])))
+                    .setSentMillis(keySize)
+                    .build()
+                    .toByteString()));
+            assertThat(queue.getSentMillis()).isEqualTo(keySize);
+            if (keySize % 3 == 0) {
+                decodedSizes.add(removeRequest(queue));
+            }
+        }
+        while (!queue.isEmpty()) {
+            decodedSizes.add(removeRequest(queue));
+        }
+
+        assertThat(decodedSizes).isEqualTo(keySizes);
+        assertThat(queue.getChargedBytes()).isZero();
+    }
+
+    /** Returns the size of the removed request's idempotency key. */
+    private static int removeRequest(RequestQueue queue) {
+        RequestView request = decodeRequest(queue);
+        queue.markSubmitted(request);
+        queue.finishBatch();
+        return request.getIdempotencyKey().getLength();
     }
 
     private static Slice createFrame(long... callIds) {

@@ -48,6 +48,10 @@ class ReadAllocationTest {
             // After a start, the store tries its first 4,096 reads before it runs them, which allocates.
             long allocatedBytes = 0;
             for (int round = 0; round < 2_000; round++) {
+                if (round % 500 == 0) {
+                    // Without a pause, the reads would be those of a hot customer, which wait in a queue.
+                    script.runForMillis(60);
+                }
                 responses.clear();
                 long initialBytes = threads.getCurrentThreadAllocatedBytes();
                 for (int index = 0; index < batch.size(); index++) {

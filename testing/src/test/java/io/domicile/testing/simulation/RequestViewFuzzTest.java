@@ -29,7 +29,8 @@ class RequestViewFuzzTest {
     private static final int REQUEST_COUNT = 20_000;
 
     /** The getters that have no counterpart in the generated message. */
-    private static final Set<String> DERIVED_GETTERS = Set.of("getEncoded", "getEncodedCommand", "getOperationCount");
+    private static final Set<String> DERIVED_GETTERS =
+            Set.of("getRemainingMillis", "getEncoded", "getEncodedCommand", "getOperationCount");
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final RequestView view = new RequestView();
