@@ -208,6 +208,14 @@ public interface RecordStore extends AutoCloseable {
     void checkpoint(Runnable onDurable);
 
     /**
+     * Returns a {@link #checkpoint} for the changes up to this call, which the caller may start later or never. The later
+     * it starts, the more of a customer's further changes it saves in the same write.
+     */
+    default Consumer<Runnable> prepareCheckpoint() {
+        return this::checkpoint;
+    }
+
+    /**
      * Physically erases, from files and memory, all record data (imports included) whose generation was below its
      * customer's when the call was made. That covers data written before a crash. It first makes durable the customers
      * that were removed or whose generation has risen, but no others. The caller has at most one purge in progress,

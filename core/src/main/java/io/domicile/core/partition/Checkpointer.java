@@ -16,6 +16,7 @@ import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.WriteAheadLog.ContentsOwner;
 import io.domicile.storage.schedule.BackgroundWork;
 import io.domicile.storage.schedule.Scheduler;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -23,13 +24,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Schedules checkpoints and purges. One of each may be in progress.
  *
- * <p>A checkpoint saves the store and truncates the write-ahead log. It rolls the log and copies the entries that are
- * not applied into the new segment, so a group that cannot commit never delays truncation. After a start, the whole
- * log is unapplied until leaders confirm it. While the copy would be large, checkpoints then save only the store.
+ * <p>A checkpoint saves the store's changes up to a <em>mark</em>, and truncates the write-ahead log there. A mark rolls
+ * the log and copies the entries that are not applied, so a group that cannot commit never delays truncation. Under
+ * load, checkpoints follow each other without a gap, and stay several marks behind. So a customer is written one
+ * checkpoint size after its first change, and the log stays near that size.
+ *
+ * <p>After a start, the whole log is unapplied until leaders confirm it. While the copy would be large, checkpoints
+ * then save only the store.
  *
  * <p>A purge costs as much as the erased data. The store makes the tombstones durable and overwrites what they cover,
  * and then the log overwrites the same customers' contents. Replay skips those entries, since the store is past them.
@@ -51,8 +57,13 @@ public final class Checkpointer {
     /** A replayed log of up to this many checkpoint sizes fits into memory twice. */
     private static final int MAX_COPIED_CHECKPOINTS = 3;
 
-    /** A checkpoint that has no debt ends after this fraction of the changes for the next one has arrived. */
-    private static final double DURATION_FRACTION = 0.7;
+    private static final int MARKS_PER_CHECKPOINT_SIZE = 8;
+
+    /** Exceeds what a mark itself appends. */
+    private static final long MIN_MARK_BYTES_PER_GROUP = 512;
+
+    /** The excess over the checkpoint size, as a fraction of it, at which a checkpoint no longer pauses. */
+    private static final double MAX_EXCESS_FRACTION = 0.3;
 
     /** Gives a checkpoint for which other work waits at least 120 MiB/s. */
     private static final double AWAITED_DEBT = 0.7;
@@ -61,6 +72,9 @@ public final class Checkpointer {
     private static final int USABLE_BYTES_PER_CHECKPOINT_BYTE = 8;
 
     private static final long MIN_REDUCED_CHECKPOINT_BYTES = 16 << 20;
+
+    /** A point up to which a checkpoint can save the store. {@code logBytes} lie between the previous mark and this one. */
+    private record Mark(long logPosition, long logBytes, Consumer<Runnable> storeCheckpoint) {}
 
     private final ShardSettings settings;
     private final LocalClock clock;
@@ -91,8 +105,16 @@ public final class Checkpointer {
     /** Something waits for the running checkpoint. */
     private boolean checkpointAwaited;
 
-    private long logBytesAtStart;
-    private long dirtyBytesAtStart;
+    /** The marks that no checkpoint has taken, oldest first. */
+    private final ArrayDeque<Mark> marks = new ArrayDeque<>();
+
+    /** The size of the log up to the newest mark. */
+    private long markedLogBytes;
+
+    // What the running checkpoint will release.
+    private long coveredLogBytes;
+    private long coveredDirtyBytes;
+
     private boolean purgeRunning;
     private long nextCheckpointMillis;
     private long nextPurgeMillis;
@@ -193,6 +215,8 @@ public final class Checkpointer {
                 && isCheckpointDue(truncates)
                 && (!truncates || log.reserveSpace(countUnappliedBytes()))) {
             startCheckpoint(truncates);
+        } else if (truncates && isMarkDue()) {
+            addMark();
         }
 
         if (steadyClock.isPersistenceDue() && log.hasCapacity()) {
@@ -204,7 +228,7 @@ public final class Checkpointer {
         scheduler.setDebt(BackgroundWork.LOG_MAINTENANCE, debt);
     }
 
-    /** A checkpoint advances at the pace of new changes, so that it ends shortly before the next one is due. */
+    /** A checkpoint advances at the pace of new changes, so that what is unsaved stays near the checkpoint size. */
     private double computeDebt() {
         if (!log.hasCapacity()) {
             return 1;
@@ -212,15 +236,37 @@ public final class Checkpointer {
         if (!checkpointRunning) {
             return 0;
         }
-        // The log's size drops when its truncation begins.
-        logBytesAtStart = log.getSizeBytes() < logBytesAtStart ? 0 : logBytesAtStart;
         long checkpointBytes = computeCheckpointBytes();
-        long newBytes = Math.max(
-                log.getSizeBytes() - Math.min(logBytesAtStart, checkpointBytes),
-                store.getDirtyBytes() - Math.min(dirtyBytesAtStart, checkpointBytes));
-        double lag = (double) newBytes / checkpointBytes - DURATION_FRACTION * store.getCheckpointProgress();
-        boolean awaited = checkpointAwaited || !checkpointWaiters.isEmpty() || !truncationWaiters.isEmpty();
-        return Math.max(awaited ? AWAITED_DEBT : 0, lag / (1 - DURATION_FRACTION));
+        double unsavedBytes = Math.max(
+                estimateUnsavedBytes(log.getSizeBytes(), coveredLogBytes, checkpointBytes),
+                estimateUnsavedBytes(store.getDirtyBytes(), coveredDirtyBytes, checkpointBytes));
+        boolean awaited = checkpointAwaited || hasWaiters();
+        return Math.max(awaited ? AWAITED_DEBT : 0, (unsavedBytes / checkpointBytes - 1) / MAX_EXCESS_FRACTION);
+    }
+
+    /** An excess from before the running checkpoint is no debt, and a complete checkpoint must end before the next is due. */
+    private double estimateUnsavedBytes(long totalBytes, long coveredBytes, long checkpointBytes) {
+        double creditBytes = Math.min(coveredBytes, (1 - MAX_EXCESS_FRACTION) * checkpointBytes);
+        return totalBytes - Math.max(0, coveredBytes - checkpointBytes) - store.getCheckpointProgress() * creditBytes;
+    }
+
+    private boolean hasWaiters() {
+        return !checkpointWaiters.isEmpty() || !truncationWaiters.isEmpty();
+    }
+
+    /** The copy of the unapplied entries must be small, or it would make the next mark due. */
+    private boolean isMarkDue() {
+        long intervalBytes = computeCheckpointBytes() / MARKS_PER_CHECKPOINT_SIZE;
+        if (log.getSizeBytes() - markedLogBytes
+                        < Math.max(
+                                intervalBytes,
+                                MIN_MARK_BYTES_PER_GROUP
+                                        * (partitions.getGroups().size() + 1))
+                || !log.hasCapacity()) {
+            return false;
+        }
+        long unappliedBytes = countUnappliedBytes();
+        return unappliedBytes <= intervalBytes / SMALL_COPY_DIVISOR && log.reserveSpace(unappliedBytes);
     }
 
     /** Checkpoints become smaller as the disk fills, so that they do not exhaust it. */
@@ -305,35 +351,55 @@ public final class Checkpointer {
             truncationWaiters.clear();
         }
         checkpointAwaited = !waiters.isEmpty();
-        logBytesAtStart = log.getSizeBytes();
-        dirtyBytesAtStart = store.getDirtyBytes();
+        coveredLogBytes = 0;
+        coveredDirtyBytes = store.getDirtyBytes();
         Runnable onCompleted = () -> {
             checkpointRunning = false;
             checkpointAwaited = false;
+            markedLogBytes -= coveredLogBytes;
             waiters.forEach(Runnable::run);
         };
-        if (truncates) {
-            saveStoreAndTruncateLog(erasesLog, onCompleted);
-        } else {
+        if (!truncates) {
             store.checkpoint(onCompleted);
+            return;
         }
+        Mark mark = takeMarks(checkpointAwaited || !log.hasCapacity());
+        mark.storeCheckpoint.accept(() -> {
+            if (erasesLog) {
+                log.truncateAndErase(mark.logPosition, onCompleted);
+            } else {
+                log.truncate(mark.logPosition, onCompleted);
+            }
+        });
     }
 
-    /** {@code erasesLog} says that a purge needs all truncated space of the log to be zero. */
-    private void saveStoreAndTruncateLog(boolean erasesLog, Runnable onCompleted) {
-        long firstKeptPosition = log.roll();
-        List<Runnable> groupCheckpoints = new ArrayList<>();
-        partitions.getGroups().forEach(group -> groupCheckpoints.add(group.beginCheckpoint()));
+    /** Removes the marks up to the first one that leaves less than the checkpoint size, or up to a new one. */
+    private Mark takeMarks(boolean savesAll) {
+        double totalBytes = Math.max(log.getSizeBytes(), coveredDirtyBytes);
+        double requiredBytes = log.getSizeBytes() * (1 - computeCheckpointBytes() / totalBytes);
+        while (!marks.isEmpty()) {
+            Mark mark = marks.remove();
+            coveredLogBytes += mark.logBytes;
+            if (!savesAll && coveredLogBytes > requiredBytes) {
+                counters.count(Counter.PARTIAL_CHECKPOINTS);
+                coveredDirtyBytes = (long)
+                        ((double) coveredDirtyBytes * coveredLogBytes / Math.max(coveredLogBytes, log.getSizeBytes()));
+                return mark;
+            }
+        }
+        addMark();
+        coveredLogBytes = markedLogBytes;
+        return marks.remove();
+    }
+
+    private void addMark() {
+        long position = log.roll();
+        partitions.getGroups().forEach(RaftGroup::beginCheckpoint);
         peers.persistDisks();
         incarnations.persist();
         steadyClock.persistRanges();
-        store.checkpoint(() -> {
-            groupCheckpoints.forEach(Runnable::run);
-            if (erasesLog) {
-                log.truncateAndErase(firstKeptPosition, onCompleted);
-            } else {
-                log.truncate(firstKeptPosition, onCompleted);
-            }
-        });
+        long logBytes = Math.max(0, log.getSizeBytes() - markedLogBytes);
+        markedLogBytes += logBytes;
+        marks.add(new Mark(position, logBytes, store.prepareCheckpoint()));
     }
 }

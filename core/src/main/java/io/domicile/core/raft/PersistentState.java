@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class PersistentState implements LogReplayer {
     static final int NO_VOTE = 0;
 
-    /** After a truncation, entries are replayed before the record that gives their base's term. */
+    /** In a log of format 2 or 3, entries are replayed before the record that gives their base's term. */
     private static final long UNKNOWN_TERM = -1;
 
     private final GroupIdentity identity;
@@ -147,23 +147,20 @@ final class PersistentState implements LogReplayer {
                 .build();
     }
 
-    /** Appends everything that a restart needs besides {@code base}, so that older records can be truncated. */
+    /** Appends everything that a restart needs from {@code base} on, so that older records can be truncated. */
     void rewriteAfter(LogBase base) {
         persistHardState();
+        storage.appendBase(base.toBuilder().setInitial(true).build());
         for (long index = base.getIndex() + 1; index <= log.getLastIndex(); index++) {
             storage.appendEntry(index, decodeEntry(index));
         }
-    }
-
-    void persistBase(LogBase base) {
-        storage.appendBase(base);
     }
 
     /** Replaces the log by one that starts after {@code base}. */
     void resetLog(LogBase base) {
         base.getHoldersList().forEach(log.getHolders()::merge);
         log.reset(base.getIndex(), base.getTerm(), base.getMembership());
-        persistBase(base.toBuilder().setReset(true).build());
+        storage.appendBase(base.toBuilder().setReset(true).build());
     }
 
     /** Returns false if replay ended before it reached the base of the entries, which only damage causes. */
@@ -193,7 +190,10 @@ final class PersistentState implements LogReplayer {
     @Override
     public void replayBase(LogBase base) {
         base.getHoldersList().forEach(log.getHolders()::merge);
-        if (base.getReset()) {
+        if (base.getInitial() && log.getLastIndex() > 0) {
+            return;
+        }
+        if (base.getReset() || base.getInitial()) {
             log.reset(base.getIndex(), base.getTerm(), base.getMembership());
         } else if (base.getIndex() == log.getBaseIndex()) {
             log.setBaseState(base.getTerm(), base.getMembership());

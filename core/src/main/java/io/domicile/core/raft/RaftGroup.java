@@ -175,13 +175,11 @@ public final class RaftGroup implements EntryReader {
     }
 
     /**
-     * Appends the hard state and the unapplied entries again. The host runs the result once the state machine's present
-     * state is durable, and may then truncate the records from before this call.
+     * Appends the hard state, the base and the unapplied entries again. Once the state machine's present state is
+     * durable, the host may truncate the records from before this call.
      */
-    public Runnable beginCheckpoint() {
-        LogBase base = state.describeBase(getAppliedIndex());
-        state.rewriteAfter(base);
-        return () -> state.persistBase(base);
+    public void beginCheckpoint() {
+        state.rewriteAfter(state.describeBase(getAppliedIndex()));
     }
 
     public long getCommitIndex() {

@@ -279,20 +279,29 @@ public final class SegmentStore implements RecordStore {
 
     @Override
     public void checkpoint(Runnable onDurable) {
+        prepareCheckpoint().accept(onDurable);
+    }
+
+    @Override
+    public Consumer<Runnable> prepareCheckpoint() {
+        ChangeBuffer.Mark mark = buffer.createMark();
+        boolean clearsDamage = damageCleared;
+        return onDurable -> startCheckpoint(mark, clearsDamage, onDurable);
+    }
+
+    private void startCheckpoint(ChangeBuffer.Mark mark, boolean clearsDamage, Runnable onDurable) {
         if (checkpointer.isInProgress()) {
             throw new IllegalStateException("A checkpoint is already in progress");
         }
         writer.spillOpenImports();
-        boolean clearsDamage = damageCleared;
-        Runnable releaseNodes = buffer.prepareRelease();
         startRequest(
                 checkpointer,
-                buffer.getChangedCustomerCount(),
-                buffer.drainChangedCustomers(),
+                buffer.countChangedCustomers(mark),
+                buffer.drainChangedCustomers(mark),
                 null,
                 clearsDamage ? damageMarker::remove : () -> {},
                 () -> {
-                    releaseNodes.run();
+                    buffer.releaseNodes(mark);
                     if (clearsDamage) {
                         damaged = false;
                         damageCleared = false;

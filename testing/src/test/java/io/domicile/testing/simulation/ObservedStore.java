@@ -169,6 +169,11 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
+    public Consumer<Runnable> prepareCheckpoint() {
+        return delegate.prepareCheckpoint();
+    }
+
+    @Override
     public void purge(Runnable onErased) {
         delegate.purge(onErased);
     }

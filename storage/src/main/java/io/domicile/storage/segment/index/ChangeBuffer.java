@@ -38,6 +38,9 @@ public final class ChangeBuffer {
     private static final long FULL_KEY_FILTER = -1;
     private static final Slice NO_MUTATIONS = new Slice();
 
+    /** A point in the order of changes. */
+    public record Mark(long queuedCustomerCount, long ringPosition) {}
+
     private final int maxPageBytes;
     private final ChangeRing ring;
     private final ChangeSorter sorter;
@@ -51,6 +54,7 @@ public final class ChangeBuffer {
     private final Queue<Customer> changedCustomers = new ArrayDeque<>();
 
     private List<Customer> customersToErase = new ArrayList<>();
+    private long dequeuedCustomerCount;
     private long dirtyBytes;
 
     /** Keeps the compiler from removing the loads of {@link #prefetchChangedCustomers}. */
@@ -217,8 +221,13 @@ public final class ChangeBuffer {
         return changes;
     }
 
-    public int getChangedCustomerCount() {
-        return changedCustomers.size();
+    public Mark createMark() {
+        return new Mark(dequeuedCustomerCount + changedCustomers.size(), ring.getEndPosition());
+    }
+
+    /** Counts the customers whose first unwritten change precedes {@code mark}. */
+    public int countChangedCustomers(Mark mark) {
+        return (int) Math.max(0, mark.queuedCustomerCount - dequeuedCustomerCount);
     }
 
     /** Returns, in a step, all records of a result of {@link #takePending}. The step then calls {@link #clearSorted}. */
@@ -246,16 +255,15 @@ public final class ChangeBuffer {
         stepMemtable.clear();
     }
 
-    /** Returns the action that frees the space of the present nodes, for when all changed customers have been written. */
-    public Runnable prepareRelease() {
-        long endPosition = ring.getEndPosition();
-        return () -> ring.releaseNodes(endPosition);
+    /** Frees the space of the nodes before {@code mark}, whose customers have been written. */
+    public void releaseNodes(Mark mark) {
+        ring.releaseNodes(mark.ringPosition);
     }
 
-    /** Returns the customers that have changed so far, and removes each from the queue as the iterator advances. */
-    public Iterator<Customer> drainChangedCustomers() {
+    /** Returns the customers of {@link #countChangedCustomers}, and removes each from the queue as the iterator advances. */
+    public Iterator<Customer> drainChangedCustomers(Mark mark) {
         return new Iterator<>() {
-            private int remainingCount = changedCustomers.size();
+            private int remainingCount = countChangedCustomers(mark);
 
             @Override
             public boolean hasNext() {
@@ -326,6 +334,7 @@ public final class ChangeBuffer {
 
     private Customer takeChangedCustomer() {
         Customer customer = changedCustomers.remove();
+        dequeuedCustomerCount++;
         customer.changeQueued = false;
         return customer;
     }

@@ -82,7 +82,7 @@ public final class ChangeRing {
         while (isFirstSlabReleased()) {
             removeFirstSlab();
         }
-        releasedPosition = position;
+        releasedPosition = Math.max(releasedPosition, position);
     }
 
     long getPreviousPosition(long position) {
