@@ -24,6 +24,7 @@ import io.domicile.core.partition.LogRetention;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.PartitionListener;
 import io.domicile.core.partition.Partitions;
+import io.domicile.core.partition.Purger;
 import io.domicile.core.partition.ReplicaLifecycle;
 import io.domicile.core.partition.Router;
 import io.domicile.core.partition.WaitList;
@@ -112,6 +113,7 @@ public final class Shard {
     private final HolderRegistry holders;
     private final RecoveryCoordinator recovery;
     private final Checkpointer checkpointer;
+    private final Purger purger;
     private final CatchUp catchUp;
     private final Scrubber scrubber;
     private final MoveDriver moveDriver;
@@ -167,6 +169,7 @@ public final class Shard {
                 wiring);
         checkpointer = new Checkpointer(
                 settings, clock, steadyClock, scheduler, counters, log, store, incarnations, partitions, peers);
+        purger = new Purger(clock, counters, log, store, checkpointer);
         GroupFactory groupFactory =
                 new GroupFactory(localShard, settings, clock, counters, health, durability, partitions, wiring);
         lifecycle = new ReplicaLifecycle(
@@ -179,7 +182,7 @@ public final class Shard {
                 partitions,
                 peers,
                 customers,
-                checkpointer,
+                purger,
                 wiring,
                 replicas ->
                         new Partition(clock, counters, health, replicas, customers, waitList, groupFactory, wiring));
@@ -227,7 +230,7 @@ public final class Shard {
                 router,
                 border,
                 peers,
-                checkpointer);
+                purger);
         locator = new Locator(localShard, settings, clock, random, border);
         recovery = new RecoveryCoordinator(
                 localShard,
@@ -281,7 +284,7 @@ public final class Shard {
         session.begin(untrusted, () -> {
             store.clearDamage();
             // A crash may have interrupted a purge.
-            checkpointer.requestPurge();
+            purger.requestPurge();
             listener.handleDurableStart();
         });
     }
@@ -330,6 +333,7 @@ public final class Shard {
             moveDriver.tick();
         }
         if (session.isOpen()) {
+            purger.tick();
             checkpointer.tick();
             witnesses.tick();
         }
@@ -483,7 +487,7 @@ public final class Shard {
         holders.tick();
         recovery.admitEmptyDisks();
         if (customers.pollNewRepair()) {
-            checkpointer.requestPurge();
+            purger.requestPurge();
         }
         locator.tick();
         requests.tick();
@@ -535,7 +539,7 @@ public final class Shard {
 
         @Override
         public void notifyGeneration(Digest digest, int generation) {
-            checkpointer.noteGeneration(digest, generation);
+            purger.noteGeneration(digest, generation);
             catchUp.eraseCustomer(digest);
         }
 
@@ -551,12 +555,12 @@ public final class Shard {
 
         @Override
         public void requestPurge() {
-            checkpointer.requestPurge();
+            purger.requestPurge();
         }
 
         @Override
         public void requestFullPurge() {
-            checkpointer.requestFullPurge(() -> {});
+            purger.requestFullPurge(() -> {});
         }
 
         @Override

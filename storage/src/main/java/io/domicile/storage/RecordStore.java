@@ -13,6 +13,7 @@ import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -218,10 +219,16 @@ public interface RecordStore extends AutoCloseable {
     /**
      * Physically erases, from files and memory, all record data (imports included) whose generation was below its
      * customer's when the call was made. That covers data written before a crash. It first makes durable the customers
-     * that were removed or whose generation has risen, but no others. The caller has at most one purge in progress,
-     * which may overlap a checkpoint.
+     * that were removed or whose generation has risen, but no others. It may overlap a checkpoint.
+     *
+     * @param onPartlyErased receives the large customers that remain, once all others of this call are erased. It runs
+     *     before {@code onErased}, and the next purge may start from then on.
      */
-    void purge(Runnable onErased);
+    void purge(Consumer<Set<Digest>> onPartlyErased, Runnable onErased);
+
+    default void purge(Runnable onErased) {
+        purge(_ -> {}, onErased);
+    }
 
     CacheCounts getCacheCounts();
 

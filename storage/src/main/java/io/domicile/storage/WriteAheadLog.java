@@ -80,10 +80,16 @@ public interface WriteAheadLog extends AutoCloseable {
 
     /**
      * Waits until every record appended so far is durable, then overwrites the contents whose generation is below their
-     * owner's in {@code generations}. It covers truncated records too. The caller has at most one
-     * erasure in progress, and keeps calling {@link #flush}.
+     * owner's in {@code generations}. It covers truncated records too. The caller keeps calling {@link #flush}.
+     *
+     * @param onPartlyErased receives the owners of many records that remain, once all others of this call are erased. It
+     *     runs before {@code onErased}, and the next erasure may start from then on.
      */
-    void eraseContents(Map<Digest, Integer> generations, Runnable onErased);
+    void eraseContents(Map<Digest, Integer> generations, Consumer<Set<Digest>> onPartlyErased, Runnable onErased);
+
+    default void eraseContents(Map<Digest, Integer> generations, Runnable onErased) {
+        eraseContents(generations, _ -> {}, onErased);
+    }
 
     /** Returns the size of the durable records that have not been truncated, or the shard's share of the space that they keep from reuse if that is larger. */
     long getSizeBytes();

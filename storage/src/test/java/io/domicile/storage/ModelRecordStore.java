@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -252,8 +253,11 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
-    public void purge(Runnable onErased) {
-        checkpoint(onErased);
+    public void purge(Consumer<Set<Digest>> onPartlyErased, Runnable onErased) {
+        checkpoint(() -> {
+            onPartlyErased.accept(Set.of());
+            onErased.run();
+        });
     }
 
     @Override

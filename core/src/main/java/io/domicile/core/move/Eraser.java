@@ -2,10 +2,10 @@ package io.domicile.core.move;
 
 import io.domicile.core.host.Network;
 import io.domicile.core.merge.Positions;
-import io.domicile.core.partition.Checkpointer;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
+import io.domicile.core.partition.Purger;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.runtime.Counter;
@@ -24,8 +24,10 @@ import io.domicile.protocol.wire.ErasureStatement;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.Volume;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +58,6 @@ final class Eraser {
         long deadlineMillis;
 
         int copyRequestCount;
-        boolean purged;
 
         @Nullable
         ErasureReply reply;
@@ -79,12 +80,12 @@ final class Eraser {
     private final Volume volume;
     private final Partitions partitions;
     private final Customers customers;
-    private final Checkpointer checkpointer;
+    private final Purger purger;
     private final Consumer<ErasureReply> localRequester;
     private final HeaderView header = new HeaderView();
     private final Map<ErasureRequest, Job> jobs = new HashMap<>();
     private final ArrayDeque<Job> awaitingDecision = new ArrayDeque<>();
-    private final ArrayDeque<Job> purging = new ArrayDeque<>();
+    private final PriorityQueue<Job> purged = new PriorityQueue<>(Comparator.comparingLong(job -> job.deadlineMillis));
     private final ArrayDeque<Job> finished = new ArrayDeque<>();
 
     Eraser(
@@ -96,7 +97,7 @@ final class Eraser {
             Volume volume,
             Partitions partitions,
             Customers customers,
-            Checkpointer checkpointer,
+            Purger purger,
             Consumer<ErasureReply> localRequester) {
         this.localShard = localShard;
         this.clock = clock;
@@ -106,7 +107,7 @@ final class Eraser {
         this.volume = volume;
         this.partitions = partitions;
         this.customers = customers;
-        this.checkpointer = checkpointer;
+        this.purger = purger;
         this.localRequester = localRequester;
     }
 
@@ -128,10 +129,10 @@ final class Eraser {
     void tick() {
         long nowMillis = clock.getNowMillis();
         awaitingDecision.removeIf(job -> tryStart(job, nowMillis));
-        while (isDue(purging.peek(), nowMillis)
+        while (isDue(purged.peek(), nowMillis)
                 && !network.hasPendingMessages(
-                        clock.getNowMillis() - (purging.element().deadlineMillis - Limits.RESIDENCE_EXPIRY_MILLIS))) {
-            signStatement(purging.remove());
+                        clock.getNowMillis() - (purged.element().deadlineMillis - Limits.RESIDENCE_EXPIRY_MILLIS))) {
+            signStatement(purged.remove());
         }
         while (isDue(finished.peek(), nowMillis)) {
             jobs.remove(finished.remove().request);
@@ -139,7 +140,7 @@ final class Eraser {
     }
 
     private static boolean isDue(@Nullable Job job, long nowMillis) {
-        return job != null && job.purged && nowMillis >= job.deadlineMillis;
+        return job != null && nowMillis >= job.deadlineMillis;
     }
 
     /** Returns false if the job must keep waiting for the decision. */
@@ -149,8 +150,7 @@ final class Eraser {
         customers.readHeader(position.getDigestHigh(), position.getDigestLow(), header);
         if (header.getSequence() >= sequence) {
             job.deadlineMillis = nowMillis + Limits.RESIDENCE_EXPIRY_MILLIS;
-            purging.add(job);
-            checkpointer.requestPurge(() -> job.purged = true);
+            purger.requestPurge(job.getDigest(), () -> purged.add(job));
             return true;
         }
         if (nowMillis >= job.deadlineMillis) {

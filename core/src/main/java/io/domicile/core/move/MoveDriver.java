@@ -4,11 +4,11 @@ import io.domicile.core.customer.Moves;
 import io.domicile.core.host.Network;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.merge.Positions;
-import io.domicile.core.partition.Checkpointer;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
+import io.domicile.core.partition.Purger;
 import io.domicile.core.partition.Router;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.RemoteReplica;
@@ -111,7 +111,7 @@ public final class MoveDriver {
             Router router,
             Border border,
             Peers peers,
-            Checkpointer checkpointer) {
+            Purger purger) {
         this.localShard = localShard;
         this.settings = settings;
         this.clock = clock;
@@ -132,7 +132,7 @@ public final class MoveDriver {
                 volume,
                 partitions,
                 customers,
-                checkpointer,
+                purger,
                 this::receiveOwnStatement);
         settlementFactory = () -> new Settlement(localShard, clock, counters, signer, border, peers, eraser);
     }

@@ -8,26 +8,17 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.time.LocalClock;
-import io.domicile.protocol.Digest;
-import io.domicile.protocol.wire.CustomerHeader;
-import io.domicile.protocol.wire.Residence;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
-import io.domicile.storage.WriteAheadLog.ContentsOwner;
 import io.domicile.storage.schedule.BackgroundWork;
 import io.domicile.storage.schedule.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Schedules checkpoints and purges. One of each may be in progress.
+ * Schedules checkpoints, of which one may be in progress.
  *
  * <p>A checkpoint saves the store's changes up to a <em>mark</em>, and truncates the write-ahead log there. A mark rolls
  * the log and copies the entries that are not applied, so a group that cannot commit never delays truncation. Under
@@ -36,18 +27,13 @@ import java.util.function.Consumer;
  *
  * <p>After a start, the whole log is unapplied until leaders confirm it. While the copy would be large, checkpoints
  * then save only the store.
- *
- * <p>A purge costs as much as the erased data. The store makes the tombstones durable and overwrites what they cover,
- * and then the log overwrites the same customers' contents. Replay skips those entries, since the store is past them.
  */
 public final class Checkpointer {
     /** Requests within this time share one checkpoint or purge. */
-    private static final long MIN_INTERVAL_MILLIS = 900;
-
-    private static final int MAX_RAISED_GENERATIONS = 10_000;
+    static final long MIN_INTERVAL_MILLIS = 900;
 
     /** After a start, a truncation waits this long for the unapplied entries to become few. */
-    private static final long MAX_REPLAY_WAIT_MILLIS = 30_000;
+    static final long MAX_REPLAY_WAIT_MILLIS = 30_000;
 
     /** Unapplied entries of at most this fraction of the checkpoint size are few. */
     private static final int SMALL_COPY_DIVISOR = 8;
@@ -88,18 +74,7 @@ public final class Checkpointer {
     private final Peers peers;
     private final List<Runnable> checkpointWaiters = new ArrayList<>();
     private final List<Runnable> truncationWaiters = new ArrayList<>();
-    private final List<Runnable> purgeWaiters = new ArrayList<>();
 
-    /** The generations that have risen since the last purge started. */
-    private Map<Digest, Integer> raisedGenerations = new HashMap<>();
-
-    /** Owners of contents in the log at the start, who are neither present in the store nor covered by a tombstone. */
-    private List<ContentsOwner> unknownOwners = List.of();
-
-    /** The owners of the log's contents cannot be compared with their tombstones, so the first purge erases it all. */
-    private boolean purgeNeedsCheckpoint;
-
-    private boolean purgeRequested;
     private boolean checkpointRunning;
 
     /** Something waits for the running checkpoint. */
@@ -115,9 +90,7 @@ public final class Checkpointer {
     private long coveredLogBytes;
     private long coveredDirtyBytes;
 
-    private boolean purgeRunning;
     private long nextCheckpointMillis;
-    private long nextPurgeMillis;
 
     /** The unapplied entries have not been few since the start. */
     private boolean replaying = true;
@@ -146,11 +119,6 @@ public final class Checkpointer {
         this.peers = peers;
         this.partitions = partitions;
         replayDeadlineMillis = clock.getNowMillis() + MAX_REPLAY_WAIT_MILLIS;
-        Optional<Set<ContentsOwner>> owners = log.takeRecoveredOwners();
-        purgeNeedsCheckpoint = owners.isEmpty() || log.isDamaged() || store.isDamaged();
-        if (!purgeNeedsCheckpoint) {
-            unknownOwners = matchOwners(owners.orElseThrow());
-        }
     }
 
     /** Runs {@code onDurable} once the store's present state is durable. */
@@ -158,28 +126,9 @@ public final class Checkpointer {
         checkpointWaiters.add(onDurable);
     }
 
-    /** Makes the next purge erase the customer's log entries of generations below {@code generation}. */
-    public void noteGeneration(Digest digest, int generation) {
-        raisedGenerations.put(digest, generation);
-        purgeRequested |= raisedGenerations.size() >= MAX_RAISED_GENERATIONS;
-    }
-
-    public void requestPurge() {
-        purgeRequested = true;
-    }
-
-    /** Runs {@code onErased} once no file holds contents that the present tombstones cover. */
-    public void requestPurge(Runnable onErased) {
-        requestPurge();
-        purgeWaiters.add(onErased);
-    }
-
-    /**
-     * Does the same as {@link #requestPurge(Runnable)}, and also erases contents that no tombstone covers, such as those
-     * of removed replicas. Other purges do not wait for it.
-     */
-    public void requestFullPurge(Runnable onErased) {
-        truncationWaiters.add(() -> requestPurge(onErased));
+    /** Runs {@code onErased} once a checkpoint has removed the log's present records, and overwritten their contents. */
+    void requestLogErasure(Runnable onErased) {
+        truncationWaiters.add(onErased);
     }
 
     /**
@@ -199,16 +148,6 @@ public final class Checkpointer {
     }
 
     public void tick() {
-        if (!unknownOwners.isEmpty() && clock.getNowMillis() >= replayDeadlineMillis) {
-            // No replayed entry has introduced these owners, so a crash may have interrupted a full purge.
-            if (!matchOwners(unknownOwners).isEmpty()) {
-                requestFullPurge(() -> {});
-            }
-            unknownOwners = List.of();
-        }
-        if (purgeRequested && !purgeRunning && clock.getNowMillis() >= nextPurgeMillis) {
-            startPurge();
-        }
         boolean truncates = mayTruncateLog();
         // On a full disk, copies that do not fit would block the log, and so every vote and commit.
         if (!checkpointRunning
@@ -300,43 +239,6 @@ public final class Checkpointer {
         return partitions.getGroups().stream()
                 .mapToLong(RaftGroup::countUnappliedBytes)
                 .sum();
-    }
-
-    /** Adds the owners that a tombstone covers to the next purge, and returns the others unless they are present. */
-    private List<ContentsOwner> matchOwners(Collection<ContentsOwner> owners) {
-        List<ContentsOwner> unmatchedOwners = new ArrayList<>();
-        for (ContentsOwner owner : owners) {
-            CustomerHeader header = store.getHeader(owner.digest());
-            if (header != null && header.getGeneration() > owner.generation()) {
-                noteGeneration(owner.digest(), header.getGeneration());
-            } else if (header == null
-                    || header.getGeneration() < owner.generation()
-                    || header.getPlacement().getResidence() == Residence.RESIDENCE_ABSENT) {
-                unmatchedOwners.add(owner);
-            }
-        }
-        return unmatchedOwners;
-    }
-
-    private void startPurge() {
-        purgeRunning = true;
-        purgeRequested = false;
-        nextPurgeMillis = clock.getNowMillis() + MIN_INTERVAL_MILLIS;
-        counters.count(Counter.PURGES);
-        List<Runnable> waiters = List.copyOf(purgeWaiters);
-        purgeWaiters.clear();
-        Map<Digest, Integer> generations = raisedGenerations;
-        raisedGenerations = new HashMap<>();
-        Runnable erase = () -> store.purge(() -> log.eraseContents(generations, () -> {
-            purgeRunning = false;
-            waiters.forEach(Runnable::run);
-        }));
-        if (purgeNeedsCheckpoint) {
-            purgeNeedsCheckpoint = false;
-            truncationWaiters.add(erase);
-        } else {
-            erase.run();
-        }
     }
 
     private void startCheckpoint(boolean truncates) {

@@ -44,7 +44,7 @@ public final class ReplicaLifecycle {
     private final Partitions partitions;
     private final Peers peers;
     private final Customers customers;
-    private final Checkpointer checkpointer;
+    private final Purger purger;
     private final PartitionListener listener;
     private final Function<ReplicaSet, Partition> partitionFactory;
     private final Set<Integer> erasingPartitions = new HashSet<>();
@@ -61,7 +61,7 @@ public final class ReplicaLifecycle {
             Partitions partitions,
             Peers peers,
             Customers customers,
-            Checkpointer checkpointer,
+            Purger purger,
             PartitionListener listener,
             Function<ReplicaSet, Partition> partitionFactory) {
         this.localShard = localShard;
@@ -73,7 +73,7 @@ public final class ReplicaLifecycle {
         this.partitions = partitions;
         this.peers = peers;
         this.customers = customers;
-        this.checkpointer = checkpointer;
+        this.purger = purger;
         this.listener = listener;
         this.partitionFactory = partitionFactory;
     }
@@ -149,7 +149,7 @@ public final class ReplicaLifecycle {
         if (partitions.find(index) == null) {
             removeData(index);
         }
-        checkpointer.requestFullPurge(() -> {
+        purger.requestFullPurge(() -> {
             pendingReleases.remove(release);
             ReleaseStatement statement = ReleaseStatement.newBuilder()
                     .setFormatVersion(RELEASE_FORMAT_VERSION)
@@ -178,7 +178,7 @@ public final class ReplicaLifecycle {
             return;
         }
         removeData(index);
-        checkpointer.requestFullPurge(() -> {
+        purger.requestFullPurge(() -> {
             erasingPartitions.remove(index);
             Topology.Replica assigned = findAssigned(index);
             if (assigned != null) {

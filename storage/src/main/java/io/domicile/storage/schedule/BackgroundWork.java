@@ -5,6 +5,7 @@ public enum BackgroundWork {
     /** Never waits. */
     PURGE(Double.POSITIVE_INFINITY),
     IMPORT(512),
+    DEFERRED_ERASURE(256),
     CHECKPOINT(4),
     LOG_MAINTENANCE(64),
     CLEANING(8),

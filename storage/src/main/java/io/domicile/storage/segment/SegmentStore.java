@@ -25,7 +25,8 @@ import io.domicile.storage.segment.index.DeletedRanges;
 import io.domicile.storage.segment.job.CheckpointJob;
 import io.domicile.storage.segment.job.Cleaner;
 import io.domicile.storage.segment.job.CleaningPolicy;
-import io.domicile.storage.segment.job.ExtentEraser;
+import io.domicile.storage.segment.job.CustomerEraser;
+import io.domicile.storage.segment.job.DeferredEraser;
 import io.domicile.storage.segment.job.Flusher;
 import io.domicile.storage.segment.job.Merger;
 import io.domicile.storage.segment.job.Pipeline;
@@ -41,8 +42,10 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +71,7 @@ public final class SegmentStore implements RecordStore {
     private final CleaningPolicy cleaningPolicy;
     private final CheckpointJob checkpointer;
     private final CheckpointJob purger;
+    private final DeferredEraser deferredEraser;
     private final Pipeline pipeline;
     private final DamageTracker damage;
     private final SegmentVerifier verifier;
@@ -89,6 +93,7 @@ public final class SegmentStore implements RecordStore {
         Cleaner cleaner = new Cleaner(storage, index, cleaningPolicy, damage, flusher, merger, scheduler);
         checkpointer = new CheckpointJob(BackgroundWork.CHECKPOINT, storage, flusher, spiller, cleaner);
         purger = new CheckpointJob(BackgroundWork.PURGE, storage, flusher, spiller, cleaner);
+        deferredEraser = new DeferredEraser(storage);
         pipeline = new Pipeline(
                 disk.openQueue("store"),
                 storage,
@@ -100,6 +105,7 @@ public final class SegmentStore implements RecordStore {
                         checkpointer,
                         cleaner,
                         purger,
+                        deferredEraser,
                         merger,
                         verifier,
                         new SpareAllocator(storage)));
@@ -311,19 +317,28 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
-    public void purge(Runnable onErased) {
+    public void purge(Consumer<Set<Digest>> onPartlyErased, Runnable onErased) {
         if (purger.isInProgress()) {
             throw new IllegalStateException("A purge is already in progress");
         }
         reader.zeroBuffers();
         List<Customer> customers = buffer.takeCustomersToErase();
+        CustomerEraser eraser = new CustomerEraser(storage, customers);
+        long headId = storage.log().getHeadId();
         startRequest(
                 purger,
                 customers.size(),
                 customers.stream().map(this::eraseCacheIfRemoved).iterator(),
-                new ExtentEraser(storage, customers),
+                eraser,
                 () -> {},
-                () -> readAhead.runAfterBatches(onErased));
+                () -> readAhead.runAfterBatches(() -> {
+                    List<DeferredEraser.Erasure> deferred = eraser.getDeferredErasures();
+                    onPartlyErased.accept(deferred.stream()
+                            .map(erasure -> erasure.customer.getDigest())
+                            .collect(Collectors.toSet()));
+                    deferredEraser.addPurge(deferred, headId, onErased);
+                    pipeline.startNextStep();
+                }));
     }
 
     @Override
@@ -407,18 +422,11 @@ public final class SegmentStore implements RecordStore {
             CheckpointJob job,
             int customerCount,
             Iterator<Customer> customers,
-            @Nullable ExtentEraser eraser,
+            @Nullable CustomerEraser eraser,
             Runnable afterCommit,
             Runnable onCompleted) {
         job.startRequest(new CheckpointJob.Request(
-                customerCount,
-                buffer.getDirtyBytes(),
-                customers,
-                spiller.getQueuedCount(),
-                storage.log().getHeadId(),
-                eraser,
-                afterCommit,
-                () -> {
+                customerCount, buffer.getDirtyBytes(), customers, spiller.getQueuedCount(), eraser, afterCommit, () -> {
                     cleaningPolicy.advanceHorizon();
                     onCompleted.run();
                 }));

@@ -1,7 +1,6 @@
 package io.domicile.storage.wal;
 
 import io.domicile.protocol.Digest;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -9,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
@@ -24,9 +22,6 @@ import java.util.function.BooleanSupplier;
 final class ContentsEraser {
     /** Blocks within this distance share a transfer, since a device request costs about as much as that many blocks. */
     private static final int MAX_GAP_BLOCK_COUNT = 8;
-
-    /** The result of {@link #eraseContents} once no segment remains. */
-    static final long COMPLETE = Long.MAX_VALUE;
 
     /** Bounds the time for which an allocation waits behind an erasure. */
     private static final int RANGES_PER_STEP = 64;
@@ -53,20 +48,18 @@ final class ContentsEraser {
         this.buffer = ByteBuffer.allocate(settings.getTransferBytes());
     }
 
-    /**
-     * Erases the durable contents that {@code generations} supersedes, in some segments from {@code fromOffset} on.
-     * Returns the offset at which the next step continues. A segment that is recycled between two steps only moves to a
-     * higher offset, so no step misses it.
-     */
-    long eraseContents(Map<Digest, Integer> generations, long fromOffset) {
-        LongSet ownerHashes = OwnerIndex.hashOwners(generations.keySet());
+    /** Does the next step of an erasure of durable contents. */
+    void continueErasure(Erasure erasure) {
         List<Range> ranges = new ArrayList<>();
-        long offset = generations.isEmpty() ? COMPLETE : findNextSegment(fromOffset);
-        for (; offset != COMPLETE && ranges.size() < RANGES_PER_STEP; offset = findNextSegment(offset + 1)) {
-            findRanges(offset, ownerHashes, ranges);
+        long offset = findNextSegment(erasure.nextOffset);
+        for (; offset != Erasure.COMPLETE && ranges.size() < RANGES_PER_STEP; offset = findNextSegment(offset + 1)) {
+            findRanges(offset, erasure, ranges);
         }
-        eraseRanges(ranges, () -> isSuperseded(generations));
-        return offset;
+        eraseRanges(
+                ranges,
+                () -> erasure.isSuperseded(
+                        new Digest(block.getDigestHigh(), block.getDigestLow()), block.getGeneration()));
+        erasure.nextOffset = offset;
     }
 
     /** Erases all contents of one stream in a durable range within one segment. */
@@ -105,20 +98,20 @@ final class ContentsEraser {
 
     private long findNextSegment(long minOffset) {
         return Math.min(
-                Objects.requireNonNullElse(indexes.current().ceilingKey(minOffset), COMPLETE),
-                Objects.requireNonNullElse(indexes.stale().ceilingKey(minOffset), COMPLETE));
+                Objects.requireNonNullElse(indexes.current().ceilingKey(minOffset), Erasure.COMPLETE),
+                Objects.requireNonNullElse(indexes.stale().ceilingKey(minOffset), Erasure.COMPLETE));
     }
 
-    private void findRanges(long offset, LongSet ownerHashes, List<Range> ranges) {
+    private void findRanges(long offset, Erasure erasure, List<Range> ranges) {
         long durableOffset = frontier.getDurableOffset();
         OwnerIndex index = indexes.current().get(offset);
         if (index != null && offset < durableOffset) {
             int durableCount = (int) Math.min(durableOffset - offset, settings.segmentBytes()) / settings.blockBytes();
-            addRanges(offset, index.findBlocks(ownerHashes).get(0, durableCount), false, ranges);
+            addRanges(offset, index.findBlocks(erasure::selectFragment).get(0, durableCount), false, ranges);
         }
         index = indexes.stale().get(offset);
         if (index != null && offset >= settings.getSegmentStart(durableOffset)) {
-            addRanges(offset, index.findBlocks(ownerHashes), true, ranges);
+            addRanges(offset, index.findBlocks(erasure::selectFragment), true, ranges);
         }
     }
 
@@ -188,10 +181,5 @@ final class ContentsEraser {
         for (int distance = 0; !isStale && distance < settings.blockBytes(); distance += settings.sectorBytes()) {
             Sectors.markCorrupt(buffer, index + distance);
         }
-    }
-
-    private boolean isSuperseded(Map<Digest, Integer> generations) {
-        Integer generation = generations.get(new Digest(block.getDigestHigh(), block.getDigestLow()));
-        return generation != null && Integer.compareUnsigned(block.getGeneration(), generation) < 0;
     }
 }

@@ -1,8 +1,6 @@
 package io.domicile.storage.wal;
 
-import io.domicile.protocol.Digest;
 import io.domicile.storage.disk.Disk;
-import java.util.Map;
 import java.util.Objects;
 
 /** Moves the two ends of a log, and zeroes the space outside them on request. Only the maintenance queue calls it. */
@@ -62,9 +60,10 @@ final class LogMaintenance {
         return manifest;
     }
 
-    /** Does a step of {@link ContentsEraser#eraseContents}. */
-    long continueErasure(Map<Digest, Integer> generations, long fromOffset) {
-        return eraser.eraseContents(generations, fromOffset);
+    /** Does the next step of {@code erasure}, and returns whether it was the last. */
+    boolean continueErasure(Erasure erasure) {
+        eraser.continueErasure(erasure);
+        return erasure.isComplete();
     }
 
     /** Appends segments until the log reaches {@code targetOffset} or the disk is full. Returns false in the latter case. */

@@ -61,6 +61,11 @@ public record LogSettings(
         return Math.clamp(1 << 20, blockBytes, segmentBytes);
     }
 
+    /** Returns how many fragments of one owner an erasure overwrites before it defers the rest: 128 by default. */
+    int getMaxUndeferredFragments() {
+        return segmentBytes / blockBytes / 8;
+    }
+
     int getQueueChunkBytes() {
         return getTransferBytes() / 4;
     }

@@ -8,11 +8,12 @@ import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.schedule.BackgroundWork;
 import io.domicile.storage.schedule.Scheduler;
-import java.util.HashMap;
+import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
@@ -34,8 +35,7 @@ public final class SegmentedLog implements WriteAheadLog {
 
     private record Truncation(long startPosition, boolean erases, long awaitedBytes, Runnable onCompleted) {}
 
-    private record Erasure(
-            Map<Digest, Integer> generations, long awaitedPosition, long nextOffset, Runnable onErased) {}
+    private record ErasureRequest(Erasure erasure, long awaitedPosition, Runnable onCompleted) {}
 
     private final SharedLog log;
     private final LogSettings settings;
@@ -47,6 +47,7 @@ public final class SegmentedLog implements WriteAheadLog {
     private final Scheduler scheduler;
     private final Runnable onClosed;
     private final NavigableSet<Long> rollPositions = new TreeSet<>();
+    private final Queue<ErasureRequest> deferredErasures = new ArrayDeque<>();
     private long lastPosition;
 
     /** The part of {@link LogStream#durableBytes} that has been truncated. */
@@ -64,7 +65,7 @@ public final class SegmentedLog implements WriteAheadLog {
     private boolean allocationFailed;
     private int flushesUntilAllocation;
     private @Nullable Truncation truncation;
-    private @Nullable Erasure erasure;
+    private @Nullable ErasureRequest erasure;
 
     SegmentedLog(
             SharedLog log,
@@ -172,12 +173,12 @@ public final class SegmentedLog implements WriteAheadLog {
                 && (needsSpace || scheduler.mayStartStep(BackgroundWork.LOG_MAINTENANCE))) {
             // A truncation recycles segments as it goes, so it can also provide space.
             startTruncationStep(truncation);
+        } else if (needsSpace && flushesUntilAllocation == 0) {
+            startAllocation();
+        } else if (!deferredErasures.isEmpty()) {
+            startErasureStep(deferredErasures.element());
         } else if (needsSpace) {
-            if (flushesUntilAllocation == 0) {
-                startAllocation();
-            } else {
-                flushesUntilAllocation--;
-            }
+            flushesUntilAllocation--;
         }
     }
 
@@ -206,14 +207,11 @@ public final class SegmentedLog implements WriteAheadLog {
         });
     }
 
-    private void startErasureStep(Erasure request) {
-        submitStep(maintenance -> maintenance.continueErasure(request.generations, request.nextOffset), nextOffset -> {
-            stepYields = nextOffset != ContentsEraser.COMPLETE;
-            if (stepYields) {
-                erasure = new Erasure(request.generations, request.awaitedPosition, nextOffset, request.onErased);
-            } else {
-                erasure = null;
-                request.onErased.run();
+    private void startErasureStep(ErasureRequest request) {
+        submitStep(maintenance -> maintenance.continueErasure(request.erasure), isComplete -> {
+            stepYields = !isComplete;
+            if (isComplete) {
+                request.onCompleted.run();
             }
         });
     }
@@ -270,12 +268,30 @@ public final class SegmentedLog implements WriteAheadLog {
     }
 
     @Override
-    public void eraseContents(Map<Digest, Integer> generations, Runnable onErased) {
+    public void eraseContents(
+            Map<Digest, Integer> generations, Consumer<Set<Digest>> onPartlyErased, Runnable onErased) {
         if (erasure != null) {
             throw new IllegalStateException(
                     "An erasure through position " + erasure.awaitedPosition + " is in progress");
         }
-        erasure = new Erasure(new HashMap<>(generations), lastPosition, 0, onErased);
+        Erasure limited = new Erasure(generations, settings.getMaxUndeferredFragments());
+        erasure = new ErasureRequest(limited, lastPosition, () -> {
+            Map<Digest, Integer> deferred = limited.listDeferredGenerations();
+            erasure = null;
+            onPartlyErased.accept(deferred.keySet());
+            if (deferred.isEmpty()) {
+                onErased.run();
+            } else {
+                deferErasure(deferred, onErased);
+            }
+        });
+    }
+
+    private void deferErasure(Map<Digest, Integer> generations, Runnable onErased) {
+        deferredErasures.add(new ErasureRequest(new Erasure(generations, Integer.MAX_VALUE), 0, () -> {
+            deferredErasures.remove();
+            onErased.run();
+        }));
     }
 
     /** The share includes checksums and padding. It also makes an idle shard truncate, so that space is reused. */

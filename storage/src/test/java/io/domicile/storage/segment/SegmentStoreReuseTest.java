@@ -7,6 +7,7 @@ import static io.domicile.storage.segment.TestRecords.readRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.SimulatedDisk;
@@ -17,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +46,67 @@ class SegmentStoreReuseTest {
             simulation.awaitCallback(current::purge);
             assertThat(disk.containsBytes(formatMarker(index).getBytes(UTF_8))).isFalse();
         }
+    }
+
+    /** The cleaner and the checkpoints reuse the large customer's files while its erasure is in progress. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void largeCustomerIsErasedBesideLaterPurgesAndCheckpoints(boolean restarts) {
+        Digest large = createDigest(CUSTOMER_COUNT);
+        overwriteAllCustomers(1);
+        for (int index = 0; index < 300; index++) {
+            StoredRecord record =
+                    createRecord("key-" + index, formatMarker(CUSTOMER_COUNT).repeat(20));
+            store.apply(large, createHeader(++sequence, 0), false, List.of(record));
+        }
+        overwriteAllCustomers(1);
+        AtomicBoolean erased = new AtomicBoolean();
+        store.apply(large, createHeader(++sequence, 1), true, List.of());
+        simulation.awaitCallback(onPartlyErased -> store.purge(
+                deferred -> {
+                    assertThat(deferred).containsExactly(large);
+                    onPartlyErased.run();
+                },
+                () -> {}));
+
+        store.apply(createDigest(0), createHeader(++sequence, 1), true, List.of());
+        simulation.awaitCallback(onPartlyErased -> store.purge(_ -> onPartlyErased.run(), () -> erased.set(true)));
+        assertThat(disk.containsBytes(formatMarker(0).getBytes(UTF_8))).isFalse();
+        assertThat(disk.containsBytes(formatMarker(CUSTOMER_COUNT).getBytes(UTF_8)))
+                .isTrue();
+
+        for (int round = 0; !erased.get() && !(restarts && round == 2); round++) {
+            for (int index = 1; index < CUSTOMER_COUNT; index++) {
+                store.apply(
+                        createDigest(index), createHeader(++sequence, 0), false, List.of(createMarkedRecord(index)));
+            }
+            simulation.awaitCallback(store::checkpoint);
+        }
+        assertThat(erased.get()).isNotEqualTo(restarts);
+        RecordStore current = restarts ? simulation.reopenAfterCrash() : store;
+        if (restarts) {
+            simulation.awaitCallback(current::purge);
+        }
+        assertThat(disk.containsBytes(formatMarker(CUSTOMER_COUNT).getBytes(UTF_8)))
+                .isFalse();
+        for (int index = 1; index < CUSTOMER_COUNT; index++) {
+            assertThat(readRecords(current, createDigest(index))).containsExactly(createMarkedRecord(index));
+        }
+    }
+
+    @Test
+    void preparedCheckpointSavesOnlyTheCustomersThatChangedBeforeIt() {
+        store.apply(createDigest(0), createHeader(1, 0), false, List.of(createMarkedRecord(0)));
+        Consumer<Runnable> checkpoint = store.prepareCheckpoint();
+        store.apply(createDigest(1), createHeader(1, 0), false, List.of(createMarkedRecord(1)));
+        store.apply(createDigest(0), createHeader(2, 0), false, List.of(createMarkedRecord(2)));
+
+        simulation.awaitCallback(checkpoint);
+
+        assertThat(readRecords(store, createDigest(1))).containsExactly(createMarkedRecord(1));
+        RecordStore reopened = simulation.reopenAfterCrash();
+        assertThat(readRecords(reopened, createDigest(0))).containsExactly(createMarkedRecord(2));
+        assertThat(reopened.getHeader(createDigest(1))).isNull();
     }
 
     @Test

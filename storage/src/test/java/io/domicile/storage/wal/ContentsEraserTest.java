@@ -83,7 +83,9 @@ class ContentsEraserTest {
     @Test
     void erasureOvertakesTruncationAndCoversWhatThatHasNotOverwrittenYet() {
         Scenario scenario = new Scenario(1);
-        scenario.appendRecords();
+        new LoggedRecord("record-0", OWNERS.get(2), 0, "+".repeat(5000)).appendTo(scenario.log);
+        scenario.flushUntilIdle();
+        new LoggedRecord("record-1", OWNERS.get(0), 0, "~".repeat(30)).appendTo(scenario.log);
         scenario.flushUntilIdle();
         AtomicBoolean truncated = new AtomicBoolean();
         scenario.log.truncateAndErase(scenario.log.roll(), () -> truncated.set(true));
@@ -101,6 +103,33 @@ class ContentsEraserTest {
 
         assertThat(erased).isTrue();
         assertThat(truncated).isFalse();
+        assertThat(scenario.device.containsBytes(SUPERSEDED_MARKER)).isFalse();
+    }
+
+    @Test
+    void ownerOfManyRecordsDelaysNoOtherErasure() {
+        Scenario scenario = new Scenario(1);
+        for (int index = 0; index < OWNERS.size(); index++) {
+            new LoggedRecord("record-", OWNERS.get(index), 0, index == 0 ? "~".repeat(20_000) : "+".repeat(30))
+                    .appendTo(scenario.log);
+            scenario.flushUntilIdle();
+        }
+        List<String> events = new ArrayList<>();
+        Runnable onLaterErased = () -> {
+            assertThat(scenario.device.containsBytes("++++++".getBytes(UTF_8))).isFalse();
+            events.add("later erasure");
+        };
+
+        scenario.log.eraseContents(
+                GENERATIONS,
+                deferred -> {
+                    assertThat(deferred).containsExactly(OWNERS.getFirst());
+                    scenario.log.eraseContents(Map.of(OWNERS.get(2), 1), onLaterErased);
+                },
+                () -> events.add("deferred erasure"));
+        scenario.flushUntilIdle();
+
+        assertThat(events).containsExactly("later erasure", "deferred erasure");
         assertThat(scenario.device.containsBytes(SUPERSEDED_MARKER)).isFalse();
     }
 

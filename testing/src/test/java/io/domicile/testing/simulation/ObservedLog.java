@@ -103,8 +103,9 @@ final class ObservedLog implements WriteAheadLog {
     }
 
     @Override
-    public void eraseContents(Map<Digest, Integer> generations, Runnable onErased) {
-        delegate.eraseContents(generations, onErased);
+    public void eraseContents(
+            Map<Digest, Integer> generations, Consumer<Set<Digest>> onPartlyErased, Runnable onErased) {
+        delegate.eraseContents(generations, onPartlyErased, onErased);
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -174,8 +175,8 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
-    public void purge(Runnable onErased) {
-        delegate.purge(onErased);
+    public void purge(Consumer<Set<Digest>> onPartlyErased, Runnable onErased) {
+        delegate.purge(onPartlyErased, onErased);
     }
 
     @Override

@@ -109,9 +109,9 @@ enum PlantedBug {
             "storage.segment.RecordWriter", "cache.eraseCustomer(installed.customer);", "", Invariant.HISTORY),
     LEASE_CHECK_OUTLIVES_BATCH("core.partition.Router", "forgetLeases();", "", Invariant.ONE_LEADER),
     STORE_NOT_PURGED(
-            "core.partition.Checkpointer",
-            "store.purge(",
-            "((java.util.concurrent.Executor) Runnable::run).execute(",
+            "core.partition.Purger",
+            "store.purge(deferred -> purgeLog(purge, deferred), () -> countCompletion(purge));",
+            "purgeLog(purge, Set.of()); countCompletion(purge);",
             Invariant.ERASURE),
     OVERWRITE_SKIPPED_FOR_CACHED_ZEROS(
             "storage.segment.file.SegmentFiles",
@@ -125,23 +125,21 @@ enum PlantedBug {
             writeZeros(slot, fromOffset, toOffset - fromOffset);""",
             Invariant.ERASURE),
     STALE_EXTENTS_NOT_PURGED(
-            "storage.segment.job.ExtentEraser",
+            "storage.segment.job.CustomerEraser",
             "storage.files().collectStaleExtents(digestLows, extents);",
             "",
             Invariant.ERASURE),
-    LOG_NOT_PURGED("core.partition.Checkpointer", "raisedGenerations.put(digest, generation);", "", Invariant.ERASURE),
+    LOG_NOT_PURGED(
+            "core.partition.Purger", "nextPurge.raisedGenerations.put(digest, generation);", "", Invariant.ERASURE),
     REUSED_LOG_SPACE_NOT_PURGED(
             "storage.wal.ContentsEraser",
-            "addRanges(offset, index.findBlocks(ownerHashes), true, ranges);",
+            "addRanges(offset, index.findBlocks(erasure::selectFragment), true, ranges);",
             "",
             Invariant.ERASURE),
     REUSED_LOG_SPACE_FORGOTTEN_AT_RESTART(
             "storage.wal.LogRecovery", "contents.addBlock(block, blockOffset, true);", "", Invariant.ERASURE),
     INTERRUPTED_LOG_PURGE_NOT_REPEATED(
-            "core.partition.Checkpointer",
-            "noteGeneration(owner.digest(), header.getGeneration());",
-            "",
-            Invariant.ERASURE),
+            "core.partition.Purger", "noteGeneration(owner.digest(), header.getGeneration());", "", Invariant.ERASURE),
     RELEASE_WITHOUT_PURGE(
             "core.partition.ReplicaLifecycle",
             "customers.removeRange(topology.getFirstDigest(index), topology.getLastDigest(index));",

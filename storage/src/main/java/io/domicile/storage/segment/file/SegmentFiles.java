@@ -79,6 +79,12 @@ public final class SegmentFiles implements AutoCloseable {
         return Objects.requireNonNull(getHandle(slot).segment, "segment");
     }
 
+    /** Returns false once the segment's file has been released, or reused by another segment. */
+    public boolean holdsSegment(Segment segment) {
+        Handle handle = handles.get(segment.slot);
+        return handle != null && segment.equals(handle.segment);
+    }
+
     /** Brings a range into the page cache. Its segment may have been released, or its slot reused, since it was live. */
     public void loadRange(long address, int offset, int lengthBytes) {
         releaseLock.readLock().lock();

@@ -53,7 +53,7 @@ public final class SegmentLog {
     private @Nullable Segment head;
     private volatile long nextSegmentId;
     private long commitNumber;
-    private long purgedSegmentId;
+    private volatile long purgedSegmentId;
     private boolean changed;
 
     public SegmentLog(SegmentFiles files, ManifestFiles manifestFiles, Manifest manifest, int segmentBytes) {

@@ -1,7 +1,6 @@
 package io.domicile.storage.segment.job;
 
 import io.domicile.storage.schedule.BackgroundWork;
-import io.domicile.storage.segment.file.SegmentLog;
 import io.domicile.storage.segment.index.Changes;
 import io.domicile.storage.segment.index.Customer;
 import java.util.Iterator;
@@ -17,7 +16,6 @@ public final class CheckpointJob implements Job {
      * @param dirtyBytes the size of the unsaved changes at the time of the call
      * @param customers those whose pending changes must become durable
      * @param spillCount the spill requests up to the call
-     * @param headId {@link SegmentLog#getHeadId} at the time of the call
      * @param eraser null for a checkpoint
      * @param afterCommit runs in the background once the changes are durable
      */
@@ -26,8 +24,7 @@ public final class CheckpointJob implements Job {
             long dirtyBytes,
             Iterator<Customer> customers,
             long spillCount,
-            long headId,
-            @Nullable ExtentEraser eraser,
+            @Nullable CustomerEraser eraser,
             Runnable afterCommit,
             Runnable onCompleted) {}
 
@@ -109,11 +106,8 @@ public final class CheckpointJob implements Job {
             request.afterCommit.run();
             committed = true;
         }
-        if (request.eraser != null) {
-            if (!request.eraser.eraseExtents()) {
-                return () -> {};
-            }
-            storage.log().setPurgedSegmentId(request.headId);
+        if (request.eraser != null && !request.eraser.eraseNextExtents()) {
+            return () -> {};
         }
         return () -> {
             current = null;

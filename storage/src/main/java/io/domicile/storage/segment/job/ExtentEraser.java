@@ -4,42 +4,45 @@ import io.domicile.storage.disk.UnreadableRangeException;
 import io.domicile.storage.segment.file.SegmentFiles;
 import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.Bytes;
-import io.domicile.storage.segment.format.Runs;
-import io.domicile.storage.segment.index.Customer;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 
 /**
- * Overwrites the dead and the stale extents of some customers with zeros, syncs and reads back from the device. The commit that made
+ * Overwrites dead or stale extents with zeros, syncs and reads back from the device. The commit that made
  * the extents dead must be durable: recovery then never reads them, so a torn overwrite is harmless.
  */
-public final class ExtentEraser {
+final class ExtentEraser {
     /** Extents within this distance share one read-back, so that erasing a partition reads sequentially. */
     private static final int WINDOW_BYTES = 256 << 10;
 
-    private final Storage storage;
-    private final List<Customer> customers;
+    /** A device request costs about as much as reading a gap of this size. */
+    private static final int MAX_GAP_BYTES = 32 << 10;
 
-    /** In the order of their position on the disk. The first step fills it. */
-    private final LongArrayList extents = new LongArrayList();
+    private final Storage storage;
+
+    /** In the order of their position on the disk. */
+    private final LongList extents;
 
     private int nextIndex;
 
-    public ExtentEraser(Storage storage, List<Customer> customers) {
+    /** It takes over {@code extents}. */
+    ExtentEraser(Storage storage, LongList extents) {
         this.storage = storage;
-        this.customers = customers;
+        this.extents = extents;
+        extents.replaceAll((long extent) ->
+                Address.pack(false, Address.getSlot(extent), Address.getOffset(extent), Address.getLength(extent)));
+        extents.unstableSort(null);
+    }
+
+    void eraseAllExtents() {
+        while (nextIndex < extents.size()) {
+            eraseNextExtents();
+        }
     }
 
     /** Does one step's share, and returns whether the erasure is complete. No other step may run until then. */
-    boolean eraseExtents() {
-        if (nextIndex == 0) {
-            collectExtents();
-        }
+    boolean eraseNextExtents() {
         SegmentFiles files = storage.files();
 
         int firstIndex = nextIndex;
@@ -65,22 +68,10 @@ public final class ExtentEraser {
         return Address.getSlot(extents.getLong(extentIndex));
     }
 
-    private void collectExtents() {
-        LongSet digestLows = new LongOpenHashSet();
-        for (Customer customer : customers) {
-            extents.addElements(extents.size(), customer.deadExtents);
-            customer.deadExtents = Runs.EMPTY;
-            digestLows.add(customer.digestLow);
-        }
-        storage.files().collectStaleExtents(digestLows, extents);
-        extents.replaceAll((long extent) ->
-                Address.pack(false, Address.getSlot(extent), Address.getOffset(extent), Address.getLength(extent)));
-        extents.unstableSort(null);
-    }
-
     private void verifyExtents(LongList erased) {
         for (int fromIndex = 0, toIndex = 1; fromIndex < erased.size(); toIndex++) {
-            if (toIndex == erased.size() || !isInWindow(erased.getLong(fromIndex), erased.getLong(toIndex))) {
+            if (toIndex == erased.size()
+                    || !isInWindow(erased.getLong(fromIndex), erased.getLong(toIndex - 1), erased.getLong(toIndex))) {
                 LongList window = erased.subList(fromIndex, toIndex);
                 if (window.size() == 1 || !isZeroOnDevice(window)) {
                     window.forEach((long extent) -> storage.files()
@@ -91,8 +82,9 @@ public final class ExtentEraser {
         }
     }
 
-    private static boolean isInWindow(long firstExtent, long extent) {
+    private static boolean isInWindow(long firstExtent, long previousExtent, long extent) {
         return Address.getSlot(extent) == Address.getSlot(firstExtent)
+                && Address.getOffset(extent) - getEndOffset(previousExtent) <= MAX_GAP_BYTES
                 && getEndOffset(extent) - Address.getOffset(firstExtent) <= WINDOW_BYTES;
     }
 

@@ -1,0 +1,194 @@
+package io.domicile.core.partition;
+
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Residence;
+import io.domicile.storage.RecordStore;
+import io.domicile.storage.WriteAheadLog;
+import io.domicile.storage.WriteAheadLog.ContentsOwner;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Schedules purges, which cost as much as the erased data. The store makes the tombstones durable and overwrites what
+ * they cover, and then the log overwrites the same customers' contents. Replay skips those entries, since the store is
+ * past them.
+ *
+ * <p>Both <em>defer</em> a customer of whom they hold much data, and erase it beside the following purges. So a large or
+ * busy customer delays no other customer's erasure.
+ */
+public final class Purger {
+    private static final int MAX_RAISED_GENERATIONS = 10_000;
+
+    private record Waiter(Digest digest, Runnable onErased) {}
+
+    private static final class Purge {
+        final Map<Digest, Integer> raisedGenerations = new HashMap<>();
+        final List<Waiter> customerWaiters = new ArrayList<>();
+
+        /** They wait until this purge and all earlier ones have erased their deferred customers too. */
+        final List<Runnable> completionWaiters = new ArrayList<>();
+
+        final Set<Digest> deferredCustomers = new HashSet<>();
+
+        /** Counts the store and the log. */
+        int incompleteCount = 2;
+    }
+
+    private final LocalClock clock;
+    private final Counters counters;
+    private final WriteAheadLog log;
+    private final RecordStore store;
+    private final Checkpointer checkpointer;
+    private final long replayDeadlineMillis;
+
+    /** In the order of their start. */
+    private final ArrayDeque<Purge> incompletePurges = new ArrayDeque<>();
+
+    private Purge nextPurge = new Purge();
+
+    /** Owners of contents in the log at the start, who are neither present in the store nor covered by a tombstone. */
+    private List<ContentsOwner> unknownOwners = List.of();
+
+    /** The owners of the log's contents cannot be compared with their tombstones, so the first purge erases it all. */
+    private boolean needsCheckpoint;
+
+    private boolean requested;
+
+    /** The latest purge has yet to erase the customers that it does not defer. */
+    private boolean running;
+
+    private long nextPurgeMillis;
+
+    public Purger(
+            LocalClock clock, Counters counters, WriteAheadLog log, RecordStore store, Checkpointer checkpointer) {
+        this.clock = clock;
+        this.counters = counters;
+        this.log = log;
+        this.store = store;
+        this.checkpointer = checkpointer;
+        replayDeadlineMillis = clock.getNowMillis() + Checkpointer.MAX_REPLAY_WAIT_MILLIS;
+        Optional<Set<ContentsOwner>> owners = log.takeRecoveredOwners();
+        needsCheckpoint = owners.isEmpty() || log.isDamaged() || store.isDamaged();
+        if (!needsCheckpoint) {
+            unknownOwners = matchOwners(owners.orElseThrow());
+        }
+    }
+
+    /** Makes the next purge erase the customer's log entries of generations below {@code generation}. */
+    public void noteGeneration(Digest digest, int generation) {
+        nextPurge.raisedGenerations.put(digest, generation);
+        requested |= nextPurge.raisedGenerations.size() >= MAX_RAISED_GENERATIONS;
+    }
+
+    public void requestPurge() {
+        requested = true;
+    }
+
+    /** Runs {@code onErased} once no file holds contents that the customer's present tombstone covers. */
+    public void requestPurge(Digest digest, Runnable onErased) {
+        requestPurge();
+        nextPurge.customerWaiters.add(new Waiter(digest, onErased));
+    }
+
+    /**
+     * Runs {@code onErased} once no file holds contents that any present tombstone covers, nor contents without one, such
+     * as those of removed replicas. Other purges do not wait for its checkpoint.
+     */
+    public void requestFullPurge(Runnable onErased) {
+        checkpointer.requestLogErasure(() -> {
+            requestPurge();
+            nextPurge.completionWaiters.add(onErased);
+        });
+    }
+
+    public void tick() {
+        if (!unknownOwners.isEmpty() && clock.getNowMillis() >= replayDeadlineMillis) {
+            // No replayed entry has introduced these owners, so a crash may have interrupted a full purge.
+            if (!matchOwners(unknownOwners).isEmpty()) {
+                requestFullPurge(() -> {});
+            }
+            unknownOwners = List.of();
+        }
+        if (requested && !running && clock.getNowMillis() >= nextPurgeMillis) {
+            startPurge();
+        }
+    }
+
+    /** Adds the owners that a tombstone covers to the next purge, and returns the others unless they are present. */
+    private List<ContentsOwner> matchOwners(Collection<ContentsOwner> owners) {
+        List<ContentsOwner> unmatchedOwners = new ArrayList<>();
+        for (ContentsOwner owner : owners) {
+            CustomerHeader header = store.getHeader(owner.digest());
+            if (header != null && header.getGeneration() > owner.generation()) {
+                noteGeneration(owner.digest(), header.getGeneration());
+            } else if (header == null
+                    || header.getGeneration() < owner.generation()
+                    || header.getPlacement().getResidence() == Residence.RESIDENCE_ABSENT) {
+                unmatchedOwners.add(owner);
+            }
+        }
+        return unmatchedOwners;
+    }
+
+    private void startPurge() {
+        running = true;
+        requested = false;
+        nextPurgeMillis = clock.getNowMillis() + Checkpointer.MIN_INTERVAL_MILLIS;
+        counters.count(Counter.PURGES);
+        Purge purge = nextPurge;
+        nextPurge = new Purge();
+        incompletePurges.add(purge);
+        if (needsCheckpoint) {
+            needsCheckpoint = false;
+            checkpointer.requestLogErasure(() -> purgeStore(purge));
+        } else {
+            purgeStore(purge);
+        }
+    }
+
+    private void purgeStore(Purge purge) {
+        store.purge(deferred -> purgeLog(purge, deferred), () -> countCompletion(purge));
+    }
+
+    private void purgeLog(Purge purge, Set<Digest> deferredByStore) {
+        counters.count(Counter.STORE_ERASURES_DEFERRED, deferredByStore.size());
+        purge.deferredCustomers.addAll(deferredByStore);
+        log.eraseContents(
+                purge.raisedGenerations, deferred -> notifyWaiters(purge, deferred), () -> countCompletion(purge));
+    }
+
+    private void notifyWaiters(Purge purge, Set<Digest> deferredByLog) {
+        counters.count(Counter.LOG_ERASURES_DEFERRED, deferredByLog.size());
+        purge.deferredCustomers.addAll(deferredByLog);
+        running = false;
+        for (Waiter waiter : purge.customerWaiters) {
+            if (isDeferred(waiter.digest)) {
+                purge.completionWaiters.add(waiter.onErased);
+            } else {
+                waiter.onErased.run();
+            }
+        }
+    }
+
+    private boolean isDeferred(Digest digest) {
+        return incompletePurges.stream().anyMatch(purge -> purge.deferredCustomers.contains(digest));
+    }
+
+    private void countCompletion(Purge purge) {
+        purge.incompleteCount--;
+        while (!incompletePurges.isEmpty() && incompletePurges.element().incompleteCount == 0) {
+            incompletePurges.remove().completionWaiters.forEach(Runnable::run);
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package io.domicile.storage.segment.job;
+
+import io.domicile.storage.schedule.BackgroundWork;
+import io.domicile.storage.segment.format.Address;
+import io.domicile.storage.segment.format.Runs;
+import io.domicile.storage.segment.format.Segment;
+import io.domicile.storage.segment.index.Customer;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Completes purges in their order, by erasing the large customers that they have deferred. Other jobs run between its steps. */
+public final class DeferredEraser implements Job {
+    /** The extents of one customer that a durable commit has made dead. They stay in {@link Customer#deadExtents}. */
+    public static final class Erasure {
+        public final Customer customer;
+        private final long[] extents;
+
+        /** By extent. The cleaner may give a segment's slot to another one before the extent is erased. */
+        private final List<Segment> segments;
+
+        private int nextIndex;
+
+        Erasure(Storage storage, Customer customer) {
+            this.customer = customer;
+            extents = customer.deadExtents;
+            segments = Arrays.stream(extents)
+                    .mapToObj(extent -> storage.files().getSegment(Address.getSlot(extent)))
+                    .toList();
+        }
+    }
+
+    private record Purge(Queue<Erasure> erasures, long headId, Runnable onErased) {}
+
+    private final Storage storage;
+    private final Queue<Purge> purges = new ArrayDeque<>();
+
+    public DeferredEraser(Storage storage) {
+        this.storage = storage;
+    }
+
+    /** Adds a purge that started at segment {@code headId}, and has erased all but {@code erasures}. */
+    public void addPurge(List<Erasure> erasures, long headId, Runnable onErased) {
+        purges.add(new Purge(new ArrayDeque<>(erasures), headId, onErased));
+        completePurges();
+    }
+
+    @Override
+    public BackgroundWork getKind() {
+        return BackgroundWork.DEFERRED_ERASURE;
+    }
+
+    /** A step has the full size even if it is paced, since it ends with a sync. */
+    @Override
+    public @Nullable Step planStep(int stepBytes) {
+        Purge purge = purges.peek();
+        if (purge == null) {
+            return null;
+        }
+        Erasure erasure = purge.erasures.element();
+        return () -> {
+            if (erasure.nextIndex < erasure.extents.length) {
+                eraseNextExtents(erasure);
+                return () -> {};
+            }
+            finishErasure(erasure);
+            return () -> {
+                purge.erasures.remove();
+                completePurges();
+            };
+        };
+    }
+
+    private void eraseNextExtents(Erasure erasure) {
+        LongArrayList extents = new LongArrayList();
+        long byteCount = 0;
+        for (;
+                erasure.nextIndex < erasure.extents.length
+                        && byteCount < storage.settings().stepBytes();
+                erasure.nextIndex++) {
+            if (storage.files().holdsSegment(erasure.segments.get(erasure.nextIndex))) {
+                extents.add(erasure.extents[erasure.nextIndex]);
+                byteCount += Address.getLength(erasure.extents[erasure.nextIndex]);
+            }
+        }
+        new ExtentEraser(storage, extents).eraseAllExtents();
+    }
+
+    /** An extent whose file was reused before its turn is either overwritten or stale. */
+    private void finishErasure(Erasure erasure) {
+        Customer customer = erasure.customer;
+        LongArrayList staleExtents = new LongArrayList();
+        storage.files().collectStaleExtents(LongSet.of(customer.digestLow), staleExtents);
+        new ExtentEraser(storage, staleExtents).eraseAllExtents();
+        // An overwrite is an erasure only once it is durable.
+        storage.log().commit();
+
+        LongSet erased = new LongOpenHashSet();
+        for (int index = 0; index < erasure.extents.length; index++) {
+            if (storage.files().holdsSegment(erasure.segments.get(index))) {
+                erased.add(erasure.extents[index]);
+            }
+        }
+        long[] remaining = Arrays.stream(customer.deadExtents)
+                .filter(extent -> !erased.contains(extent))
+                .toArray();
+        customer.deadExtents = Runs.concatenate(Runs.EMPTY, remaining);
+    }
+
+    private void completePurges() {
+        while (!purges.isEmpty() && purges.element().erasures.isEmpty()) {
+            Purge purge = purges.remove();
+            storage.log().setPurgedSegmentId(purge.headId);
+            purge.onErased.run();
+        }
+    }
+}

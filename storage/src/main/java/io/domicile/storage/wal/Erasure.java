@@ -1,0 +1,55 @@
+package io.domicile.storage.wal;
+
+import io.domicile.protocol.Digest;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The progress of one erasure of contents. A step of the maintenance queue, or else the shard's thread, owns it. */
+final class Erasure {
+    /** The value of {@link #nextOffset} once no segment remains. */
+    static final long COMPLETE = Long.MAX_VALUE;
+
+    /** Nearly all lookups miss, and in a sparse table they end at the first slot, which the processor predicts. */
+    private static final int MIN_TABLE_CAPACITY = 2048;
+
+    /** The segments before it are done. One that is recycled between two steps moves to a higher offset, so none is missed. */
+    long nextOffset;
+
+    private final Map<Digest, Integer> generations;
+    private final int maxFragmentsPerOwner;
+    private final Long2IntOpenHashMap fragmentCountsByOwnerHash = new Long2IntOpenHashMap(MIN_TABLE_CAPACITY);
+
+    /** An owner of more than {@code maxFragmentsPerOwner} fragments is deferred: the erasure skips the rest of them. */
+    Erasure(Map<Digest, Integer> generations, int maxFragmentsPerOwner) {
+        this.generations = new HashMap<>(generations);
+        this.maxFragmentsPerOwner = maxFragmentsPerOwner;
+        generations.keySet().forEach(owner -> fragmentCountsByOwnerHash.put(hashOwner(owner), 0));
+        nextOffset = generations.isEmpty() ? COMPLETE : 0;
+    }
+
+    boolean isComplete() {
+        return nextOffset == COMPLETE;
+    }
+
+    /** Counts a fragment that an {@link OwnerIndex} lists, and returns whether to read its block. */
+    boolean selectFragment(long ownerHash) {
+        return fragmentCountsByOwnerHash.containsKey(ownerHash)
+                && fragmentCountsByOwnerHash.addTo(ownerHash, 1) < maxFragmentsPerOwner;
+    }
+
+    boolean isSuperseded(Digest owner, int generation) {
+        Integer newGeneration = generations.get(owner);
+        return newGeneration != null && Integer.compareUnsigned(generation, newGeneration) < 0;
+    }
+
+    Map<Digest, Integer> listDeferredGenerations() {
+        Map<Digest, Integer> deferred = new HashMap<>(generations);
+        deferred.keySet().removeIf(owner -> fragmentCountsByOwnerHash.get(hashOwner(owner)) <= maxFragmentsPerOwner);
+        return deferred;
+    }
+
+    private static long hashOwner(Digest owner) {
+        return OwnerIndex.hashOwner(owner.high(), owner.low());
+    }
+}
