@@ -21,6 +21,7 @@ import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.GroupFactory;
 import io.domicile.core.partition.HolderRegistry;
 import io.domicile.core.partition.LogRetention;
+import io.domicile.core.partition.MarkerRetention;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.PartitionListener;
 import io.domicile.core.partition.Partitions;
@@ -104,6 +105,7 @@ public final class Shard {
     private final Peers peers;
     private final Partitions partitions;
     private final LogRetention logRetention;
+    private final MarkerRetention markerRetention;
 
     private final ReplicaLifecycle lifecycle;
     private final Border border;
@@ -154,6 +156,7 @@ public final class Shard {
         peers = new Peers(localShard, settings, clock, counters, network, log, durability, incarnations, session);
         partitions = new Partitions(localShard, store);
 
+        markerRetention = new MarkerRetention(clock, store, partitions);
         logRetention = new LogRetention(settings, counters, store, partitions);
         heartbeats = new Heartbeats(
                 localShard,
@@ -170,8 +173,8 @@ public final class Shard {
         checkpointer = new Checkpointer(
                 settings, clock, steadyClock, scheduler, counters, log, store, incarnations, partitions, peers);
         purger = new Purger(clock, counters, log, store, checkpointer);
-        GroupFactory groupFactory =
-                new GroupFactory(localShard, settings, clock, counters, health, durability, partitions, wiring);
+        GroupFactory groupFactory = new GroupFactory(
+                localShard, settings, clock, counters, health, durability, partitions, wiring, loopScheduler);
         lifecycle = new ReplicaLifecycle(
                 localShard,
                 clock,
@@ -499,6 +502,7 @@ public final class Shard {
             }
         }
         logRetention.compactLogs();
+        markerRetention.tick();
     }
 
     /** Connects the lower layers to the ones that are built on them. */
@@ -546,6 +550,11 @@ public final class Shard {
         @Override
         public long getMaxApplyBytes() {
             return checkpointer.getMaxApplyBytes();
+        }
+
+        @Override
+        public boolean hasBacklogCapacity() {
+            return logRetention.hasBacklogCapacity();
         }
 
         @Override

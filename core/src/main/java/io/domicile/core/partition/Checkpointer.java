@@ -217,10 +217,10 @@ public final class Checkpointer {
 
     /** Copies of replayed entries stay in memory until they are durable, and every vote and commit waits behind them. */
     private boolean mayTruncateLog() {
-        if (!replaying) {
-            return true;
-        }
         long smallCopyBytes = Math.max(MIN_SMALL_COPY_BYTES, settings.checkpointBytes() / SMALL_COPY_DIVISOR);
+        if (!replaying) {
+            return partitions.countBacklogBytes() <= smallCopyBytes || !log.hasCapacity();
+        }
         long unappliedBytes = countUnappliedBytes();
         replaying = unappliedBytes > smallCopyBytes;
         boolean fitsMemory = unappliedBytes <= MAX_COPIED_CHECKPOINTS * SMALL_COPY_DIVISOR * smallCopyBytes;

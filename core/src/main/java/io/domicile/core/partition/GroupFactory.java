@@ -9,6 +9,7 @@ import io.domicile.core.raft.RaftSettings;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Durability;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Topology.Replica;
@@ -16,6 +17,9 @@ import io.domicile.protocol.Topology.Replica;
 /** Builds Raft groups on a shard's clock, write-ahead log and peers. */
 public final class GroupFactory {
     private static final long MIN_CATCH_UP_BYTES_PER_SECOND = 128 << 10;
+
+    /** Entries that would fill more than one append at this size are a backlog. */
+    private static final int TYPICAL_ENTRY_BYTES = 512;
 
     private final LocalShard localShard;
     private final LocalClock clock;
@@ -25,6 +29,7 @@ public final class GroupFactory {
 
     private final Partitions partitions;
     private final PartitionListener listener;
+    private final LoopScheduler loopScheduler;
     private final RaftSettings raftSettings;
     private final EntryRecordWriter entryWriter;
 
@@ -36,7 +41,9 @@ public final class GroupFactory {
             ShardHealth health,
             Durability durability,
             Partitions partitions,
-            PartitionListener listener) {
+            PartitionListener listener,
+            LoopScheduler loopScheduler) {
+        this.loopScheduler = loopScheduler;
         this.localShard = localShard;
         this.clock = clock;
         this.counters = counters;
@@ -50,7 +57,8 @@ public final class GroupFactory {
                 settings.supportMillis(),
                 settings.chunkBytes(),
                 settings.getRecentLogBytes(),
-                MIN_CATCH_UP_BYTES_PER_SECOND);
+                MIN_CATCH_UP_BYTES_PER_SECOND,
+                Math.ceilDiv(settings.chunkBytes(), TYPICAL_ENTRY_BYTES));
     }
 
     long getRetainedLogBytes() {
@@ -64,7 +72,8 @@ public final class GroupFactory {
         boolean ranksAscending =
                 replicas.getPartition() / localShard.getTopology().shardCount() % 2 == 0;
         GroupIdentity groupIdentity = new GroupIdentity(replicas.getPartition(), home, localReplica, ranksAscending);
-        GroupHost groupHost = new GroupHost(localShard, counters, health, partition, home, listener, partitions);
+        GroupHost groupHost =
+                new GroupHost(localShard, counters, health, partition, home, listener, partitions, loopScheduler);
         return new RaftGroup(
                 groupIdentity,
                 raftSettings,

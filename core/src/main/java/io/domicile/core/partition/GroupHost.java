@@ -11,7 +11,9 @@ import io.domicile.core.raft.StateMachine;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.runtime.WorkClass;
 import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.codec.Slice;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     private final int home;
     private final PartitionListener listener;
     private final Partitions partitions;
+    private final LoopScheduler.Task backlogTask;
     private boolean isFlushQueued;
 
     /** All entries from this index on were received from a leader, and are small changes of records only. */
@@ -45,7 +48,9 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
             Partition partition,
             int home,
             PartitionListener listener,
-            Partitions partitions) {
+            Partitions partitions,
+            LoopScheduler loopScheduler) {
+        backlogTask = loopScheduler.createTask(WorkClass.CATCH_UP, this::commitBacklogSlice);
         this.localShard = localShard;
         this.counters = counters;
         this.health = health;
@@ -69,6 +74,25 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
             isFlushQueued = true;
             partitions.queueFlush(this);
         }
+    }
+
+    @Override
+    public void requestBacklogSlices() {
+        backlogTask.setWorkClass(getGroup().getLeader() != null ? WorkClass.QUORUM_RECOVERY : WorkClass.CATCH_UP);
+        backlogTask.wakeTask();
+    }
+
+    /** It pauses while checkpoints lag. Each heartbeat requests the slices again. */
+    private boolean commitBacklogSlice() {
+        counters.count(Counter.BACKLOG_SLICES);
+        return partition.equals(partitions.find(partition.getIndex()))
+                && !health.isBacklogged()
+                && getGroup().commitBacklogSlice();
+    }
+
+    @Override
+    public boolean hasBacklogCapacity() {
+        return listener.hasBacklogCapacity();
     }
 
     void announceDeferredEntries() {

@@ -33,6 +33,11 @@ public final class LogRetention {
         this.partitions = partitions;
     }
 
+    /** Returns whether the entries that this shard has received, but not applied yet, leave room for more. */
+    public boolean hasBacklogCapacity() {
+        return partitions.countBacklogBytes() < settings.retainedLogBytes();
+    }
+
     public void compactLogs() {
         List<RaftGroup> groups = partitions.getGroups();
         long shareBytes = settings.getRecentLogBytes() / Math.max(1, groups.size());

@@ -34,8 +34,8 @@ public final class Partition {
     /** How long a gap may stay open before the customer is copied from a peer. */
     static final long COPY_DELAY_MILLIS = 60;
 
-    /** The same while the replica catches up and serves nobody. Its three logs are then further apart. */
-    private static final long CATCH_UP_COPY_DELAY_MILLIS = 500;
+    /** The same while the replica catches up and serves nobody. Its three logs are then seconds apart. */
+    private static final long CATCH_UP_COPY_DELAY_MILLIS = 5_000;
 
     private static final int CACHE_LINE_BYTES = 64;
     private static final int MAX_PREFETCHED_ENTRY_BYTES = 1024;

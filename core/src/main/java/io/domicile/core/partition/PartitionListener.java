@@ -44,4 +44,7 @@ public interface PartitionListener {
 
     /** The replica has left this shard, and its data is about to be removed. */
     void notifyRemoval(Partition partition);
+
+    /** See {@link LogRetention#hasBacklogCapacity}. */
+    boolean hasBacklogCapacity();
 }

@@ -81,6 +81,15 @@ public final class Partitions implements Heartbeats.Groups {
         return false;
     }
 
+    /** Returns the size of the uncommitted entries of the groups that have a backlog to apply. */
+    long countBacklogBytes() {
+        long byteCount = 0;
+        for (RaftGroup group : groups) {
+            byteCount += group.hasBacklog() ? group.countUncommittedBytes() : 0;
+        }
+        return byteCount;
+    }
+
     /** Flushes the groups that asked for it. Returns whether one has a leadership that no heartbeat has claimed yet. */
     public boolean flushGroups() {
         boolean hasUnclaimedLeader = false;

@@ -1,17 +1,64 @@
 package io.domicile.core.raft;
 
-/** Raises the commit index, and passes the newly committed entries to the state machine. */
+/**
+ * Raises the commit index, and passes the newly committed entries to the state machine. A long range of them is a
+ * <em>backlog</em>, through which the commit index advances in slices that the host schedules.
+ */
 final class Committer {
+    private static final int SLICE_ENTRY_COUNT = 32;
+
+    private final RaftSettings settings;
     private final RaftLog log;
     private final StateMachine stateMachine;
+    private final RaftListener listener;
 
-    Committer(RaftLog log, StateMachine stateMachine) {
+    /** The entries of the log up to this index are committed in the group. */
+    private long backlogEndIndex;
+
+    Committer(RaftSettings settings, RaftLog log, StateMachine stateMachine, RaftListener listener) {
+        this.settings = settings;
+        this.listener = listener;
         this.log = log;
         this.stateMachine = stateMachine;
     }
 
+    boolean hasBacklog() {
+        return backlogEndIndex > log.getCommitIndex();
+    }
+
+    /** Forgets the backlog, which the next leader confirms again. */
+    void clearBacklog() {
+        backlogEndIndex = 0;
+    }
+
+    /** Commits the entries up to {@code index}. Of a backlog, it commits {@code immediateCount} entries in this call. */
+    void commitEntries(long index, long immediateCount) {
+        if (!hasBacklog() && index - log.getCommitIndex() <= settings.backlogEntryCount()) {
+            advanceCommitIndexInSlices(index);
+        } else {
+            commitBacklog(index, immediateCount);
+        }
+    }
+
+    /** Like {@link #commitEntries}, for entries that are part of a backlog however few they are. */
+    void commitBacklog(long index, long immediateCount) {
+        backlogEndIndex = Math.max(backlogEndIndex, index);
+        advanceCommitIndexInSlices(Math.min(backlogEndIndex, log.getCommitIndex() + immediateCount));
+        if (hasBacklog()) {
+            listener.requestBacklogSlices();
+        }
+    }
+
+    /** Returns whether it has committed entries of the backlog, and more remain. */
+    boolean commitBacklogSlice() {
+        long previousIndex = log.getCommitIndex();
+        int entryCount = Math.min(SLICE_ENTRY_COUNT, settings.backlogEntryCount());
+        advanceCommitIndexInSlices(Math.min(backlogEndIndex, previousIndex + entryCount));
+        return hasBacklog() && log.getCommitIndex() > previousIndex;
+    }
+
     /** Does the same as {@link #advanceCommitIndex}, in batches, as far as the state machine allows. The caller repeats it later. */
-    void advanceCommitIndexInSlices(long index) {
+    private void advanceCommitIndexInSlices(long index) {
         while (index > log.getCommitIndex()) {
             long maxBytes = stateMachine.getMaxBatchBytes();
             long endIndex = index;

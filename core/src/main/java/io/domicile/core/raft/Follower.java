@@ -12,6 +12,7 @@ import java.util.Objects;
 /** Accepts a leader's entries and claims. */
 final class Follower {
     private final GroupIdentity identity;
+    private final RaftSettings settings;
     private final PersistentState state;
     private final RaftLog log;
     private final Committer committer;
@@ -31,6 +32,9 @@ final class Follower {
     private long claimRound;
     private long replicatedIndex;
     private boolean caughtUp;
+
+    /** The commit index in the last append. */
+    private long leaderCommitIndex;
     /** The base of the leader's log, if this log does not contain it. */
     private long unmatchedBaseIndex;
 
@@ -39,6 +43,7 @@ final class Follower {
 
     Follower(
             GroupIdentity identity,
+            RaftSettings settings,
             PersistentState state,
             Committer committer,
             LeaderSupport support,
@@ -50,6 +55,7 @@ final class Follower {
             RoleTransitions transitions,
             RaftListener listener) {
         this.identity = identity;
+        this.settings = settings;
         this.state = state;
         this.committer = committer;
         this.support = support;
@@ -64,7 +70,11 @@ final class Follower {
     }
 
     boolean isCaughtUp() {
-        return support.getLeader() != null && caughtUp && !state.isRecovering() && !stateMachine.isMerging();
+        return support.getLeader() != null
+                && caughtUp
+                && !committer.hasBacklog()
+                && !state.isRecovering()
+                && !stateMachine.isMerging();
     }
 
     long getReplicatedIndex() {
@@ -88,7 +98,7 @@ final class Follower {
             replicatedIndex = claim.getReplicatedIndex();
             caughtUp = claim.getCaughtUp();
             state.setSyncDelayMillis(Math.clamp(claim.getSyncDelayMillis(), 0, SyncDelays.MAX_DELAY_MILLIS));
-            committer.advanceCommitIndexInSlices(Math.min(claim.getCommitIndex(), log.getLastIndex()));
+            committer.commitEntries(Math.min(claim.getCommitIndex(), log.getLastIndex()), 0);
             reply.setSupported(!state.isRecovering()).setReady(isCaughtUp());
         }
         return reply.setTerm(state.getTerm()).setHolder(admission.isLocalHolder());
@@ -121,21 +131,22 @@ final class Follower {
         if (index >= log.getBaseIndex() && !log.contains(index, append.getPreviousTerm())) {
             if (append.getTruncated()) {
                 unmatchedBaseIndex = index;
-                boolean appliesPrefix = false;
-                if (index > log.getLastIndex() && log.getTerm(log.getLastIndex()) == append.getPreviousTerm()) {
-                    // One leader wrote both entries, so this log is a prefix of the committed one. It can hold the last
-                    // intact copy.
-                    committer.advanceCommitIndexInSlices(log.getLastIndex());
-                    appliesPrefix = log.getCommitIndex() < log.getLastIndex();
-                }
-                if (!appliesPrefix) {
+                // If one leader wrote both entries, this whole log is a prefix of the committed one. The committed
+                // prefix
+                // can hold the last intact copy, and the merge then copies only what follows it.
+                boolean isPrefix = index > log.getLastIndex() && log.getLastTerm() == append.getPreviousTerm();
+                long prefixIndex = isPrefix ? log.getLastIndex() : state.getSavedCommitIndex();
+                committer.commitEntries(prefixIndex, 0);
+                if (log.getCommitIndex() >= prefixIndex) {
                     stateMachine.requestMerge(from);
                 }
             }
             rejectAppend(from, append, index > log.getLastIndex() ? log.getLastIndex() : log.getCommitIndex());
             return;
         }
-        boolean acceptsContents = capacity.acceptsContents(state.getMembership(), from);
+        boolean isBacklog = append.getCommitIndex() - log.getCommitIndex() > settings.backlogEntryCount();
+        boolean acceptsContents = capacity.acceptsContents(state.getMembership(), from)
+                && (!committer.hasBacklog() || stateMachine.hasBacklogCapacity());
         while (entries.hasNext()) {
             LogEntry entry = entries.next();
             if (index >= log.getBaseIndex() && !log.contains(index + 1, entry.getTerm())) {
@@ -150,7 +161,15 @@ final class Follower {
         long matchIndex = Math.max(index, log.getCommitIndex());
         unacknowledgedIndex = Math.max(unacknowledgedIndex, matchIndex);
         listener.requestFlush();
-        committer.advanceCommitIndexInSlices(Math.min(append.getCommitIndex(), matchIndex));
+        // Applying as fast as the leader commits keeps a backlog from growing. While the leader's commits wait for this
+        // follower, it therefore applies nothing before it acknowledges.
+        long newCommitCount = Math.clamp(append.getCommitIndex() - leaderCommitIndex, 0, settings.backlogEntryCount());
+        leaderCommitIndex = append.getCommitIndex();
+        if (isBacklog) {
+            committer.commitBacklog(Math.min(leaderCommitIndex, matchIndex), newCommitCount);
+        } else {
+            committer.commitEntries(Math.min(leaderCommitIndex, matchIndex), newCommitCount);
+        }
         recovery.observeMatch(matchIndex);
     }
 

@@ -22,6 +22,9 @@ public final class Leader {
     private static final long COMMIT_TIMEOUT_MILLIS = 2_000;
     private static final long CAMPAIGN_BACKOFF_MILLIS = 500;
 
+    /** After this long without a commit, a lagging follower may be the only one left, and is no longer paced. */
+    private static final long COMMIT_STALL_MILLIS = 150;
+
     private final GroupIdentity identity;
     private final LocalClock clock;
     private final PersistentState state;
@@ -46,6 +49,8 @@ public final class Leader {
     private long lastMembershipIndex;
     private long lastHolderIndex;
     private long durableIndex;
+    private long tickCommitIndex;
+    private long lastProgressMillis;
     private long syncRequestedIndex;
     private boolean claimed;
     private boolean reconciled;
@@ -233,6 +238,13 @@ public final class Leader {
     void receiveAppendReply(Replica from, AppendReplyOrBuilder reply) {
         Replicator sender = replicators.findReplicator(from.id());
         if (sender != null) {
+            if (reply.getAccepted()
+                    && !reply.getRecovering()
+                    && reply.getIndex() > sender.getMatchIndex()
+                    && sender.isLagging()) {
+                // Another leader would have to send the same backlog before it could commit.
+                commitTimer.start(clock.getNowMillis(), COMMIT_TIMEOUT_MILLIS);
+            }
             sender.receiveAppendReply(reply);
             updateCommitIndex();
             requestFlushIfPending();
@@ -265,6 +277,10 @@ public final class Leader {
         }
         long nowMillis = clock.getNowMillis();
         boolean isIdle = log.getCommitIndex() == log.getLastIndex();
+        if (isIdle || log.getCommitIndex() != tickCommitIndex) {
+            tickCommitIndex = log.getCommitIndex();
+            lastProgressMillis = nowMillis;
+        }
         // Another leader could not commit without space either, and would not even serve reads.
         if (isIdle || capacity.blocksCommit(state.getMembership())) {
             commitTimer.start(nowMillis, COMMIT_TIMEOUT_MILLIS);
@@ -332,12 +348,28 @@ public final class Leader {
                     term);
             boolean firstCommit = log.getCommitIndex() < firstIndex;
             commitTimer.start(clock.getNowMillis(), COMMIT_TIMEOUT_MILLIS);
-            committer.advanceCommitIndexInSlices(quorumIndex);
+            committer.commitEntries(quorumIndex, firstCommit ? 0 : quorumIndex);
             commitDeferred = log.getCommitIndex() < quorumIndex;
-            if (firstCommit && log.getCommitIndex() >= firstIndex) {
-                announceCommit();
-                listener.notifyLeadershipChange();
+            if (firstCommit) {
+                announceFirstCommit();
             }
+        }
+    }
+
+    /** A new leader can have a backlog, and its heartbeats must continue while it applies that. */
+    boolean commitBacklogSlice() {
+        boolean firstCommit = log.getCommitIndex() < firstIndex;
+        boolean hasMore = committer.commitBacklogSlice();
+        if (firstCommit) {
+            announceFirstCommit();
+        }
+        return hasMore;
+    }
+
+    private void announceFirstCommit() {
+        if (log.getCommitIndex() >= firstIndex) {
+            announceCommit();
+            listener.notifyLeadershipChange();
         }
     }
 
@@ -365,7 +397,8 @@ public final class Leader {
     }
 
     private boolean commitsWithoutLaggingFollowers() {
-        return Quorums.computeQuorumValue(state.getMembership(), this::countCurrentReplica) == 1;
+        return clock.getNowMillis() - lastProgressMillis < COMMIT_STALL_MILLIS
+                && Quorums.computeQuorumValue(state.getMembership(), this::countCurrentReplica) == 1;
     }
 
     private long countCurrentReplica(int replicaId) {

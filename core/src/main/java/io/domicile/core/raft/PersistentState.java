@@ -30,6 +30,9 @@ final class PersistentState implements LogReplayer {
     /** The replica that this process has seen leading {@link #term}, or 0. It only serves an invariant check. */
     private int termLeaderId;
 
+    /** The commit index of the last hard state. */
+    private long savedCommitIndex;
+
     PersistentState(GroupIdentity identity, LogStorage storage) {
         this.identity = identity;
         this.storage = storage;
@@ -67,6 +70,18 @@ final class PersistentState implements LogReplayer {
 
     boolean isElectable() {
         return trust != Trust.TRUST_EMPTY || log.getLastIndex() > 0;
+    }
+
+    /** Returns an index up to which the log is known to be committed, also after a restart. */
+    long getSavedCommitIndex() {
+        return isRecovering() ? 0 : Math.min(savedCommitIndex, log.getLastIndex());
+    }
+
+    /** Saves the commit index if it has risen by more than {@code entryCount}. */
+    void saveCommitIndex(int entryCount) {
+        if (log.getCommitIndex() - savedCommitIndex > entryCount) {
+            persistHardState();
+        }
     }
 
     boolean isStorageStalled() {
@@ -173,6 +188,7 @@ final class PersistentState implements LogReplayer {
         term = hardState.getTerm();
         votedReplicaId = hardState.getVotedReplicaId();
         trust = hardState.getTrust();
+        savedCommitIndex = hardState.getCommitIndex();
     }
 
     @Override
@@ -206,10 +222,12 @@ final class PersistentState implements LogReplayer {
     }
 
     void persistHardState() {
+        savedCommitIndex = isRecovering() ? 0 : Math.max(savedCommitIndex, log.getCommitIndex());
         storage.appendHardState(HardState.newBuilder()
                 .setTerm(term)
                 .setVotedReplicaId(votedReplicaId)
                 .setTrust(trust)
+                .setCommitIndex(savedCommitIndex)
                 .build());
     }
 }

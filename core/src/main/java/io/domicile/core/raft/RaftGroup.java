@@ -87,13 +87,14 @@ public final class RaftGroup implements EntryReader {
         this.listener = listener;
         state = new PersistentState(identity, storage);
         log = state.getLog();
-        committer = new Committer(log, stateMachine);
+        committer = new Committer(settings, log, stateMachine, listener);
         members = new Members(identity.localReplica(), state, directory);
         support = new LeaderSupport(clock, settings.supportMillis());
         recovery = new TrustRecovery(
                 identity, clock, state, members, transport, stateMachine, node, transitions, listener);
         follower = new Follower(
                 identity,
+                settings,
                 state,
                 committer,
                 support,
@@ -353,7 +354,28 @@ public final class RaftGroup implements EntryReader {
         }
     }
 
+    /** Returns whether committed entries wait for {@link #commitBacklogSlice}. */
+    public boolean hasBacklog() {
+        return committer.hasBacklog();
+    }
+
+    /** Applies a few entries of the backlog, and returns whether another call can apply more at once. */
+    public boolean commitBacklogSlice() {
+        return leader != null ? leader.commitBacklogSlice() : committer.commitBacklogSlice();
+    }
+
+    /** Returns the size of the entries above the commit index. */
+    public long countUncommittedBytes() {
+        return log.countBytes(log.getCommitIndex(), log.getLastIndex());
+    }
+
+    /** Returns the highest index that every replica is known to have. */
+    public long getReplicatedIndex() {
+        return leader != null ? leader.getReplicatedIndex() : follower.getReplicatedIndex();
+    }
+
     public void tick() {
+        state.saveCommitIndex(settings.backlogEntryCount());
         if (leader != null) {
             leader.tick();
         } else {
@@ -402,7 +424,7 @@ public final class RaftGroup implements EntryReader {
     public void compactLog(long shareBytes) {
         long retainedBytes = Math.max(shareBytes, leader != null ? leader.getRetentionBytes() : 0);
         long appliedIndex = getAppliedIndex();
-        long replicatedIndex = leader != null ? leader.getReplicatedIndex() : follower.getReplicatedIndex();
+        long replicatedIndex = getReplicatedIndex();
         long unneededIndex = Math.max(log.getBaseIndex(), Math.min(appliedIndex, replicatedIndex));
         log.compactThrough(log.findFirstIndexWithin(unneededIndex, appliedIndex, retainedBytes));
         // A new leader does not know the position of an absent follower, but its log starts no later than its
@@ -425,6 +447,7 @@ public final class RaftGroup implements EntryReader {
     /** Becomes a follower that knows no leader. Support that this replica has promised stays in force. */
     public void stepDown() {
         election.cancelCampaign();
+        committer.clearBacklog();
         follower.forgetLeader();
         if (leader != null) {
             leader.markSteppedDown();

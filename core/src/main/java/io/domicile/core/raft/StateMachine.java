@@ -11,6 +11,9 @@ public interface StateMachine {
     /** Returns the size at which the next batch of committed entries ends. It is 0 while they must wait. */
     long getMaxBatchBytes();
 
+    /** Returns whether there is memory for more entries that this replica cannot apply at once. */
+    boolean hasBacklogCapacity();
+
     /** Returns the index up to which every entry has taken effect. */
     long getAppliedIndex();
 

@@ -32,10 +32,11 @@ import java.util.stream.Stream;
  * rewind-wall-clock ID MILLIS sets the wall clock back
  * run MILLIS                  repeats advance, tick, heartbeat and stabilize in steps of 10 ms
  * measure ID NEAR MILLIS FAR MILLIS  a leader exchanges heartbeats until it knows these two round trips
- * propose ID PAYLOAD          appends an entry at a leader
+ * propose ID PAYLOAD...       appends entries at a leader
  * step-down ID...             makes a leader a follower
  * finish-reconciliation ID    proposes the end of a reconciliation
  * compact ID...               drops the applied entries from the log
+ * apply-backlog ID...         commits one slice of the backlog
  * make-busy ID...             makes a leader pace the backlog of a lagging follower
  * finish-merge ID...          completes the merge that ID has requested
  * cut ID ID...                cuts the links from the first ID to the others; heal restores all links
@@ -89,7 +90,7 @@ final class ScriptedGroup implements ReplicaDirectory {
             case "rewind-wall-clock" -> getReplica(numbers.get(0)).rewindWallClock(numbers.get(1));
             case "run" -> runSteps(numbers.getFirst() / STEP_MILLIS);
             case "measure" -> measureRoundTrips(numbers);
-            case "propose" -> getReplica(numbers.getFirst()).proposePayload(words.getLast());
+            case "propose" -> words.subList(2, words.size()).forEach(getReplica(numbers.getFirst())::proposePayload);
             case "cut" -> numbers.stream().skip(1).forEach(id -> network.cutLink(numbers.getFirst(), id));
 
             case "heal" -> network.restoreLinks();
@@ -135,6 +136,7 @@ final class ScriptedGroup implements ReplicaDirectory {
             case "stall-disk" -> replica.getStorage().stallSyncs();
             case "fill-disk" -> replica.setDiskFull(true);
             case "free-disk" -> replica.setDiskFull(false);
+            case "apply-backlog" -> replica.getGroup().commitBacklogSlice();
             case "make-busy" -> replica.makeBusy();
             case "shut-down" -> replica.beginShutdown();
             case "command-recovery" -> replica.commandRecovery();

@@ -21,7 +21,7 @@ import java.util.stream.LongStream;
 final class TestReplica
         implements Clock, Transport, StateMachine, LocalNode, DiskCapacity, HolderAdmission, RaftListener {
     /** Each append carries one entry, so that a script can deliver entries singly. */
-    private static final RaftSettings SETTINGS = new RaftSettings(400, TestEntry.SIZE_BYTES, 0, 1);
+    private static final RaftSettings SETTINGS = new RaftSettings(400, TestEntry.SIZE_BYTES, 0, 1, 12);
 
     private final Replica address;
     private final ReplicaDirectory directory;
@@ -364,6 +364,14 @@ final class TestReplica
     @Override
     public void requestFlush() {
         flushRequested = true;
+    }
+
+    @Override
+    public void requestBacklogSlices() {}
+
+    @Override
+    public boolean hasBacklogCapacity() {
+        return true;
     }
 
     @Override
