@@ -46,6 +46,15 @@ public interface RecordStore extends AutoCloseable {
     /** The calls of {@link #readRecord} and {@link #scanPrefix} that a cache answered, and those that it did not. */
     record CacheCounts(long hitCount, long missCount, long readAheadCustomerCount) {}
 
+    /**
+     * The result of {@link #scanSlice}.
+     *
+     * @param nextKey the key at which the scan continues, or null after the last key
+     */
+    record ScannedSlice(@Nullable ByteString nextKey, long scannedBytes) {
+        public static final ScannedSlice EMPTY = new ScannedSlice(null, 0);
+    }
+
     /** The result of {@link #verifySlice}. */
     record VerifiedSlice(long byteCount, boolean endsPass) {}
 
@@ -148,10 +157,8 @@ public interface RecordStore extends AutoCloseable {
      * copy of about {@code maxScannedBytes}. It may end without a visit. The visitor must not call the store.
      *
      * @param minVersion 0 for all records; otherwise it selects the records and deletions of at least this version
-     * @return the key at which the scan continues, or null after the last key
      */
-    @Nullable
-    ByteString scanSlice(
+    ScannedSlice scanSlice(
             Digest digest, ByteString fromKey, long minVersion, long maxScannedBytes, Predicate<RecordView> visitor);
 
     /**
@@ -160,7 +167,7 @@ public interface RecordStore extends AutoCloseable {
      */
     boolean hasDelta(Digest digest, long baseSequence);
 
-    /** Sets whether the store keeps the deletion markers that only a delta needs. Initially it does not. */
+    /** Sets whether the store keeps the deletion markers that only a delta needs. It always does during a move. */
     void setRetainsDeletions(boolean retainsDeletions);
 
     /**

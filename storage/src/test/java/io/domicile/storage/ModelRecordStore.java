@@ -183,7 +183,7 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
-    public @Nullable ByteString scanSlice(
+    public ScannedSlice scanSlice(
             Digest digest, ByteString fromKey, long minVersion, long maxScannedBytes, Predicate<RecordView> visitor) {
         long scannedBytes = 0;
         for (StoredRecord record :
@@ -191,10 +191,10 @@ public final class ModelRecordStore implements RecordStore {
             scannedBytes += record.getSerializedSize();
             if ((record.getVersion() >= minVersion && !visitor.test(RecordView.copyOf(record)))
                     || scannedBytes >= maxScannedBytes) {
-                return record.getKey().concat(ByteString.copyFrom(new byte[1]));
+                return new ScannedSlice(record.getKey().concat(ByteString.copyFrom(new byte[1])), scannedBytes);
             }
         }
-        return null;
+        return new ScannedSlice(null, scannedBytes);
     }
 
     @Override

@@ -79,7 +79,7 @@ public final class CatchUp {
         this.customers = customers;
         this.checkpointer = checkpointer;
         this.scheduler = scheduler;
-        listResponder = new ListResponder(localShard, settings, store);
+        listResponder = new ListResponder(localShard, settings, scheduler, store);
         repair = new Repair(localShard, clock, counters, partitions, customers, checkpointer);
     }
 
@@ -120,6 +120,7 @@ public final class CatchUp {
                         .receiveAcknowledgement(message.getCopyAcknowledgement().getPosition());
             case COPY_REPLY -> getWindow(partition).receiveReply(from, message.getCopyReply());
             case LIST_REPLY -> {
+                counters.count(Counter.CUSTOMERS_LISTED, message.getListReply().getCustomersCount());
                 if (merge != null) {
                     merge.receivePage(message.getListReply());
                 }
@@ -139,9 +140,11 @@ public final class CatchUp {
             }
         });
         senders.keySet().removeIf(key -> key.peer().partition() == partition.getIndex());
+        listResponder.removePartition(partition);
         queuedMerges.remove(partition);
         awaitingCheckpoint.remove(partition);
         if (merge != null && merge.getPartition().equals(partition)) {
+            merge.cancelSteps();
             merge = null;
         }
     }
@@ -162,7 +165,9 @@ public final class CatchUp {
             counters.count(Counter.MERGES_STARTED);
             merge = new Merge(
                     localShard,
+                    settings,
                     clock,
+                    scheduler,
                     random,
                     health,
                     next.getKey(),
@@ -178,8 +183,9 @@ public final class CatchUp {
     }
 
     private void advanceMerge(Merge current, Runnable onFinished) {
-        current.advance();
+        current.tick();
         if (current.isCopied()) {
+            current.cancelSteps();
             merge = null;
             awaitingCheckpoint.add(current.getPartition());
             checkpointer.requestCheckpoint(() -> {
@@ -194,6 +200,7 @@ public final class CatchUp {
                 }
             });
         } else if (current.isAbandoned() || (!queuedMerges.isEmpty() && current.isBlockedBy(repair::isStalled))) {
+            current.cancelSteps();
             merge = null;
         }
     }

@@ -17,11 +17,15 @@ final class CopyPriority {
 
     /** {@code peer} is the other end, and {@code chunkCount} the length of the stream so far. */
     static WorkClass selectWorkClass(Partition partition, RemoteReplica peer, CopyRequest request, long chunkCount) {
+        WorkClass mergeClass = selectMergeClass(partition, peer);
+        boolean isSmall = request.getCustomersCount() < MIN_MERGE_CUSTOMER_COUNT && chunkCount < MAX_URGENT_CHUNK_COUNT;
+        return mergeClass == WorkClass.CATCH_UP && isSmall ? WorkClass.REQUEST_BLOCKING : mergeClass;
+    }
+
+    static WorkClass selectMergeClass(Partition partition, RemoteReplica peer) {
         for (RemoteReplica other : partition.getReplicas().getListedOthers()) {
             if (other.id() != peer.id() && other.peer().isHealthy()) {
-                return request.getCustomersCount() < MIN_MERGE_CUSTOMER_COUNT && chunkCount < MAX_URGENT_CHUNK_COUNT
-                        ? WorkClass.REQUEST_BLOCKING
-                        : WorkClass.CATCH_UP;
+                return WorkClass.CATCH_UP;
             }
         }
         return WorkClass.QUORUM_RECOVERY;

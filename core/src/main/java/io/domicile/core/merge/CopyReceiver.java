@@ -20,6 +20,7 @@ import io.domicile.protocol.wire.CopyReply;
 import io.domicile.protocol.wire.CopyRequest;
 import io.domicile.protocol.wire.CustomerChunk;
 import io.domicile.protocol.wire.CustomerPosition;
+import io.domicile.protocol.wire.DeltaBase;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.StreamAcknowledgement;
 import io.domicile.protocol.wire.StreamChunk;
@@ -166,7 +167,7 @@ final class CopyReceiver {
                 iterator.remove();
             } else if (peer == null || peer.equals(pending.peer())) {
                 peer = pending.peer();
-                request.addCustomers(Positions.create(digest, sequence))
+                request.addCustomers(createPosition(digest, sequence))
                         .setCheckExhaustion(request.getCheckExhaustion() || repair.isAdoptionPending(digest));
             }
         }
@@ -223,7 +224,7 @@ final class CopyReceiver {
             }
             CustomerPosition position = sent.request().getCustomers(answeredCount);
             repair.recordAnswer(partition, sent.peer(), position, chunk);
-            importChunk(Positions.getDigest(position), chunk, mutations);
+            importChunk(position, chunk, mutations);
             if (chunk.getUnavailable() || chunk.hasHeader()) {
                 answeredCount++;
             } else if (importing == null) {
@@ -234,9 +235,27 @@ final class CopyReceiver {
         return answeredCount < sent.request().getCustomersCount();
     }
 
-    private void importChunk(Digest digest, CustomerChunk chunk, Slice mutations) {
+    private CustomerPosition createPosition(Digest digest, long sequence) {
+        CustomerPosition position = Positions.create(digest, sequence);
+        DeltaBase base = customers.findDeltaBase(digest);
+        return base == null ? position : position.toBuilder().setBase(base).build();
+    }
+
+    private boolean beginImport(Digest digest, CustomerPosition position, CustomerChunk chunk) {
+        if (!chunk.getDelta()) {
+            counters.count(Counter.DELTAS_UNAVAILABLE, position.hasBase() ? 1 : 0);
+            return customers.beginImport(digest, chunk.getGeneration());
+        }
+        counters.count(Counter.DELTAS_RECEIVED);
+        return position.hasBase()
+                && position.getBase().getGeneration() == chunk.getGeneration()
+                && customers.beginDeltaImport(digest, position.getBase());
+    }
+
+    private void importChunk(CustomerPosition position, CustomerChunk chunk, Slice mutations) {
+        Digest digest = Positions.getDigest(position);
         boolean accepted = !chunk.getUnavailable()
-                && (digest.equals(importing) || customers.beginImport(digest, chunk.getGeneration()))
+                && (digest.equals(importing) || beginImport(digest, position, chunk))
                 && customers.addToImport(digest, mutations);
         importing = accepted && !chunk.hasHeader() ? digest : null;
         if (importing == null) {

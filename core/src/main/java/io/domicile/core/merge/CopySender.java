@@ -206,8 +206,13 @@ final class CopySender {
         for (int index = nextCustomerIndex + (openExport == null ? 0 : 1);
                 index < request.getCustomersCount() && remainingBytes > 0;
                 index++) {
+            CustomerPosition position = request.getCustomers(index);
+            Export.Base base = findBase(position);
             remainingBytes -= customers.tryScan(
-                    Positions.getDigest(request.getCustomers(index)), ByteString.EMPTY, remainingBytes);
+                    Positions.getDigest(position),
+                    ByteString.EMPTY,
+                    base == null ? 0 : base.version() + 1,
+                    remainingBytes);
         }
     }
 
@@ -252,7 +257,7 @@ final class CopySender {
         CustomerHeader header = customers.getHeader(digest);
         counters.count(Counter.COPIES_CONTINUED, openExport != null ? 1 : 0);
         if (openExport == null && header.getSequence() > position.getSequence()) {
-            openExport = customers.openExport(digest, null);
+            openExport = customers.openExport(digest, findBase(position));
         }
         Export export = openExport;
         if (export == null || !export.isOpen()) {
@@ -260,12 +265,21 @@ final class CopySender {
             return CustomerChunk.newBuilder().setUnavailable(true);
         }
         readAhead.consumeBytes(export.readRecords(batch, stream.getBatchBytes() - batch.getLength()));
-        CustomerChunk.Builder chunk = CustomerChunk.newBuilder().setGeneration(header.getGeneration());
+        CustomerChunk.Builder chunk =
+                CustomerChunk.newBuilder().setGeneration(header.getGeneration()).setDelta(export.hasBase());
         if (export.isComplete()) {
             chunk.setHeader(header);
             closeExport();
         }
         return chunk;
+    }
+
+    /** Returns null if the requester needs all records. */
+    private Export.@Nullable Base findBase(CustomerPosition position) {
+        return position.hasBase() && customers.hasDelta(Positions.getDigest(position), position.getBase())
+                ? new Export.Base(
+                        position.getBase().getSequence(), position.getBase().getVersion(), null)
+                : null;
     }
 
     /** Starts a reply without contents, which is sent once and outside the window. */

@@ -5,29 +5,44 @@ import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.LoopScheduler;
+import io.domicile.core.runtime.WorkClass;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.ListReply;
 import io.domicile.protocol.wire.ListRequest;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.storage.RecordStore;
-import java.util.List;
+import io.domicile.storage.RecordStore.IndexEntry;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.LinkedHashMap;
 
 /** Lists a partition's customers for the merge of a peer whose disk is a holder. */
 final class ListResponder {
-    private static final int LISTED_CUSTOMER_BYTES = 128;
+    private static final int MAX_REPLY_CUSTOMER_COUNT = 1024;
+
+    private record Listing(long session, ListRequest request, ListReply.Builder reply, IndexPage page) {}
 
     private final LocalShard localShard;
     private final ShardSettings settings;
     private final RecordStore store;
+    private final LoopScheduler.Task task;
 
-    ListResponder(LocalShard localShard, ShardSettings settings, RecordStore store) {
+    /** Each peer's latest request. */
+    private final LinkedHashMap<RemoteReplica, Listing> listings = new LinkedHashMap<>();
+
+    ListResponder(LocalShard localShard, ShardSettings settings, LoopScheduler scheduler, RecordStore store) {
         this.localShard = localShard;
         this.settings = settings;
         this.store = store;
+        task = scheduler.createTask(WorkClass.CATCH_UP, this::runStep);
     }
 
     void receiveRequest(Partition partition, RemoteReplica peer, ListRequest request) {
-        if (!partition.isHolder(peer)) {
+        Digest first = new Digest(request.getFirstDigestHigh(), request.getFirstDigestLow());
+        Digest last = new Digest(request.getLastDigestHigh(), request.getLastDigestLow());
+        if (!partition.isHolder(peer)
+                || localShard.getTopology().getPartition(first) != partition.getIndex()
+                || localShard.getTopology().getPartition(last) != partition.getIndex()) {
             return;
         }
         ListReply.Builder reply = ListReply.newBuilder().setRequestId(request.getRequestId());
@@ -35,12 +50,40 @@ final class ListResponder {
             reply.addApplied(group.describeApplied());
             reply.addTerms(group.getTerm());
         }
-        int limit = Math.max(2, settings.chunkBytes() / LISTED_CUSTOMER_BYTES);
-        List<RecordStore.IndexEntry> page = store.listCustomers(
-                new Digest(request.getFirstDigestHigh(), request.getFirstDigestLow()),
-                localShard.getTopology().getLastDigest(partition.getIndex()),
-                limit);
-        page.forEach(entry -> reply.addCustomers(Positions.create(entry.digest(), entry.sequence())));
-        peer.sendBulk(PeerMessage.newBuilder().setListReply(reply.setHasMore(page.size() == limit)));
+        IndexPage page = new IndexPage(store, first, last, 2 * IndexPage.computeRequestSize(settings));
+        listings.put(peer, new Listing(peer.getSession(), request, reply, page));
+        task.setWorkClass(CopyPriority.selectMergeClass(partition, peer));
+        task.wakeTask();
+    }
+
+    void removePartition(Partition partition) {
+        listings.keySet().removeIf(peer -> peer.partition() == partition.getIndex());
+    }
+
+    private boolean runStep() {
+        var oldest = listings.firstEntry();
+        if (oldest != null && !oldest.getValue().page.readSlice()) {
+            RemoteReplica peer = oldest.getKey();
+            listings.remove(peer);
+            if (peer.getSession() == oldest.getValue().session) {
+                peer.sendBulk(PeerMessage.newBuilder().setListReply(completeReply(oldest.getValue())));
+            }
+        }
+        return !listings.isEmpty();
+    }
+
+    private static ListReply.Builder completeReply(Listing listing) {
+        int bucketCount = listing.page.coversRange() ? listing.request.getBucketHashesCount() : 0;
+        LongList hashes = bucketCount == 0 ? LongList.of() : listing.page.computeBucketHashes(bucketCount);
+        for (IndexEntry entry : listing.page.getEntries()) {
+            int bucket = bucketCount == 0 ? 0 : IndexPage.getBucket(entry, bucketCount);
+            if (bucketCount == 0 || hashes.getLong(bucket) != listing.request.getBucketHashes(bucket)) {
+                if (listing.reply.getCustomersCount() == MAX_REPLY_CUSTOMER_COUNT) {
+                    return listing.reply.setHasMore(true);
+                }
+                listing.reply.addCustomers(Positions.create(entry.digest(), entry.sequence()));
+            }
+        }
+        return listing.reply.setHasMore(!listing.page.coversRange());
     }
 }

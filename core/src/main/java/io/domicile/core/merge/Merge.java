@@ -1,12 +1,15 @@
 package io.domicile.core.merge;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
 import io.domicile.protocol.Digest;
@@ -29,6 +32,11 @@ final class Merge {
     /** A peer that lost its disk while the merge was queued is reachable, but never answers. */
     private static final int MAX_UNANSWERED_LIST_REQUESTS = 6;
 
+    /** A changed customer adds its whole bucket to a reply, and every bucket adds 8 bytes to a request. */
+    private static final int CUSTOMERS_PER_BUCKET = 8;
+
+    private static final int STEP_CUSTOMER_COUNT = 64;
+
     private final LocalClock clock;
     private final RandomGenerator random;
     private final ShardHealth health;
@@ -37,23 +45,34 @@ final class Merge {
     private final CopyWindow window;
     private final RemoteReplica peer;
     private final long session;
+    private final Digest lastDigest;
+    private final int pageSize;
+    private final LoopScheduler.Task task;
     private final ReplyTimer listTimer = new ReplyTimer();
 
-    /** The listed customers that this replica may still lack. */
+    /** The listed customers whose copies are yet to be requested. */
+    private final ArrayDeque<CustomerPosition> unrequested = new ArrayDeque<>();
+
+    /** The requested customers that this replica may still lack. */
     private final ArrayDeque<CustomerPosition> missing = new ArrayDeque<>();
 
     /** The start of the next page, or null after the last. */
     private @Nullable Digest nextDigest;
 
     private @Nullable ListReply firstPage;
-    private int lastPageSize;
-    private boolean hasNewPage;
+
+    /** This replica's customers from {@link #nextDigest} on, while they are being read. */
+    private @Nullable IndexPage localPage;
+
+    private ListRequest.@Nullable Builder listRequest;
     private long requestId;
     private int unansweredCount;
 
     Merge(
             LocalShard localShard,
+            ShardSettings settings,
             LocalClock clock,
+            LoopScheduler scheduler,
             RandomGenerator random,
             ShardHealth health,
             Partition partition,
@@ -68,6 +87,9 @@ final class Merge {
         this.window = window;
         this.peer = peer;
         session = peer.getSession();
+        pageSize = IndexPage.computeRequestSize(settings);
+        task = scheduler.createTask(WorkClass.CATCH_UP, this::runStep);
+        lastDigest = localShard.getTopology().getLastDigest(partition.getIndex());
         nextDigest = localShard.getTopology().getFirstDigest(partition.getIndex());
     }
 
@@ -85,15 +107,16 @@ final class Merge {
 
     /** Returns whether the next customer that the merge needs matches {@code isStalled}. */
     boolean isBlockedBy(Predicate<Digest> isStalled) {
-        return !missing.isEmpty() && isStalled.test(Positions.getDigest(missing.peek()));
+        CustomerPosition next = missing.isEmpty() ? unrequested.peek() : missing.peek();
+        return next != null && isStalled.test(Positions.getDigest(next));
     }
 
     boolean isCopied() {
-        return nextDigest == null && missing.isEmpty();
+        return nextDigest == null && unrequested.isEmpty() && missing.isEmpty();
     }
 
     void receivePage(ListReply page) {
-        if (page.getRequestId() != requestId || nextDigest == null || isAbandoned()) {
+        if (page.getRequestId() != requestId || listRequest == null || isAbandoned()) {
             return;
         }
         requestId = 0;
@@ -101,38 +124,31 @@ final class Merge {
         if (firstPage == null) {
             firstPage = page.toBuilder().clearCustomers().build();
         }
-        missing.addAll(page.getCustomersList());
-        lastPageSize = page.getCustomersCount();
-        hasNewPage = true;
-        nextDigest = page.getHasMore()
-                ? Positions.getDigest(page.getCustomersList().getLast()).getSuccessor()
-                : null;
+        unrequested.addAll(page.getCustomersList());
+        Digest last = page.getHasMore()
+                ? Positions.getDigest(page.getCustomersList().getLast())
+                : new Digest(listRequest.getLastDigestHigh(), listRequest.getLastDigestLow());
+        nextDigest = last.equals(lastDigest) ? null : last.getSuccessor();
+        listRequest = null;
+        task.wakeTask();
     }
 
-    void advance() {
-        while (!missing.isEmpty() && !isMissing(missing.peek())) {
-            missing.remove();
+    void tick() {
+        CustomerPosition next = missing.peek();
+        if (next != null && unrequested.isEmpty() && isMissing(next) && !window.isQueued(Positions.getDigest(next))) {
+            unrequested.addAll(missing);
+            missing.clear();
         }
-        if (health.isBacklogged() || !health.hasCapacity()) {
-            return;
+        if (listRequest != null
+                && listTimer.isExpired(clock.getNowMillis(), peer.peer().getBacklogMillis())) {
+            sendListRequest(listRequest);
         }
-        if (!missing.isEmpty() && (hasNewPage || !window.isQueued(Positions.getDigest(missing.peek())))) {
-            hasNewPage = false;
-            missing.stream()
-                    .filter(this::isMissing)
-                    .forEach(position -> window.request(Positions.getDigest(position), position.getSequence(), peer));
-        }
-        // The next page is listed while this one is copied, so that the window does not drain between them.
-        if (nextDigest != null && missing.size() <= lastPageSize / 2 && isListDue()) {
-            listTimer.start(clock.getNowMillis(), LIST_TIMEOUT_MILLIS);
-            unansweredCount++;
-            requestId = random.nextLong(1, Long.MAX_VALUE);
-            ListRequest.Builder request = ListRequest.newBuilder()
-                    .setRequestId(requestId)
-                    .setFirstDigestHigh(nextDigest.high())
-                    .setFirstDigestLow(nextDigest.low());
-            peer.sendBulk(PeerMessage.newBuilder().setListRequest(request));
-        }
+        task.setWorkClass(CopyPriority.selectMergeClass(partition, peer));
+        task.wakeTask();
+    }
+
+    void cancelSteps() {
+        task.cancelTask();
     }
 
     /** Adopts the indexes that the peer had applied before its first page. The copies must be durable. */
@@ -146,9 +162,55 @@ final class Merge {
         }
     }
 
-    private boolean isListDue() {
-        return requestId == 0
-                || listTimer.isExpired(clock.getNowMillis(), peer.peer().getBacklogMillis());
+    private boolean runStep() {
+        int remainingCount = STEP_CUSTOMER_COUNT;
+        for (; remainingCount > 0 && !missing.isEmpty() && !isMissing(missing.peek()); remainingCount--) {
+            missing.remove();
+        }
+        if (health.isBacklogged() || !health.hasCapacity()) {
+            return remainingCount == 0;
+        }
+        for (; remainingCount > 0 && !unrequested.isEmpty(); remainingCount--) {
+            CustomerPosition position = unrequested.remove();
+            if (isMissing(position)) {
+                window.request(Positions.getDigest(position), position.getSequence(), peer);
+                missing.add(position);
+            }
+        }
+        // The next page is listed while earlier ones are copied, so that the window does not drain between them.
+        return remainingCount == 0
+                || (nextDigest != null
+                        && listRequest == null
+                        && missing.size() <= pageSize
+                        && readLocalSlice(nextDigest));
+    }
+
+    /** Sends the list request, and returns false, once the local page is complete. */
+    private boolean readLocalSlice(Digest first) {
+        IndexPage page =
+                localPage != null ? localPage : new IndexPage(customers.getStore(), first, lastDigest, pageSize);
+        localPage = page.readSlice() ? page : null;
+        if (localPage != null) {
+            return true;
+        }
+        Digest last =
+                page.coversRange() ? lastDigest : page.getEntries().getLast().digest();
+        listRequest = ListRequest.newBuilder()
+                .setFirstDigestHigh(first.high())
+                .setFirstDigestLow(first.low())
+                .setLastDigestHigh(last.high())
+                .setLastDigestLow(last.low())
+                .addAllBucketHashes(
+                        page.computeBucketHashes(Math.ceilDiv(page.getEntries().size(), CUSTOMERS_PER_BUCKET)));
+        sendListRequest(listRequest);
+        return false;
+    }
+
+    private void sendListRequest(ListRequest.Builder request) {
+        listTimer.start(clock.getNowMillis(), LIST_TIMEOUT_MILLIS);
+        unansweredCount++;
+        requestId = random.nextLong(1, Long.MAX_VALUE);
+        peer.sendBulk(PeerMessage.newBuilder().setListRequest(request.setRequestId(requestId)));
     }
 
     private boolean isMissing(CustomerPosition position) {

@@ -6,8 +6,10 @@ import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
+import io.domicile.storage.RecordStore.ScannedSlice;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,6 @@ public final class ContentHash implements ChangeObserver {
     private final TreeMap<Long, Long> valuesBySequence = new TreeMap<>();
     private ByteString nextKey = ByteString.EMPTY;
     private long sum;
-    private long sliceBytes;
     private boolean scanned;
     private boolean open = true;
 
@@ -63,20 +64,24 @@ public final class ContentHash implements ChangeObserver {
 
     /** Reads the next slice as a trial, and returns its size. */
     public long trySlice(long maxBytes) {
-        return customers.tryScan(digest, nextKey, maxBytes);
+        return customers.tryScan(digest, nextKey, 0, maxBytes);
     }
 
     /** Scans the records up to the one that reaches {@code maxBytes}, and returns their size. */
     public long scanSlice(long maxBytes) {
-        sliceBytes = 0;
-        scanned = true;
         try {
-            customers.getStore().scanRecords(digest, nextKey, null, false, record -> visitRecord(record, maxBytes));
+            ScannedSlice slice = customers.getStore().scanSlice(digest, nextKey, 0, maxBytes, record -> {
+                sum += hashRecord(record.toMessage());
+                return true;
+            });
+            scanned = slice.nextKey() == null;
+            nextKey = Objects.requireNonNullElse(slice.nextKey(), ByteString.EMPTY);
             recordValue(customers.getHeader(digest));
+            return slice.scannedBytes();
         } catch (DamagedCustomerException _) {
             close();
+            return 0;
         }
-        return sliceBytes;
     }
 
     @Override
@@ -103,16 +108,6 @@ public final class ContentHash implements ChangeObserver {
         valuesBySequence.clear();
         nextKey = ByteString.EMPTY;
         customers.removeObserver(digest, this);
-    }
-
-    private boolean visitRecord(StoredRecord record, long maxBytes) {
-        sum += hashRecord(record);
-        sliceBytes += record.getSerializedSize();
-        if (sliceBytes >= maxBytes) {
-            scanned = false;
-            nextKey = Customers.getSuccessor(record.getKey());
-        }
-        return scanned;
     }
 
     private void recordValue(CustomerHeader header) {

@@ -8,6 +8,7 @@ import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.DeltaBase;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.StoredRecord;
@@ -38,7 +39,7 @@ public final class Customers {
     private long retainedBytes;
     private boolean hasNewRepair;
 
-    private record OpenImport(int generation, RecordStore.Import records) {}
+    private record OpenImport(int generation, RecordStore.Import records, boolean isDelta) {}
 
     public Customers(RecordStore store, SteadyClock steadyClock) {
         this.store = store;
@@ -101,13 +102,26 @@ public final class Customers {
     }
 
     /** Reads about {@code maxBytes} of records from {@code fromKey} on as a trial, and returns their size. */
-    public long tryScan(Digest digest, ByteString fromKey, long maxBytes) {
-        long[] byteCount = {0};
-        store.scanRecords(digest, fromKey, null, false, record -> {
-            byteCount[0] += record.getSerializedSize();
-            return byteCount[0] < maxBytes;
-        });
-        return byteCount[0];
+    public long tryScan(Digest digest, ByteString fromKey, long minVersion, long maxBytes) {
+        return store.scanSlice(digest, fromKey, minVersion, maxBytes, _ -> true).scannedBytes();
+    }
+
+    /** Returns null unless this replica can import a delta. The header of a staged copy does not bound its versions. */
+    public @Nullable DeltaBase findDeltaBase(Digest digest) {
+        CustomerHeader header = getHeader(digest);
+        if (!isResident(header) || !store.acceptsDelta(digest)) {
+            return null;
+        }
+        return DeltaBase.newBuilder()
+                .setSequence(header.getSequence())
+                .setVersion(header.getVersion())
+                .setGeneration(header.getGeneration())
+                .build();
+    }
+
+    /** Returns whether this replica knows every key that has changed since {@code base}. */
+    public boolean hasDelta(Digest digest, DeltaBase base) {
+        return getHeader(digest).getGeneration() == base.getGeneration() && store.hasDelta(digest, base.getSequence());
     }
 
     public boolean isDamaged(Digest digest) {
@@ -170,17 +184,27 @@ public final class Customers {
         if (generation < getHeader(digest).getGeneration()) {
             return false;
         }
-        imports.put(digest, new OpenImport(generation, store.beginImport(digest, generation)));
+        imports.put(digest, new OpenImport(generation, store.beginImport(digest, generation), false));
         return true;
     }
 
-    /** Returns false if the customer has no import, because an erasure has discarded it. */
+    /** Starts to import a delta from an earlier result of {@link #findDeltaBase}, or returns false if it no longer fits. */
+    public boolean beginDeltaImport(Digest digest, DeltaBase base) {
+        discardImport(digest);
+        if (base.getGeneration() != getHeader(digest).getGeneration() || !store.acceptsDelta(digest)) {
+            return false;
+        }
+        imports.put(digest, new OpenImport(base.getGeneration(), store.beginDeltaImport(digest), true));
+        return true;
+    }
+
+    /** Returns false if the customer has no import, because an erasure has discarded it, or a delta for damaged records. */
     public boolean addToImport(Digest digest, Slice mutations) {
         OpenImport open = imports.get(digest);
         if (open != null) {
             open.records().add(mutations);
         }
-        return open != null;
+        return open != null && !(open.isDelta() && isDamaged(digest));
     }
 
     public void discardImport(Digest digest) {

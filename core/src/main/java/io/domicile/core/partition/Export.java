@@ -63,6 +63,10 @@ public final class Export implements ChangeObserver {
                         || customers.getStore().hasDelta(digest, base.sequence()));
     }
 
+    public boolean hasBase() {
+        return base != null;
+    }
+
     public boolean isScanned() {
         return nextKey == null;
     }
@@ -135,7 +139,10 @@ public final class Export implements ChangeObserver {
 
     private @Nullable ByteString scanSlice(ByteString fromKey, long maxBytes, Predicate<RecordView> visitor) {
         long minVersion = base != null && scansDelta ? base.version() + 1 : 0;
-        return customers.getStore().scanSlice(digest, fromKey, minVersion, maxBytes, visitor);
+        return customers
+                .getStore()
+                .scanSlice(digest, fromKey, minVersion, maxBytes, visitor)
+                .nextKey();
     }
 
     private boolean isExpired(RecordView record) {

@@ -233,7 +233,7 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
-    public @Nullable ByteString scanSlice(
+    public ScannedSlice scanSlice(
             Digest digest, ByteString fromKey, long minVersion, long maxScannedBytes, Predicate<RecordView> visitor) {
         return reader.scanSlice(digest, fromKey, minVersion, maxScannedBytes, visitor);
     }

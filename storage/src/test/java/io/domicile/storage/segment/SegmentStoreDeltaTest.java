@@ -168,8 +168,8 @@ class SegmentStoreDeltaTest {
             List<List<StoredRecord>> slices = new ArrayList<>();
             for (ByteString key = ByteString.EMPTY; key != null; ) {
                 List<StoredRecord> slice = new ArrayList<>();
-                key = store.scanSlice(
-                        DIGEST, key, minVersion, maxScannedBytes, record -> slice.add(record.toMessage()));
+                key = store.scanSlice(DIGEST, key, minVersion, maxScannedBytes, record -> slice.add(record.toMessage()))
+                        .nextKey();
                 slices.add(slice);
             }
             return slices;

@@ -124,7 +124,7 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
-    public ByteString scanSlice(
+    public ScannedSlice scanSlice(
             Digest digest, ByteString fromKey, long minVersion, long maxScannedBytes, Predicate<RecordView> visitor) {
         return delegate.scanSlice(digest, fromKey, minVersion, maxScannedBytes, visitor);
     }

@@ -171,6 +171,18 @@ enum PlantedBug {
             "record.getExpiresAtMillis() <= header.getWatermarkMillis()",
             "(header.hasUnfinishedMoves() || record.getExpiresAtMillis() <= header.getWatermarkMillis())",
             Invariant.HISTORY),
+    DELTA_WITHOUT_DELETIONS(
+            "storage.segment.read.RangeScanner",
+            "record.getVersion() >= minVersion",
+            "!record.isDeleted() && record.getVersion() >= minVersion",
+            Invariant.REPLICAS_AGREE,
+            Invariant.HISTORY),
+    DELTA_AFTER_DROPPED_DELETION(
+            "storage.segment.run.RunWriter",
+            "hasDroppedDeletion |= !expired;",
+            "",
+            Invariant.REPLICAS_AGREE,
+            Invariant.HISTORY),
     RETRY_APPLIED_TWICE(
             "core.request.Deduplicator",
             "createdAtMillis <= header.getLatestRequestMillis()",

@@ -191,7 +191,8 @@ public final class Flusher {
                     header.getGeneration(),
                     header.getWatermarkMillis(),
                     firstIndex == 0,
-                    false);
+                    false,
+                    header.hasUnfinishedMoves());
             writer = storage.startRun(target);
             return new NewRun(firstIndex, writer.writeRecords(cursor), shadowedBytes, writer.hasDroppedDeletion());
         } catch (CorruptDataException _) {

@@ -188,7 +188,8 @@ public final class Merger implements Job {
                 header.getGeneration(),
                 header.getWatermarkMillis(),
                 merge.fromIndex == 0,
-                merge.output.length > 0));
+                merge.output.length > 0,
+                header.getHasUnfinishedMoves()));
         MergingCursor cursor = new MergingCursor(storage.stepReader(), merge.resumeKey, false);
         EncodedRecord record;
         try {

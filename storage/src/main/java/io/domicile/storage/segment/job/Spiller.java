@@ -86,7 +86,8 @@ public final class Spiller implements Job {
                 changes.generation,
                 0,
                 changes.cleared && changes.spilledExtents.length == 0,
-                continued);
+                continued,
+                false);
         long[] written = storage.startRun(target).writeRecords(memtable.openCursor(MergingCursor.MIN_KEY, false));
         storage.log().changePins(written, 1);
         if (written.length > 0) {

@@ -1,5 +1,7 @@
 package io.domicile.storage.segment.read;
 
+import com.google.protobuf.ByteString;
+import io.domicile.storage.RecordStore.ScannedSlice;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.index.ChangeBuffer;
 import io.domicile.storage.segment.index.Customer;
@@ -77,7 +79,7 @@ final class RangeScanner {
     }
 
     /** Implements {@code RecordStore.scanSlice}. */
-    byte @Nullable [] scanSlice(
+    ScannedSlice scanSlice(
             Customer customer,
             byte[] fromKey,
             long minVersion,
@@ -88,12 +90,13 @@ final class RangeScanner {
         for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
             boolean isSelected = minVersion == 0 ? !record.isDeleted() : record.getVersion() >= minVersion;
             overheadBytes += RECORD_OVERHEAD_BYTES;
-            if ((isSelected && !visitor.test(record))
-                    || overheadBytes + cursor.getConsumedBytes() + record.getLengthBytes() >= maxScannedBytes) {
-                return DeletedRanges.getSuccessor(record.copyKey());
+            long scannedBytes = overheadBytes + cursor.getConsumedBytes() + record.getLengthBytes();
+            if ((isSelected && !visitor.test(record)) || scannedBytes >= maxScannedBytes) {
+                return new ScannedSlice(
+                        ByteString.copyFrom(DeletedRanges.getSuccessor(record.copyKey())), scannedBytes);
             }
         }
-        return null;
+        return new ScannedSlice(null, overheadBytes + cursor.getConsumedBytes());
     }
 
     boolean hasDelta(Customer customer, long baseSequence) {

@@ -9,6 +9,7 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
+import io.domicile.storage.RecordStore.ScannedSlice;
 import io.domicile.storage.segment.cache.KeyFilters;
 import io.domicile.storage.segment.cache.NewestRecords;
 import io.domicile.storage.segment.cache.RecordCache;
@@ -163,16 +164,16 @@ public final class RecordReader implements AutoCloseable {
         }
     }
 
-    public @Nullable ByteString scanSlice(
+    public ScannedSlice scanSlice(
             Digest digest, ByteString fromKey, long minVersion, long maxScannedBytes, Predicate<RecordView> visitor) {
         Customer customer = findIntactCustomer(digest.high(), digest.low());
         if (customer == null) {
-            return null;
+            return ScannedSlice.EMPTY;
         }
         RecordView view = new RecordView();
-        byte[] @Nullable [] nextKey = new byte[1][];
+        ScannedSlice[] slice = {ScannedSlice.EMPTY};
         readLayers(customer, true, () -> {
-            nextKey[0] = scanner.scanSlice(
+            slice[0] = scanner.scanSlice(
                     customer,
                     fromKey.toByteArray(),
                     minVersion,
@@ -180,7 +181,7 @@ public final class RecordReader implements AutoCloseable {
                     record -> visitor.test(record.decodeMutation(view)));
             return true;
         });
-        return nextKey[0] == null ? null : ByteString.copyFrom(nextKey[0]);
+        return slice[0];
     }
 
     public boolean hasDelta(Digest digest, long baseSequence) {

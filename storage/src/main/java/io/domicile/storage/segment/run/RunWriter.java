@@ -16,8 +16,10 @@ public final class RunWriter {
      * @param watermarkMillis records that expire at or before this time are dropped
      * @param oldest no older run remains, so deletions and expired records shadow nothing
      * @param continued an earlier writer wrote the run's first extent
+     * @param isMoving the customer has an unfinished move, which may resume with a delta
      */
-    public record Target(Digest digest, int generation, long watermarkMillis, boolean oldest, boolean continued) {}
+    public record Target(
+            Digest digest, int generation, long watermarkMillis, boolean oldest, boolean continued, boolean isMoving) {}
 
     private final SegmentLog log;
     private final SegmentStoreSettings settings;
@@ -34,7 +36,7 @@ public final class RunWriter {
             ExtentBuilder builder,
             Target target,
             boolean retainsDeletions) {
-        this.retainsDeletions = retainsDeletions;
+        this.retainsDeletions = retainsDeletions || target.isMoving;
         this.builder = builder;
         this.log = log;
         this.settings = settings;
