@@ -558,6 +558,11 @@ public final class Shard {
         }
 
         @Override
+        public int getLaggingGroupCount() {
+            return logRetention.getLaggingGroupCount();
+        }
+
+        @Override
         public void compactLogs() {
             logRetention.compactLogs();
         }

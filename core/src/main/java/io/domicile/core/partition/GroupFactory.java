@@ -21,6 +21,8 @@ public final class GroupFactory {
     /** Entries that would fill more than one append at this size are a backlog. */
     private static final int TYPICAL_ENTRY_BYTES = 512;
 
+    private static final int MIN_BACKLOG_ENTRY_COUNT = 8;
+
     private final LocalShard localShard;
     private final LocalClock clock;
     private final Counters counters;
@@ -58,7 +60,7 @@ public final class GroupFactory {
                 settings.chunkBytes(),
                 settings.getRecentLogBytes(),
                 MIN_CATCH_UP_BYTES_PER_SECOND,
-                Math.ceilDiv(settings.chunkBytes(), TYPICAL_ENTRY_BYTES));
+                Math.max(MIN_BACKLOG_ENTRY_COUNT, settings.chunkBytes() / TYPICAL_ENTRY_BYTES));
     }
 
     long getRetainedLogBytes() {

@@ -95,6 +95,16 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
         return listener.hasBacklogCapacity();
     }
 
+    @Override
+    public int getBacklogRateFactor() {
+        return partitions.computeBacklogRateFactor(partition);
+    }
+
+    @Override
+    public int getLaggingGroupCount() {
+        return listener.getLaggingGroupCount();
+    }
+
     void announceDeferredEntries() {
         partition.announceEntries(getGroup());
     }

@@ -60,11 +60,14 @@ final class HeldChanges {
         }
     }
 
-    /** Visits each customer held since {@code beforeMillis}, with the sequence number that would release it. */
-    void forEachGap(long beforeMillis, ObjLongConsumer<Digest> visitor) {
+    /**
+     * Visits each customer held since {@code beforeMillis}, or by a scrubbed change since {@code scrubbedBeforeMillis},
+     * with the sequence number that would release it.
+     */
+    void forEachGap(long beforeMillis, long scrubbedBeforeMillis, ObjLongConsumer<Digest> visitor) {
         changesBySequence.forEach((digest, changes) -> {
             Held first = changes.first();
-            if (first.heldAtMillis() <= beforeMillis) {
+            if (first.heldAtMillis() <= (first.change().getScrubbed() ? scrubbedBeforeMillis : beforeMillis)) {
                 visitor.accept(
                         digest,
                         first.change().getHeader().getSequence()

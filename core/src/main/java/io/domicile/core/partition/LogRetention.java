@@ -25,6 +25,7 @@ public final class LogRetention {
     private final Counters counters;
     private final RecordStore store;
     private final Partitions partitions;
+    private int laggingGroupCount;
 
     public LogRetention(ShardSettings settings, Counters counters, RecordStore store, Partitions partitions) {
         this.settings = settings;
@@ -38,13 +39,21 @@ public final class LogRetention {
         return partitions.countBacklogBytes() < settings.retainedLogBytes();
     }
 
+    /** Returns the number of groups that retain more than one chunk of entries. */
+    public int getLaggingGroupCount() {
+        return laggingGroupCount;
+    }
+
     public void compactLogs() {
         List<RaftGroup> groups = partitions.getGroups();
         long shareBytes = settings.getRecentLogBytes() / Math.max(1, groups.size());
         long retainedBytes = 0;
+        laggingGroupCount = 0;
         for (RaftGroup group : groups) {
             group.compactLog(group.hasCompleteBacklog() ? Long.MAX_VALUE : shareBytes);
-            retainedBytes += group.countRetainedBytes();
+            long groupBytes = group.countRetainedBytes();
+            retainedBytes += groupBytes;
+            laggingGroupCount += groupBytes > settings.chunkBytes() ? 1 : 0;
         }
         // Overwrites can make a backlog larger than the whole store, which is the most that a merge copies.
         long maxBytes = Math.min(settings.retainedLogBytes(), store.getStoredBytes());

@@ -244,7 +244,8 @@ public final class Partition {
         boolean isCatchingUp = !isLeadingAnyGroup()
                 && groups.stream().anyMatch(group -> group.getRemoteLeader() != null && !group.isCaughtUpFollower());
         long delayMillis = isCatchingUp ? CATCH_UP_COPY_DELAY_MILLIS : COPY_DELAY_MILLIS;
-        heldChanges.forEachGap(clock.getNowMillis() - delayMillis, this::requestCopy);
+        // A scrubbed change waits for a tombstone, which is small to copy and may be at the end of a long backlog.
+        heldChanges.forEachGap(clock.getNowMillis() - delayMillis, clock.getNowMillis() - COPY_DELAY_MILLIS, this::requestCopy);
     }
 
     void applyCommitted(RaftGroup group) {
@@ -349,6 +350,12 @@ public final class Partition {
     /** Returns a view for a proposal, which is valid until the partition reads or applies an entry. */
     PartitionEntry getEntryView() {
         return entryView;
+    }
+
+    boolean isReceivingBacklog() {
+        return groups.get(0).isReceivingBacklog()
+                || groups.get(1).isReceivingBacklog()
+                || groups.get(2).isReceivingBacklog();
     }
 
     boolean isLeadingAnyGroup() {

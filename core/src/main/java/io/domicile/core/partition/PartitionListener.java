@@ -47,4 +47,7 @@ public interface PartitionListener {
 
     /** See {@link LogRetention#hasBacklogCapacity}. */
     boolean hasBacklogCapacity();
+
+    /** See {@link LogRetention#getLaggingGroupCount}. */
+    int getLaggingGroupCount();
 }

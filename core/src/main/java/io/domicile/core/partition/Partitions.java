@@ -90,6 +90,24 @@ public final class Partitions implements Heartbeats.Groups {
         return byteCount;
     }
 
+    /**
+     * Gives the whole rate of catch-up to the first partition that needs it. The replica can then lead that one sooner, and
+     * each checkpoint writes fewer customers, with more changes each. The catalog's few entries never wait.
+     */
+    int computeBacklogRateFactor(Partition partition) {
+        int catalogIndex = localShard.getTopology().getCatalogPartition();
+        int dataPartitionCount = 0;
+        for (Partition other : partitions) {
+            if (partition.getIndex() != catalogIndex
+                    && other.getIndex() < partition.getIndex()
+                    && other.isReceivingBacklog()) {
+                return 0;
+            }
+            dataPartitionCount += other.getIndex() != catalogIndex ? 1 : 0;
+        }
+        return Math.max(1, dataPartitionCount);
+    }
+
     /** Flushes the groups that asked for it. Returns whether one has a leadership that no heartbeat has claimed yet. */
     public boolean flushGroups() {
         boolean hasUnclaimedLeader = false;

@@ -6,10 +6,10 @@ final class BacklogPacer {
      * The follower gets this multiple of each new entry's size. That spreads the work as evenly as the writes, and all logs
      * of a partition replay the missed time at one speed, so few re-homed customers meet a gap.
      */
-    private static final double CATCH_UP_SPEED = 2.5;
+    private static final double CATCH_UP_SPEED = 3;
 
     /** The follower has its backlog after this time, however few new entries there are. */
-    private static final long MAX_DURATION_MILLIS = 40_000;
+    private static final long MAX_DURATION_MILLIS = 30_000;
 
     /** An append waits for the credit of this fraction of a chunk, because each also costs a reply and two frames. */
     private static final int MIN_APPEND_DIVISOR = 12;
@@ -17,6 +17,8 @@ final class BacklogPacer {
     private static final long NOT_STARTED = -1;
 
     private final RaftSettings settings;
+    private int rateFactor = 1;
+    private long deferredSinceMillis = NOT_STARTED;
     private long deadlineMillis = NOT_STARTED;
     private double bytesPerMilli;
     private double creditBytes;
@@ -25,21 +27,38 @@ final class BacklogPacer {
         this.settings = settings;
     }
 
+    /** Multiplies the rates by {@code factor}. With 0, the follower gets nothing for up to {@link #MAX_DURATION_MILLIS}. */
+    void setRateFactor(int factor) {
+        if (factor != rateFactor) {
+            rateFactor = factor;
+            deadlineMillis = NOT_STARTED;
+        }
+    }
+
     /**
      * Returns the size of the entries that may be sent now.
      *
      * @param appendedBytes the size of the entries that the leader has appended since the last call
      */
     long grantBytes(long nowMillis, long appendedBytes, long backlogBytes) {
+        if (rateFactor == 0) {
+            deferredSinceMillis = deferredSinceMillis == NOT_STARTED ? nowMillis : deferredSinceMillis;
+            if (nowMillis - deferredSinceMillis < MAX_DURATION_MILLIS) {
+                return 0;
+            }
+        }
+        int factor = Math.max(1, rateFactor);
         if (deadlineMillis == NOT_STARTED) {
-            bytesPerMilli = Math.max(
-                    (double) backlogBytes / MAX_DURATION_MILLIS, (double) settings.minCatchUpBytesPerSecond() / 1_000);
+            bytesPerMilli = factor
+                    * Math.max(
+                            (double) backlogBytes / MAX_DURATION_MILLIS,
+                            (double) settings.minCatchUpBytesPerSecond() / 1_000);
             deadlineMillis = nowMillis + (long) ((double) backlogBytes / bytesPerMilli);
             creditBytes = 0;
         }
         // The schedule falls evenly from the first backlog to 0 at the deadline.
         double overdueBytes = (double) backlogBytes - bytesPerMilli * (double) Math.max(0, deadlineMillis - nowMillis);
-        creditBytes = Math.max(creditBytes + CATCH_UP_SPEED * (double) appendedBytes, overdueBytes);
+        creditBytes = Math.max(creditBytes + factor * CATCH_UP_SPEED * (double) appendedBytes, overdueBytes);
         long grantedBytes = (long) Math.ceil(creditBytes);
         return grantedBytes >= Math.min(settings.chunkBytes() / MIN_APPEND_DIVISOR, backlogBytes) ? grantedBytes : 0;
     }
@@ -51,6 +70,7 @@ final class BacklogPacer {
 
     /** Makes the next grant start a new schedule. */
     void resetSchedule() {
+        deferredSinceMillis = NOT_STARTED;
         deadlineMillis = NOT_STARTED;
     }
 }

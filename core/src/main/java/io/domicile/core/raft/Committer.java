@@ -26,6 +26,10 @@ final class Committer {
         return backlogEndIndex > log.getCommitIndex();
     }
 
+    boolean hasLongBacklog() {
+        return backlogEndIndex - log.getCommitIndex() > settings.backlogEntryCount();
+    }
+
     /** Forgets the backlog, which the next leader confirms again. */
     void clearBacklog() {
         backlogEndIndex = 0;

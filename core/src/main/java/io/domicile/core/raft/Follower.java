@@ -72,9 +72,15 @@ final class Follower {
     boolean isCaughtUp() {
         return support.getLeader() != null
                 && caughtUp
-                && !committer.hasBacklog()
+                && !committer.hasLongBacklog()
                 && !state.isRecovering()
                 && !stateMachine.isMerging();
+    }
+
+    boolean isReceivingBacklog() {
+        return support.getLeader() != null
+                && !isBehindLeaderBase()
+                && leaderCommitIndex - log.getLastIndex() > settings.backlogEntryCount();
     }
 
     long getReplicatedIndex() {
@@ -100,6 +106,10 @@ final class Follower {
             state.setSyncDelayMillis(Math.clamp(claim.getSyncDelayMillis(), 0, SyncDelays.MAX_DELAY_MILLIS));
             committer.commitEntries(Math.min(claim.getCommitIndex(), log.getLastIndex()), 0);
             reply.setSupported(!state.isRecovering()).setReady(isCaughtUp());
+            if (!caughtUp) {
+                int rateFactor = stateMachine.getBacklogRateFactor();
+                reply.setBacklogDeferred(rateFactor == 0).setBacklogRateFactor(rateFactor);
+            }
         }
         return reply.setTerm(state.getTerm()).setHolder(admission.isLocalHolder());
     }

@@ -354,6 +354,11 @@ public final class RaftGroup implements EntryReader {
         }
     }
 
+    /** Returns whether this follower lacks many committed entries, which its leader still has. */
+    public boolean isReceivingBacklog() {
+        return follower.isReceivingBacklog();
+    }
+
     /** Returns whether committed entries wait for {@link #commitBacklogSlice}. */
     public boolean hasBacklog() {
         return committer.hasBacklog();
@@ -485,7 +490,7 @@ public final class RaftGroup implements EntryReader {
         ReplicatorSet replicators = new ReplicatorSet(
                 members.listRemoteReplicas(),
                 (replica, probing) ->
-                        new Replicator(replica, term, settings, clock, log, transport, admission, probing));
+                        new Replicator(replica, term, settings, clock, log, transport, admission, node, probing));
         Lease lease = new Lease(clock, settings.supportMillis());
         LeadershipTransfer transfer = new LeadershipTransfer(identity, clock, log, replicators, node, listener);
         return new Leader(

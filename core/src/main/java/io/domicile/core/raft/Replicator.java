@@ -18,6 +18,10 @@ final class Replicator {
     private static final long PROBE_INTERVAL_MILLIS = 100;
     private static final long ACKNOWLEDGEMENT_TIMEOUT_MILLIS = 300;
     private static final int WINDOW_CHUNKS = 8;
+
+    /** The windows of all lagging groups together. A link drops frames at twice that, and votes queue behind them. */
+    private static final int SHARED_WINDOW_CHUNKS = 32;
+
     private static final long NOT_READY = Long.MAX_VALUE;
 
     /** A follower that has acknowledged what the leader held this long ago counts as caught up. */
@@ -35,6 +39,7 @@ final class Replicator {
     private final RaftLog log;
     private final Transport transport;
     private final HolderAdmission admission;
+    private final LocalNode node;
     private final BacklogPacer pacer;
     private final Append.Builder appendHeader = Append.newBuilder();
     private final RoundTripEstimator roundTrip = new RoundTripEstimator();
@@ -77,6 +82,7 @@ final class Replicator {
             RaftLog log,
             Transport transport,
             HolderAdmission admission,
+            LocalNode node,
             boolean probing) {
         this.replica = replica;
         this.term = term;
@@ -85,6 +91,7 @@ final class Replicator {
         this.log = log;
         this.transport = transport;
         this.admission = admission;
+        this.node = node;
         this.probing = probing;
         pacer = new BacklogPacer(settings);
         nextIndex = log.getLastIndex() + 1;
@@ -169,6 +176,7 @@ final class Replicator {
             lastSupport = heartbeat;
         }
         roundTrip.addSample(clock.getNowMillis() - heartbeat.getSentAtMillis());
+        pacer.setRateFactor(reply.getBacklogDeferred() ? 0 : Math.max(1, reply.getBacklogRateFactor()));
         warmingUp = reply.getWarmingUp();
         boolean ready = reply.getReady() && transport.isHealthy(replica);
         readySinceMillis = ready ? Math.min(readySinceMillis, clock.getNowMillis()) : NOT_READY;
@@ -268,10 +276,11 @@ final class Replicator {
     /** Sends entries until the window is full or they reach {@code limitBytes}, and returns their size. */
     private long sendEntries(long limitBytes) {
         long sentBytes = 0;
+        long windowBytes = getWindowBytes();
         while (nextIndex <= log.getLastIndex()
                 && sentBytes < limitBytes
-                && log.countBytes(windowBaseIndex, nextIndex - 1) < getWindowBytes()) {
-            long chunkBytes = Math.min(settings.chunkBytes(), limitBytes - sentBytes);
+                && log.countBytes(windowBaseIndex, nextIndex - 1) < windowBytes) {
+            long chunkBytes = Math.min(Math.min(settings.chunkBytes(), windowBytes), limitBytes - sentBytes);
             Append.Builder append = prepareAppend();
             do {
                 nextIndex++;
@@ -284,7 +293,14 @@ final class Replicator {
     }
 
     private long getWindowBytes() {
-        return (long) WINDOW_CHUNKS * settings.chunkBytes();
+        long windowBytes = (long) WINDOW_CHUNKS * settings.chunkBytes();
+        return isLagging()
+                ? Math.min(
+                        windowBytes,
+                        Math.ceilDiv(
+                                (long) SHARED_WINDOW_CHUNKS * settings.chunkBytes(),
+                                Math.max(1, node.getLaggingGroupCount())))
+                : windowBytes;
     }
 
     private void sendEmptyAppend() {

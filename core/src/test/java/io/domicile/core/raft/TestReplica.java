@@ -46,6 +46,7 @@ final class TestReplica
     private boolean recoveryCommanded;
     private boolean diskFull;
     private boolean busy;
+    private int backlogRateFactor = 1;
     private boolean flushRequested;
 
     TestReplica(
@@ -130,6 +131,20 @@ final class TestReplica
 
     void setDiskFull(boolean full) {
         diskFull = full;
+    }
+
+    void setBacklogRateFactor(int factor) {
+        backlogRateFactor = factor;
+    }
+
+    @Override
+    public int getBacklogRateFactor() {
+        return backlogRateFactor;
+    }
+
+    @Override
+    public int getLaggingGroupCount() {
+        return 1;
     }
 
     void makeBusy() {
