@@ -408,6 +408,11 @@ public final class Shard {
         heartbeats.setWarmingUp(warmingUp);
     }
 
+    /** Returns the heap that the shard would need in addition if a region went down now. */
+    public long getHeapReserveBytes() {
+        return logRetention.getReserveBytes();
+    }
+
     /** Stops campaigning and hands every leadership over. */
     public void beginShutdown() {
         health.beginShutdown();
@@ -502,6 +507,7 @@ public final class Shard {
             }
         }
         logRetention.compactLogs();
+        logRetention.updateReserve(clock.getNowMillis());
         markerRetention.tick();
     }
 

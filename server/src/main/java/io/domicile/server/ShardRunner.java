@@ -15,6 +15,7 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.server.audit.RequestAuditor;
+import io.domicile.server.memory.HeapSizer;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.server.metrics.ProcessMeter;
 import io.domicile.server.metrics.ShardMeter;
@@ -32,6 +33,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,6 +65,7 @@ final class ShardRunner implements ShardInput {
     private final Shard shard;
     private final long initialLogPosition;
     private final StartupGate startupGate;
+    private final AtomicLong heapReserveBytes = HeapSizer.createReserve();
     private final SpinPolicy spinPolicy;
     private final Runnable flushTask = this::flushBatch;
     private final Runnable nextCycleTask = this::requestFlush;
@@ -246,6 +249,7 @@ final class ShardRunner implements ShardInput {
         shard.setUtilization(meter.sampleUtilization(nowNanos));
         EventLoops.setSpinning(spinPolicy.shouldSpin(nowNanos, shard.countOperations()));
         shard.tick();
+        heapReserveBytes.setRelease(shard.getHeapReserveBytes());
         startupGate.tick();
     }
 

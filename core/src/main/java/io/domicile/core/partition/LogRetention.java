@@ -25,7 +25,9 @@ public final class LogRetention {
     private final Counters counters;
     private final RecordStore store;
     private final Partitions partitions;
+    private final BacklogForecast forecast = new BacklogForecast();
     private int laggingGroupCount;
+    private long reserveBytes;
 
     public LogRetention(ShardSettings settings, Counters counters, RecordStore store, Partitions partitions) {
         this.settings = settings;
@@ -44,6 +46,25 @@ public final class LogRetention {
         return laggingGroupCount;
     }
 
+    /** Returns the memory that the backlog of a typical outage would take beyond what is retained now. */
+    public long getReserveBytes() {
+        return reserveBytes;
+    }
+
+    /** Updates {@link #getReserveBytes}. */
+    public void updateReserve(long nowMillis) {
+        long appendedBytes = 0;
+        long retainedBytes = 0;
+        boolean isSteady = true;
+        for (RaftGroup group : partitions.getGroups()) {
+            appendedBytes += group.countAppendedBytes();
+            retainedBytes += group.countRetainedBytes();
+            isSteady &= group.getLeader() != null || group.isCaughtUpFollower();
+        }
+        forecast.addSample(nowMillis, appendedBytes, isSteady);
+        reserveBytes = Math.max(0, Math.min(forecast.getBacklogBytes(), computeMaxBytes()) - retainedBytes);
+    }
+
     public void compactLogs() {
         List<RaftGroup> groups = partitions.getGroups();
         long shareBytes = settings.getRecentLogBytes() / Math.max(1, groups.size());
@@ -55,11 +76,15 @@ public final class LogRetention {
             retainedBytes += groupBytes;
             laggingGroupCount += groupBytes > settings.chunkBytes() ? 1 : 0;
         }
-        // Overwrites can make a backlog larger than the whole store, which is the most that a merge copies.
-        long maxBytes = Math.min(settings.retainedLogBytes(), store.getStoredBytes());
+        long maxBytes = computeMaxBytes();
         if (retainedBytes > maxBytes) {
             dropBacklogs(retainedBytes - maxBytes, shareBytes);
         }
+    }
+
+    /** Overwrites can make a backlog larger than the whole store, which is the most that a merge copies. */
+    private long computeMaxBytes() {
+        return Math.min(settings.retainedLogBytes(), store.getStoredBytes());
     }
 
     private void dropBacklogs(long minBytes, long shareBytes) {

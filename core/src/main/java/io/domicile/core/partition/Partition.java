@@ -245,7 +245,8 @@ public final class Partition {
                 && groups.stream().anyMatch(group -> group.getRemoteLeader() != null && !group.isCaughtUpFollower());
         long delayMillis = isCatchingUp ? CATCH_UP_COPY_DELAY_MILLIS : COPY_DELAY_MILLIS;
         // A scrubbed change waits for a tombstone, which is small to copy and may be at the end of a long backlog.
-        heldChanges.forEachGap(clock.getNowMillis() - delayMillis, clock.getNowMillis() - COPY_DELAY_MILLIS, this::requestCopy);
+        heldChanges.forEachGap(
+                clock.getNowMillis() - delayMillis, clock.getNowMillis() - COPY_DELAY_MILLIS, this::requestCopy);
     }
 
     void applyCommitted(RaftGroup group) {

@@ -442,6 +442,11 @@ public final class RaftGroup implements EntryReader {
         return !backlogDropped || (leader != null && leader.hasMergingFollower());
     }
 
+    /** Returns a counter that rises by the memory of each appended entry. */
+    public long countAppendedBytes() {
+        return log.getAppendedBytes() + log.getLastIndex() * EntryRing.ROW_BYTES;
+    }
+
     /** Returns the memory that the applied entries take. */
     public long countRetainedBytes() {
         long appliedIndex = getAppliedIndex();

@@ -96,6 +96,10 @@ final class RaftLog implements EntryReader {
         return entries.getEndOffset(throughIndex) - entries.getEndOffset(afterIndex);
     }
 
+    long getAppendedBytes() {
+        return entries.getEndOffset(getLastIndex());
+    }
+
     /** Returns the lowest index from {@code fromIndex} on that is at most {@code maxBytes} before {@code throughIndex}. */
     long findFirstIndexWithin(long fromIndex, long throughIndex, long maxBytes) {
         long low = fromIndex;

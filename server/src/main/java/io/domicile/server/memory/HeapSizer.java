@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
@@ -47,6 +49,9 @@ public final class HeapSizer {
     private static final long SPARE_BYTES = 32 << 20;
 
     private static final String SOFT_LIMIT_OPTION = "SoftMaxHeapSize";
+
+    private static final List<AtomicLong> RESERVES = new CopyOnWriteArrayList<>();
+    private static final long MAX_RESERVE_BYTES = 2L << 30;
 
     private final Runtime runtime = Runtime.getRuntime();
     private final HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
@@ -88,6 +93,18 @@ public final class HeapSizer {
                                 .runSizing()));
     }
 
+    /** Returns a variable for the size of the objects that its owner may soon retain. The heap grows as if they were live. */
+    public static AtomicLong createReserve() {
+        AtomicLong reserveBytes = new AtomicLong();
+        RESERVES.add(reserveBytes);
+        return reserveBytes;
+    }
+
+    private static long sumReserveBytes() {
+        return Math.min(
+                MAX_RESERVE_BYTES, RESERVES.stream().mapToLong(AtomicLong::get).sum());
+    }
+
     static long computeTargetBytes(long liveBytes, double allocatedBytesPerSecond) {
         long freeBytes = Math.clamp(
                 (long) (allocatedBytesPerSecond * COLLECTION_INTERVAL_SECONDS),
@@ -111,7 +128,7 @@ public final class HeapSizer {
             file.populatePrefix(Math.max(softLimitBytes, runtime.totalMemory() + SPARE_BYTES));
             LockSupport.parkNanos(INTERVAL.toNanos());
             sampleAllocation();
-            long targetBytes = computeTargetBytes(estimateLiveBytes(), allocatedBytesPerSecond);
+            long targetBytes = computeTargetBytes(estimateLiveBytes() + sumReserveBytes(), allocatedBytesPerSecond);
             if (targetBytes > softLimitBytes) {
                 long limitBytes = Math.min((long) ((double) targetBytes * GROWTH_FACTOR), maxBytes);
                 file.populatePrefix(limitBytes);
