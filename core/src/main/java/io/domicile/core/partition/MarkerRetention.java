@@ -10,8 +10,8 @@ public final class MarkerRetention {
     /** A longer absence may end in full copies. */
     private static final long MAX_RETENTION_MILLIS = 30 * 60_000;
 
-    /** A replica is behind if it lacks an entry that was committed at the previous check. */
-    private static final long CHECK_INTERVAL_MILLIS = 400;
+    /** A replica is behind if it has been silent since the previous check, or lacks an entry that was committed then. */
+    private static final long CHECK_INTERVAL_MILLIS = 200;
 
     private record Sample(RaftGroup group, long commitIndex) {}
 
@@ -38,6 +38,7 @@ public final class MarkerRetention {
         }
         nextCheckMillis = nowMillis + CHECK_INTERVAL_MILLIS;
         boolean isReplicaBehind = samples.isEmpty()
+                || hasSilentReplica()
                 || samples.stream().anyMatch(sample -> sample.group.getReplicatedIndex() < sample.commitIndex);
         if (!isReplicaBehind) {
             retainUntilMillis = nowMillis + MAX_RETENTION_MILLIS;
@@ -46,5 +47,11 @@ public final class MarkerRetention {
         samples = partitions.getGroups().stream()
                 .map(group -> new Sample(group, group.getCommitIndex()))
                 .toList();
+    }
+
+    private boolean hasSilentReplica() {
+        return partitions.getAll().stream()
+                .flatMap(partition -> partition.getReplicas().getListedOthers().stream())
+                .anyMatch(replica -> replica.peer().getSilenceMillis() > CHECK_INTERVAL_MILLIS);
     }
 }

@@ -8,6 +8,7 @@ import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Scan;
+import io.domicile.protocol.wire.ScanResult;
 import io.domicile.protocol.wire.Transaction;
 import org.junit.jupiter.api.Test;
 
@@ -42,7 +43,8 @@ class DeltaCatchUpTest {
             absentNode.release();
             script.waitUntilSettled();
 
-            assertThat(script.getCounter(absentNode, "deltas_received")).isOne();
+            assertThat(script.getCounter(absentNode, "deltas_received")).isPositive();
+            assertThat(script.getCounter(absentNode, "deltas_unavailable")).isZero();
             assertThat(script.getCounter(absentNode, "copy_bytes_received"))
                     .isLessThan(2L * MISSED_COUNT * VALUE_BYTES);
             assertThat(script.read(EU, "stored0")).isEmpty();
@@ -59,12 +61,14 @@ class DeltaCatchUpTest {
                     .createRequest()
                     .setScan(Scan.newBuilder().setLimit(1))
                     .build();
-            for (int index = 0; index < 3; index++) {
-                assertThat(script.call(EU, scan).getScan().getRecords(0).getValue())
-                        .isEqualTo(ByteString.copyFromUtf8("old"));
-                assertThat(script.getCounter(script.getNode(EU, 0), "scans_interrupted"))
-                        .isEqualTo(2);
-            }
+            SimulatedNode leader = script.getNode(EU, 0);
+            ScanResult page = script.call(EU, scan).getScan();
+            assertThat(page.getRecords(0).getValue()).isEqualTo(ByteString.copyFromUtf8("old"));
+            long stepCount = script.getCounter(leader, "scans_interrupted");
+            assertThat(stepCount).isPositive();
+
+            assertThat(script.call(EU, scan).getScan()).isEqualTo(page);
+            assertThat(script.getCounter(leader, "scans_interrupted")).isEqualTo(stepCount);
         });
     }
 
