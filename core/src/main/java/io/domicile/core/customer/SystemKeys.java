@@ -22,9 +22,12 @@ public final class SystemKeys {
     /** The value is an encoded {@code Creation}. It expires with the creation's stored result. */
     public static final ByteString CREATION = ByteString.copyFrom(new byte[] {PREFIX, 'k'});
 
+    /** The value is an encoded {@code ResumePoint}. */
+    public static final ByteString RESUME_POINT = ByteString.copyFrom(new byte[] {PREFIX, 'm'});
+
     private SystemKeys() {}
 
-    /** The key under which the destination of a move stages one fragment of a large value. */
+    /** The key under which the destination of a move stages one fragment of a large batch. */
     public static ByteString forFragment(int index) {
         return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(2 + Integer.BYTES)
                 .put(PREFIX)

@@ -62,9 +62,12 @@ final class ChunkStager {
                 || data.getIndex() >= proposedCount + StreamSender.MAX_WINDOW_CHUNKS) {
             counters.count(Counter.MOVE_CHUNKS_REFUSED);
         } else if (data.getIndex() < proposedCount) {
-            acknowledgeChunks(message, committedCount);
+            sendAcknowledgement(message, createAcknowledgement(data, committedCount));
         } else if (data.getIndex() > proposedCount || proposedCount - committedCount >= getMaxUncommittedCount(data)) {
             return false;
+        } else if (data.getIndex() == 0 && !hasResumedChunks(customer, stagedStream, message.getChunk())) {
+            counters.count(Counter.MOVE_RESUMPTIONS_REFUSED);
+            sendAcknowledgement(message, createAcknowledgement(data, 0).setClosed(true));
         } else if (customer.admitsContents() && !health.isBacklogged()) {
             counters.count(Counter.MOVE_CHUNKS_PIPELINED, proposedCount > committedCount ? 1 : 0);
             stageChunk(customer, message);
@@ -79,6 +82,18 @@ final class ChunkStager {
                 : placement.getNextChunk();
     }
 
+    /** Returns whether the committed records include all that {@code firstChunk} relies on. */
+    private static boolean hasResumedChunks(OwnedCustomer customer, long stagedStream, MoveChunk firstChunk) {
+        long resumedStream = firstChunk.getResumedStream();
+        if (resumedStream == 0 || stagedStream == 0) {
+            return resumedStream == 0;
+        }
+        // A stream that has committed no resume point leaves its successor the point at which it began.
+        return resumedStream == stagedStream
+                ? countChunks(customer.getPlacement(), customer.getHeader()) >= firstChunk.getResumedChunkCount()
+                : resumedStream == customer.getPlacement().getResumedStream();
+    }
+
     private static int getMaxUncommittedCount(StreamChunk data) {
         return data.getIncomplete() ? MAX_UNCOMMITTED_FRAGMENTS : MAX_UNCOMMITTED_CHUNKS;
     }
@@ -87,10 +102,12 @@ final class ChunkStager {
         StreamChunk data = message.getChunk().getData();
         // The proposal outlives this call, and must not retain the contents.
         BorderMessage address = message.toBuilder().clearBody().build();
-        StreamAcknowledgement.Builder acknowledgement =
-                StreamAcknowledgement.newBuilder().setStream(data.getStream()).setNextIndex(data.getIndex() + 1);
+        StreamAcknowledgement.Builder acknowledgement = createAcknowledgement(data, data.getIndex() + 1);
         try {
             encodedChange.writeFields(createChange(customer, message));
+            if (data.getIndex() == 0 && message.getChunk().getResumedStream() != 0) {
+                deleteAbandonedFragments(customer, data.getIncomplete() ? 1 : 0);
+            }
             if (data.getIncomplete()) {
                 writeFragment(data.getFragmentIndex(), StoredRecord.newBuilder().setValue(data.getMutations()));
             } else if (!tryWriteBatch(customer, data)) {
@@ -99,7 +116,7 @@ final class ChunkStager {
             }
             customer.propose(encodedChange.getSlice(), committed -> {
                 if (committed) {
-                    border.sendReply(address, BorderMessage.newBuilder().setChunkReply(acknowledgement));
+                    sendAcknowledgement(address, acknowledgement);
                 }
             });
         } finally {
@@ -112,7 +129,7 @@ final class ChunkStager {
         MoveChunk chunk = message.getChunk();
         long chunkCount = chunk.getData().getIndex() + 1;
         FinalState finalState = chunk.getFinalState();
-        Change.Builder change = customer.createChange().setClear(chunkCount == 1);
+        Change.Builder change = customer.createChange().setClear(chunkCount == 1 && chunk.getResumedStream() == 0);
         // Replicas may have dropped the records that expired by the final state of a cancelled freeze.
         long stagedWatermarkMillis = change.getClear() ? 0 : change.getHeader().getWatermarkMillis();
         change.getHeaderBuilder()
@@ -129,6 +146,7 @@ final class ChunkStager {
                             .setHintJurisdiction(border.getJurisdiction(message.getOriginNodeId()))
                             .setEpoch(chunk.getEpoch())
                             .setStream(chunk.getData().getStream())
+                            .setResumedStream(chunk.hasFinalState() ? 0 : chunk.getResumedStream())
                             .setNextChunk(chunk.hasFinalState() ? chunkCount : 0));
         }
         return change.build();
@@ -145,7 +163,7 @@ final class ChunkStager {
                 - lastFragment.getMutations().size();
         RecordView fragment = new RecordView();
         for (int index = 0; index < lastFragment.getFragmentIndex(); index++) {
-            if (!customer.readLatestRecord(Slice.copyOf(SystemKeys.forFragment(index)), fragment)
+            if (!readFragment(customer, index, fragment)
                     || encodedChange.getLength() + fragment.getValue().getLength() > maxEndOffset) {
                 return false;
             }
@@ -163,16 +181,29 @@ final class ChunkStager {
         return true;
     }
 
+    /** Deletes what the previous stream has staged of an incomplete batch. */
+    private void deleteAbandonedFragments(OwnedCustomer customer, int firstIndex) {
+        RecordView fragment = new RecordView();
+        for (int index = firstIndex; readFragment(customer, index, fragment); index++) {
+            writeFragment(index, StoredRecord.newBuilder().setDeleted(true));
+        }
+    }
+
+    private static boolean readFragment(OwnedCustomer customer, int index, RecordView target) {
+        return customer.readLatestRecord(Slice.copyOf(SystemKeys.forFragment(index)), target);
+    }
+
     private void writeFragment(int index, StoredRecord.Builder mutation) {
         encodedChange.writeMessage(
                 Change.MUTATIONS_FIELD_NUMBER,
                 mutation.setKey(SystemKeys.forFragment(index)).build());
     }
 
-    private void acknowledgeChunks(BorderMessage message, long nextIndex) {
-        StreamAcknowledgement.Builder acknowledgement = StreamAcknowledgement.newBuilder()
-                .setStream(message.getChunk().getData().getStream())
-                .setNextIndex(nextIndex);
+    private static StreamAcknowledgement.Builder createAcknowledgement(StreamChunk data, long nextIndex) {
+        return StreamAcknowledgement.newBuilder().setStream(data.getStream()).setNextIndex(nextIndex);
+    }
+
+    private void sendAcknowledgement(BorderMessage message, StreamAcknowledgement.Builder acknowledgement) {
         border.sendReply(message, BorderMessage.newBuilder().setChunkReply(acknowledgement));
     }
 }

@@ -72,6 +72,9 @@ public final class MoveDriver {
         @Nullable
         ErasureAnnouncement announcement;
 
+        /** The destination has refused to resume the previous stream. */
+        boolean needsFullCopy;
+
         Progress(Digest digest) {
             task = scheduler.createTask(WorkClass.MOVE, () -> runStep(digest, this));
         }
@@ -201,7 +204,10 @@ public final class MoveDriver {
         Settlement settlement = findSettlement(digest, reply.getAttempt());
         if (reply.hasChunkReply() && progress != null && progress.transfer != null) {
             border.recordReply(reply, digest.getInitialHome());
-            progress.transfer.receiveReply(reply);
+            if (!progress.transfer.receiveReply(reply)) {
+                progress.needsFullCopy = true;
+                closeTransfer(progress);
+            }
             progress.task.wakeTask();
         } else if (reply.hasDecisionReply() && settlement != null) {
             settlement.receiveDecisionReply(reply);
@@ -349,6 +355,10 @@ public final class MoveDriver {
             // No release happens during a move, so one group's terms order all its streams.
             long stream = customer.getGroup().getTerm() << 32 | Integer.toUnsignedLong(++streamCount);
             Digest digest = customer.getDigest();
+            ResumePoints resumePoints = new ResumePoints(
+                    clock, incarnations, customers.getStore(), customer, move, !progress.needsFullCopy);
+            progress.needsFullCopy = false;
+            counters.count(Counter.MOVE_STREAMS_RESUMED, resumePoints.getBase() != null ? 1 : 0);
             progress.transfer = new Transfer(
                     settings,
                     clock,
@@ -356,7 +366,8 @@ public final class MoveDriver {
                     border,
                     move,
                     stream,
-                    customers.openExport(digest, null),
+                    customers.openExport(digest, resumePoints.getBase()),
+                    resumePoints,
                     new ReadAhead(customers.getStore(), clock, settings.chunkBytes(), () -> wakeCustomer(digest)));
             slots.addTransfer(progress.transfer);
         }

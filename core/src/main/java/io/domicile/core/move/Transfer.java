@@ -18,6 +18,7 @@ import io.domicile.protocol.wire.FinalState;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveChunk;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.StreamAcknowledgement;
 import io.domicile.protocol.wire.StreamChunk;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,7 @@ final class Transfer {
     private final Border border;
     private final Move begunMove;
     private final Export export;
+    private final ResumePoints resumePoints;
     private final ReadAhead readAhead;
     private final StreamSender<MoveChunk> stream;
     private final FreezeTimer freezeTimer = new FreezeTimer();
@@ -77,6 +79,7 @@ final class Transfer {
             Move move,
             long streamId,
             Export export,
+            ResumePoints resumePoints,
             ReadAhead readAhead) {
         this.settings = settings;
         this.clock = clock;
@@ -84,6 +87,7 @@ final class Transfer {
         this.border = border;
         this.begunMove = move;
         this.export = export;
+        this.resumePoints = resumePoints;
         this.readAhead = readAhead;
         stream = new StreamSender<>(clock, settings.chunkBytes(), settings.getMoveWindowBytes());
         stream.openStream(streamId);
@@ -106,10 +110,16 @@ final class Transfer {
         stream.discardChunks();
     }
 
-    void receiveReply(BorderMessage reply) {
-        if (reply.getAttempt() == begunMove.getAttempt() && stream.acknowledgeChunks(reply.getChunkReply())) {
+    /** Returns false if the destination lacks the records from which this stream resumes. */
+    boolean receiveReply(BorderMessage reply) {
+        StreamAcknowledgement acknowledgement = reply.getChunkReply();
+        if (reply.getAttempt() != begunMove.getAttempt() || acknowledgement.getStream() != stream.getStreamId()) {
+            return true;
+        }
+        if (stream.acknowledgeChunks(acknowledgement)) {
             receiverNodeId = reply.getOriginNodeId();
         }
+        return !acknowledgement.getClosed();
     }
 
     /**
@@ -143,6 +153,9 @@ final class Transfer {
         if (stream.isDrained() && !frozen && isFreezeDue(nowMillis)) {
             freezeTimer.recordFreeze(nowMillis);
             return proposeFrozen(customer, move, true);
+        }
+        if (!frozen && resumePoints.tryProposePoint(customer, stream, export)) {
+            return MoveDriver.PROPOSED;
         }
         if (!stream.hasDueChunk() && mayReadBatch(frozen, nowMillis, maxWindowBytes)) {
             if (!readAhead.isBatchLoaded(export::tryScan)) {
@@ -212,6 +225,9 @@ final class Transfer {
         MoveChunk.Builder chunk = MoveChunk.newBuilder()
                 .setData(data)
                 .setEpoch(header.getPlacement().getEpoch());
+        if (data.getIndex() == 0) {
+            resumePoints.markFirstChunk(chunk);
+        }
         if (finalChunkRead && !data.getIncomplete()) {
             chunk.setFinalState(FinalState.newBuilder()
                     .setVersion(header.getVersion())

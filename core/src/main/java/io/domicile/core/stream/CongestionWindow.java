@@ -11,10 +11,15 @@ final class CongestionWindow {
     /** Up to this much it grows by an eighth, and above that it shrinks by a third. */
     private static final long MAX_QUEUEING_MILLIS = 80;
 
+    /** A queue delays every acknowledgement of this time, unlike a short pause of a process or a disk. */
+    private static final long SAMPLE_MILLIS = 100;
+
     private final long minBytes;
     private final long maxBytes;
     private long limitBytes;
     private long minLatencyMillis = Long.MAX_VALUE;
+    private long sampledLatencyMillis;
+    private long sampleEndMillis;
 
     CongestionWindow(long minBytes, long initialBytes, long maxBytes) {
         this.minBytes = minBytes;
@@ -26,9 +31,14 @@ final class CongestionWindow {
         return limitBytes;
     }
 
-    void recordAcknowledgement(int byteCount, long latencyMillis) {
+    void recordAcknowledgement(int byteCount, long sentMillis, long nowMillis) {
+        long latencyMillis = nowMillis - sentMillis;
+        if (latencyMillis <= sampledLatencyMillis || nowMillis >= sampleEndMillis) {
+            sampledLatencyMillis = latencyMillis;
+            sampleEndMillis = nowMillis + SAMPLE_MILLIS;
+        }
         minLatencyMillis = Math.min(minLatencyMillis, latencyMillis);
-        long queueingMillis = latencyMillis - minLatencyMillis;
+        long queueingMillis = sampledLatencyMillis - minLatencyMillis;
         if (queueingMillis <= MAX_IDLE_QUEUEING_MILLIS) {
             setLimit(limitBytes + byteCount);
         } else {

@@ -147,7 +147,7 @@ public final class StreamSender<M> {
             sentBytes -= isInFlight ? entry.chargedBytes : 0;
             // The acknowledgement of a repeated chunk can answer any of its copies, so it has no latency.
             if (isInFlight && entry.sendCount == 1) {
-                window.recordAcknowledgement(entry.chargedBytes, progressMillis - entry.sentMillis);
+                window.recordAcknowledgement(entry.chargedBytes, entry.sentMillis, progressMillis);
             }
         }
         timeoutCount = 0;

@@ -174,6 +174,13 @@ final class FaultScript {
         return node.findShard(0).getStatus().getCountersOrThrow(name);
     }
 
+    long sumCounters(int jurisdiction, String name) {
+        return cluster.listNodes(jurisdiction).stream()
+                .filter(SimulatedNode::isRunning)
+                .mapToLong(node -> getCounter(node, name))
+                .sum();
+    }
+
     void cutLinks(BiPredicate<Machine, Machine> selector) {
         for (Machine from : cluster.machines) {
             for (Machine to : cluster.machines) {

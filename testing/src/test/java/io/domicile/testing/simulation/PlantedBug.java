@@ -73,6 +73,8 @@ enum PlantedBug {
             Invariant.REPLICAS_AGREE),
     WRITE_DURING_FREEZE(
             "core.request.CommandExecutor", "residence == Residence.RESIDENCE_FROZEN", "false", Invariant.ONE_HOME),
+    MOVE_RESUMED_WITHOUT_DELTA(
+            "core.move.ResumePoints", "resumedPoint.getBaseVersion()", "Long.MAX_VALUE - 1", Invariant.HISTORY),
     LATE_CHUNK_AFTER_ABORT(
             "core.move.Destination",
             "customer.getAppliedHeader().getGeneration() <= attempt",

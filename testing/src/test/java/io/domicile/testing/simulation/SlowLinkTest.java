@@ -47,8 +47,8 @@ class SlowLinkTest {
 
             assertThat(first.getSerializedSize()).isGreaterThan(2 * VALUE_BYTES);
             assertThat(script.call(US, transaction.build()).getTransaction()).isEqualTo(first.getTransaction());
-            assertThat(sumCounters(script, EU, "move_chunks_sent")).isGreaterThan(2L * VALUE_BYTES / CHUNK_BYTES);
-            assertThat(sumCounters(script, EU, "move_chunks_repeated")).isZero();
+            assertThat(script.sumCounters(EU, "move_chunks_sent")).isGreaterThan(2L * VALUE_BYTES / CHUNK_BYTES);
+            assertThat(script.sumCounters(EU, "move_chunks_repeated")).isZero();
         });
     }
 
@@ -95,12 +95,12 @@ class SlowLinkTest {
             script.write(EU, "large", createValue(1));
             limitBandwidth(script, 10, BORDERS);
             int attempt = script.startMove(EU, US);
-            script.waitUntil(() -> sumCounters(script, EU, "move_chunks_sent") > 4);
+            script.waitUntil(() -> script.sumCounters(EU, "move_chunks_sent") > 4);
             script.getNode(US, script.customer.digest().getInitialHome()).holdDown(true);
             script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
 
             assertThat(script.read(US, "large")).isEqualTo(createValue(1));
-            assertThat(sumCounters(script, EU, "move_streams_restarted")).isZero();
+            assertThat(script.sumCounters(EU, "move_streams_restarted")).isZero();
         });
     }
 
@@ -150,7 +150,7 @@ class SlowLinkTest {
             script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
 
             assertThat(script.read(US, "large")).isEqualTo(createValue(1));
-            assertThat(sumCounters(script, US, "commit_timeouts")).isZero();
+            assertThat(script.sumCounters(US, "commit_timeouts")).isZero();
         });
     }
 
@@ -170,7 +170,7 @@ class SlowLinkTest {
 
             // One value takes 3.4 s, so none was sent twice.
             assertThat(script.getNowMillis() - startMillis).isLessThan(10_000);
-            assertThat(sumCounters(script, EU, "commit_timeouts")).isZero();
+            assertThat(script.sumCounters(EU, "commit_timeouts")).isZero();
             assertThat(script.read(EU, "large1")).isEqualTo(createValue(1));
         });
     }
@@ -222,13 +222,6 @@ class SlowLinkTest {
             FaultScript script, double megabitsPerSecond, BiPredicate<Machine, Machine> selector) {
         script.cluster.network.addBandwidthLimit(
                 new SimulatedNetwork.BandwidthLimit(megabitsPerSecond * 1_000_000 / Byte.SIZE / SCALE, selector));
-    }
-
-    private static long sumCounters(FaultScript script, int jurisdiction, String name) {
-        return script.cluster.listNodes(jurisdiction).stream()
-                .filter(SimulatedNode::isRunning)
-                .mapToLong(node -> script.getCounter(node, name))
-                .sum();
     }
 
     /** No two fragments of a value are equal. */
