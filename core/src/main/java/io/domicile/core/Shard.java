@@ -310,6 +310,7 @@ public final class Shard {
         peerInbox.receiveFrame(fromNodeId, encoded);
     }
 
+    /** Processes a frame. The shard keeps no reference to {@code encoded}. */
     public void receiveBorderFrame(int fromNodeId, ByteString encoded) {
         BorderMessage message = validator.decodeBorderFrame(fromNodeId, encoded);
         if (Witnesses.isWitnessMessage(message)) {

@@ -1,5 +1,6 @@
 package io.domicile.server;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.domicile.core.MalformedFrameException;
 import io.domicile.core.Shard;
 import io.domicile.core.host.DiskListener;
@@ -230,7 +231,8 @@ final class ShardRunner implements ShardInput {
 
     @Override
     public boolean receiveBorderFrame(int fromNodeId, Slice frame) {
-        return deliverFrame(() -> shard.receiveBorderFrame(fromNodeId, frame.toByteString()));
+        return deliverFrame(() -> shard.receiveBorderFrame(
+                fromNodeId, UnsafeByteOperations.unsafeWrap(frame.getArray(), frame.getOffset(), frame.getLength())));
     }
 
     @Override

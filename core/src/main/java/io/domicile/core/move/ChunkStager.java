@@ -28,8 +28,8 @@ import io.domicile.protocol.wire.StreamChunk;
  * are pipelined like writes.
  */
 final class ChunkStager {
-    /** Half of a follower's replication window, so that other customers' writes do not wait behind chunks. */
-    private static final int MAX_UNCOMMITTED_CHUNKS = 32;
+    /** About half of a follower's replication window, so that other customers' writes do not wait behind chunks. */
+    private static final int MAX_UNCOMMITTED_CHUNKS = 48;
 
     private static final int MAX_UNCOMMITTED_FRAGMENTS = 4;
 

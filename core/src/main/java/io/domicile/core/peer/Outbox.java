@@ -11,7 +11,8 @@ import java.util.function.Consumer;
 
 /** The next frame of one lane to one peer. Messages are encoded straight into it. */
 final class Outbox {
-    private static final int FRAME_BYTES = 1 << 20;
+    /** A receiver decodes frames of up to 64 KiB in a reused array. */
+    private static final int FRAME_BYTES = 63 << 10;
 
     private final Counters counters;
     private final Network network;

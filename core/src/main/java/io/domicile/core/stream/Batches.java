@@ -9,8 +9,8 @@ import io.domicile.protocol.wire.Change;
 
 /** The limits of a batch: encoded mutations that a sender reads in one step, and that a receiver applies together. */
 public final class Batches {
-    /** Reading or applying this much takes about 100 microseconds. */
-    private static final int TARGET_BYTES = 64 << 10;
+    /** Reading or applying this much takes about 100 microseconds, and with its last record it fits a frame of 64 KiB. */
+    private static final int TARGET_BYTES = 48 << 10;
 
     /** The largest record is the stored result of a transaction. */
     private static final int MAX_VALUE_BYTES = Limits.MAX_TRANSACTION_BYTES + (1 << 20);

@@ -20,7 +20,7 @@ import java.util.function.ObjIntConsumer;
  */
 public final class StreamSender<M> {
     /** No chunk is sent this far ahead of the oldest unacknowledged one. */
-    public static final int MAX_WINDOW_CHUNKS = 512;
+    public static final int MAX_WINDOW_CHUNKS = 1_024;
 
     private static final class Entry<M> {
         final M message;

@@ -98,6 +98,16 @@ public final class EncodedRecord {
         return new EncodedRecord(deletion, 0, deletion.length);
     }
 
+    /** Returns a deletion without a version, which stands for a record whose value is not loaded. */
+    public static EncodedRecord encodeKey(byte[] key) {
+        RecordView deletion = new RecordView();
+        deletion.getKey().wrap(key);
+        deletion.setMetadata(0, true, 0);
+        byte[] encoded = new byte[computeLengthBytes(deletion)];
+        encode(deletion, encoded, 0);
+        return new EncodedRecord(encoded, 0, encoded.length);
+    }
+
     /** Points {@code target} at the record from {@code offset} to {@code endOffset}, which is not a deletion. */
     public static RecordView decode(byte[] bytes, int offset, int endOffset, RecordView target) {
         int keyBytes = getKeyLength(bytes, offset);

@@ -134,9 +134,7 @@ public final class Extent {
 
     /** Returns whether the first key of the block is greater than {@code key}. */
     public boolean startsAfter(int blockIndex, byte[] key) {
-        int keyOffset = blockIndex == 0
-                ? getRowOffset(getBlockCount()) + Bytes.getInt(bytes, startOffset + FILTER_LENGTH_OFFSET)
-                : getKeyEnd(blockIndex - 1);
+        int keyOffset = blockIndex == 0 ? getKeysOffset() : getKeyEnd(blockIndex - 1);
         return Arrays.compareUnsigned(
                         bytes, startOffset + keyOffset, startOffset + getKeyEnd(blockIndex), key, 0, key.length)
                 > 0;
@@ -155,6 +153,17 @@ public final class Extent {
             }
         }
         return low;
+    }
+
+    /** Returns the first key if the extent is too large to have a second record, or else null. */
+    public byte @Nullable [] findOnlyKey() {
+        return getBlockEnd(0) - getBlockStart(0) > SegmentStoreSettings.MAX_EXTENT_BYTES + Integer.BYTES
+                ? Arrays.copyOfRange(bytes, startOffset + getKeysOffset(), startOffset + getKeyEnd(0))
+                : null;
+    }
+
+    private int getKeysOffset() {
+        return getRowOffset(getBlockCount()) + getFilterBytes();
     }
 
     private int getKeyEnd(int blockIndex) {

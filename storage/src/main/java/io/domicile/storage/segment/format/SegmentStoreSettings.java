@@ -25,7 +25,9 @@ public record SegmentStoreSettings(
             new SegmentStoreSettings(16 << 20, 256 << 10, 1 << 10, 1 << 20, 256, 32 << 20, 32 << 20);
 
     private static final int MIN_SEGMENT_BYTES = 256;
-    private static final int MAX_EXTENT_BYTES = 1 << 20;
+
+    /** No release has used more, so readers rely on it. */
+    static final int MAX_EXTENT_BYTES = 256 << 10;
 
     public SegmentStoreSettings {
         checkRange("segmentBytes", segmentBytes, MIN_SEGMENT_BYTES, Address.MAX_SEGMENT_BYTES);

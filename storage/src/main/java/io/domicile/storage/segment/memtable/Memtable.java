@@ -68,6 +68,11 @@ public final class Memtable {
             return;
         }
         Slice key = mutation.getKey();
+        Page lastPage = pages.getLast();
+        if (lastPage.compareKey(lastPage.getRecordCount() - 1, key) < 0) {
+            appendRecord(lastPage, mutation, lengthBytes);
+            return;
+        }
         int pageIndex = PageCursor.findPage(pages, key);
         int searchResult = pages.get(pageIndex).searchKey(key);
         if (searchResult >= 0) {
@@ -121,6 +126,16 @@ public final class Memtable {
 
     public long getMemoryBytes() {
         return memoryBytes;
+    }
+
+    /** Records that arrive in key order fill one page after another, without a search or a copy. */
+    private void appendRecord(Page lastPage, RecordView mutation, int lengthBytes) {
+        if (isLarge(lastPage) || !lastPage.tryPutRecord(-lastPage.getRecordCount() - 1, mutation)) {
+            int minBytes = Page.HEADER_BYTES + lengthBytes + Page.SLOT_BYTES;
+            Page page = new Page(Math.max(minBytes, (int) Math.min(2 * encodedBytes, maxPageBytes)));
+            page.tryPutRecord(-1, mutation);
+            insertPage(pages.size(), page);
+        }
     }
 
     private Page addFirstPage(int minBytes) {

@@ -82,7 +82,7 @@ public final class MergingCursor implements RecordCursor {
             Source source = sources.get(index);
             if (source.consumed) {
                 consumedBytes += source.head == null ? 0 : source.head.getLengthBytes();
-                source.head = source.cursor.readNext();
+                source.head = source.cursor.readNextKey();
                 source.consumed = false;
             }
             EncodedRecord head = source.head;
@@ -99,7 +99,10 @@ public final class MergingCursor implements RecordCursor {
             }
         }
         if (next != null) {
-            sources.get(nextIndex).consumed = true;
+            Source source = sources.get(nextIndex);
+            source.consumed = true;
+            next = source.cursor.loadRecord(next);
+            source.head = next;
         }
         return next;
     }

@@ -49,7 +49,7 @@ final class NewerExtentCursor implements RecordCursor {
                 break;
             }
             RunCursor cursor = new RunCursor(reader, extents, extentIndex, nextExtentIndex, startKey, false);
-            record = cursor.readNext();
+            record = isSkipped ? cursor.readNextKey() : cursor.readNext();
             extentCursor = isSkipped ? null : cursor;
             onSkip.accept(isSkipped ? extent.getBlockEnd(0) : 0);
         }
