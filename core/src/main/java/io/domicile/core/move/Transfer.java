@@ -218,7 +218,10 @@ final class Transfer {
         readAhead.consumeBytes(export.readRecords(batch, stream.getBatchBytes()));
         roundReadBytes += readsDelta ? batch.getLength() : 0;
         finalChunkRead = frozen && export.isComplete();
-        stream.addBatch(batch.getSlice(), data -> createChunk(data, header));
+        // The first chunk shows that the destination is available, before any freeze.
+        if (batch.getLength() > 0 || finalChunkRead || stream.getNextIndex() == 0) {
+            stream.addBatch(batch.getSlice(), data -> createChunk(data, header));
+        }
     }
 
     private MoveChunk createChunk(StreamChunk data, HeaderView header) {
