@@ -10,6 +10,7 @@ import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 
@@ -26,22 +27,39 @@ final class ClassPreloader {
 
     private ClassPreloader() {}
 
-    /** Skips modules that run from a directory of classes, as they do in unit tests. */
-    static void preloadModules() {
-        for (Class<?> moduleClass : MODULE_CLASSES) {
-            Path location = getLocation(moduleClass);
-            if (Files.isRegularFile(location)) {
-                preloadJar(location, moduleClass.getClassLoader());
+    /** Reads and verifies the classes on another thread. That runs none of their code, so it cannot deadlock. */
+    static void startLinking() {
+        Thread.ofPlatform().name("preloader").daemon().start(() -> {
+            for (Path jarFile : listJars()) {
+                // Reflection links a class.
+                visitClasses(jarFile, ClassPreloader.class.getClassLoader(), false, Class::getDeclaredFields);
             }
-        }
+        });
+    }
+
+    static void preloadModules() {
+        listJars().forEach(jarFile -> preloadJar(jarFile, ClassPreloader.class.getClassLoader()));
     }
 
     static void preloadJar(Path jarFile, ClassLoader loader) {
+        visitClasses(jarFile, loader, true, _ -> {});
+    }
+
+    /** Skips modules that run from a directory of classes, as they do in unit tests. */
+    private static List<Path> listJars() {
+        return MODULE_CLASSES.stream()
+                .map(ClassPreloader::getLocation)
+                .filter(Files::isRegularFile)
+                .toList();
+    }
+
+    private static void visitClasses(
+            Path jarFile, ClassLoader loader, boolean initializes, Consumer<Class<?>> visitor) {
         try (JarFile jar = new JarFile(jarFile.toFile())) {
             for (String name : jar.stream().map(JarEntry::getName).toList()) {
                 if (name.endsWith(CLASS_SUFFIX)) {
                     String path = name.substring(0, name.length() - CLASS_SUFFIX.length());
-                    Class.forName(path.replace('/', '.'), true, loader);
+                    visitor.accept(Class.forName(path.replace('/', '.'), initializes, loader));
                 }
             }
         } catch (IOException e) {

@@ -21,7 +21,7 @@ import io.domicile.server.net.MapGossip;
 import io.domicile.server.net.NodeTls;
 import io.domicile.server.net.RevocationFilter;
 import io.domicile.server.net.ShardConnections;
-import io.domicile.server.warmup.WarmUp;
+import io.domicile.server.warmup.WarmUpThread;
 import io.domicile.storage.directory.DataDirectory;
 import io.domicile.transport.Acceptor;
 import io.domicile.transport.Connection;
@@ -109,6 +109,7 @@ public final class DomicileServer implements AutoCloseable {
      * @param restored the data directory may have been rolled back, so the node recovers before it votes or answers
      */
     public static DomicileServer start(NodeConfig config, boolean restored) throws IOException {
+        ClassPreloader.startLinking();
         Logging.configureLog(config.logFile(), config.logLevel());
         NodeSetup setup = new NodeSetup(config);
         DataDirectory.Stamp stamp = new DataDirectory.Stamp(
@@ -236,7 +237,7 @@ public final class DomicileServer implements AutoCloseable {
         listener.durableStarts.acquireUninterruptibly(shards.size());
         directory.markTrusted();
         if (shards.stream().mapToLong(ShardRunner::getInitialLogPosition).sum() >= MIN_LOGGED_RECORDS_FOR_WARM_UP) {
-            WarmUp.startInBackground(running -> shards.forEach(shard -> shard.setWarmingUp(running)));
+            WarmUpThread.startThread(running -> shards.forEach(shard -> shard.setWarmingUp(running)));
         }
     }
 

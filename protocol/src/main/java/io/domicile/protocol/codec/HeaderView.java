@@ -6,6 +6,7 @@ import static io.domicile.protocol.codec.ProtoReader.VARINT;
 
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Placement;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable {@link CustomerHeader}. It refers to no encoded bytes, so it stays valid after they are reused. */
@@ -126,6 +127,10 @@ public final class HeaderView {
 
     /** Merges the remaining fields of {@code reader} into this header. Only a placement allocates. */
     public void mergeFields(ProtoReader reader) {
+        mergeFields(reader, encoded -> encoded.parseMessage(Placement.parser()));
+    }
+
+    public void mergeFields(ProtoReader reader, Function<Slice, Placement> placementDecoder) {
         while (reader.hasRemaining()) {
             int tag = reader.readTag();
             switch (tag) {
@@ -138,7 +143,8 @@ public final class HeaderView {
                 case (CustomerHeader.GENERATION_FIELD_NUMBER << 3) | VARINT -> generation = (int) reader.readVarint();
                 case (CustomerHeader.HAS_UNFINISHED_MOVES_FIELD_NUMBER << 3) | VARINT ->
                     hasUnfinishedMoves = reader.readBool();
-                case (CustomerHeader.PLACEMENT_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> mergePlacement(reader);
+                case (CustomerHeader.PLACEMENT_FIELD_NUMBER << 3) | LENGTH_DELIMITED ->
+                    mergePlacement(reader, placementDecoder);
                 case (CustomerHeader.CLOCK_READING_FIELD_NUMBER << 3) | FIXED64 -> clockReading = reader.readFixed64();
                 default -> reader.skipField(tag);
             }
@@ -178,8 +184,8 @@ public final class HeaderView {
         return (placement != null ? header.setPlacement(placement) : header).build();
     }
 
-    private void mergePlacement(ProtoReader reader) {
-        Placement parsed = reader.readBytes(new Slice()).parseMessage(Placement.parser());
+    private void mergePlacement(ProtoReader reader, Function<Slice, Placement> placementDecoder) {
+        Placement parsed = placementDecoder.apply(reader.readBytes(new Slice()));
         placement = placement == null
                 ? parsed
                 : placement.toBuilder().mergeFrom(parsed).build();

@@ -14,6 +14,7 @@ import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
 import ch.qos.logback.core.spi.FilterReply;
 import ch.qos.logback.core.util.FileSize;
 import io.domicile.server.warmup.WarmUp;
+import io.domicile.server.warmup.WarmUpThread;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,7 @@ public final class Logging {
         queue.addFilter(new Filter<>() {
             @Override
             public FilterReply decide(ILoggingEvent event) {
-                boolean isSynthetic = event.getThreadName().equals(WarmUp.THREAD_NAME)
+                boolean isSynthetic = event.getThreadName().equals(WarmUpThread.THREAD_NAME)
                         && !event.getLoggerName().equals(WarmUp.class.getName());
                 return isSynthetic ? FilterReply.DENY : FilterReply.NEUTRAL;
             }

@@ -47,10 +47,10 @@ final class MemoryNode implements Network, AutoCloseable {
     private boolean isIsolated;
 
     /** {@code nodes} lists the nodes of {@code topology} by id, from the first cycle on. */
-    MemoryNode(Topology topology, int nodeId, List<MemoryNode> nodes) {
+    MemoryNode(Topology topology, int nodeId, List<MemoryNode> nodes, Clock clock) {
         this.nodeId = nodeId;
         this.nodes = nodes;
-        Scheduler scheduler = new Scheduler(new DeviceSchedule(System::nanoTime));
+        Scheduler scheduler = new Scheduler(new DeviceSchedule(clock::getMonotonicNanos));
         MemoryDisk storeDisk = new MemoryDisk(events::add);
         MemoryDisk logDisk = new MemoryDisk(events::add);
         SegmentedLog.format(logDisk, createLogSettings());
@@ -60,7 +60,7 @@ final class MemoryNode implements Network, AutoCloseable {
                 new ShardIdentity(topology, nodeId, 0, Long.MAX_VALUE - nodeId, false, List.of()),
                 ShardSettings.DEFAULT.withBufferBytes(BUFFER_BYTES, BUFFER_BYTES),
                 new Host(
-                        Clock.SYSTEM,
+                        clock,
                         new SplittableRandom(nodeId),
                         this,
                         log,

@@ -2,6 +2,7 @@ package io.domicile.server.warmup;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.host.Responder;
+import io.domicile.protocol.Clock;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
@@ -25,6 +26,7 @@ final class SyntheticTraffic implements Responder {
     private static final int MAX_VALUE_BYTES = 4_096;
 
     private final String issuer;
+    private final Clock clock;
     private final SplittableRandom random = new SplittableRandom(1);
     private final long[] digests = random.longs(CUSTOMER_COUNT).toArray();
     private final int[] leaderRegions = new int[CUSTOMER_COUNT];
@@ -33,7 +35,8 @@ final class SyntheticTraffic implements Responder {
     private final Map<Response.ResultCase, Integer> resultCounts = new EnumMap<>(Response.ResultCase.class);
     private long requestCount;
 
-    SyntheticTraffic(String issuer) {
+    SyntheticTraffic(String issuer, Clock clock) {
+        this.clock = clock;
         this.issuer = issuer;
     }
 
@@ -95,7 +98,7 @@ final class SyntheticTraffic implements Responder {
         request.setRequestId(RequestId.newBuilder()
                 .setClientId(1 + random.nextInt(2))
                 .setCounter(requestCount)
-                .setCreatedAtMillis(System.currentTimeMillis())
+                .setCreatedAtMillis(clock.getWallMillis())
                 .setSlot(1 + random.nextInt(2)));
         if (!isCreated[customer]) {
             request.getCreateCustomerBuilder()

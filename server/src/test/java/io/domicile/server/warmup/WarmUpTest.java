@@ -8,6 +8,19 @@ import org.junit.jupiter.api.Timeout;
 
 class WarmUpTest {
     @Test
+    void compilersAreBusyUntilASampleShowsLessThanHalfACore() {
+        long[] compilationMillis = {9_000};
+        CompilerMonitor monitor = new CompilerMonitor(() -> compilationMillis[0], 0);
+        assertThat(monitor.checkBusy(499)).isTrue();
+
+        compilationMillis[0] += 499;
+        assertThat(monitor.checkBusy(1_000)).isFalse();
+
+        compilationMillis[0] += 250;
+        assertThat(monitor.checkBusy(1_500)).isTrue();
+    }
+
+    @Test
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void servesMostRequestsThroughATakeoverAndAFailback() {
         try (WarmUp warmUp = new WarmUp()) {

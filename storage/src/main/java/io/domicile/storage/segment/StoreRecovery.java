@@ -28,6 +28,7 @@ import io.domicile.storage.segment.index.CustomerIndex;
 import io.domicile.storage.segment.index.DamageTracker;
 import io.domicile.storage.segment.index.HeaderCache;
 import io.domicile.storage.segment.index.IndexBuilder;
+import io.domicile.storage.segment.index.PlacementDecoder;
 import io.domicile.storage.segment.job.DeletionRetention;
 import io.domicile.storage.segment.job.Storage;
 import io.domicile.storage.segment.run.ExtentReader;
@@ -66,6 +67,7 @@ final class StoreRecovery {
     private final ChangeBuffer buffer;
     private final NavigableSet<Digest> unfinishedMoves = new TreeSet<>();
     private final DamageTracker damage;
+    private final PlacementDecoder placementDecoder = new PlacementDecoder();
     private final HeaderView header = new HeaderView();
     private final ProtoReader headerReader = new ProtoReader();
 
@@ -228,7 +230,7 @@ final class StoreRecovery {
         if (descriptor.encodedHeader() == null) {
             return;
         }
-        header.clear().mergeFields(headerReader.wrap(descriptor.encodedHeader()));
+        header.clear().mergeFields(headerReader.wrap(descriptor.encodedHeader()), placementDecoder);
         if (hasAllSegments(descriptor.extents(), segment)) {
             customer.extents = descriptor.extents();
             customer.shadowedBytes = descriptor.shadowedBytes();

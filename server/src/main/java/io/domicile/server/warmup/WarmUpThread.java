@@ -1,0 +1,82 @@
+package io.domicile.server.warmup;
+
+import io.domicile.protocol.wire.Response;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the {@link WarmUp} on half a core until the compilers are quiet. Real requests take paths that it lacks, so for a
+ * while afterwards the process counts as warming up whenever the compilers are busy again.
+ */
+public final class WarmUpThread {
+    /** The log omits what the core reports on this thread. */
+    public static final String THREAD_NAME = "warm-up";
+
+    private static final long MAX_SYNTHETIC_MILLIS = 30_000;
+    private static final long MAX_MONITORED_MILLIS = 90_000;
+    private static final long MIN_PAUSE_NANOS = 100_000;
+    private static final long MAX_PAUSE_NANOS = 1_000_000;
+    private static final int MIN_PROCESSOR_COUNT = 2;
+    private static final long MIN_HEAP_BYTES = 1 << 30;
+    private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+
+    private final CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
+    private final CompilerMonitor monitor = new CompilerMonitor(compilers::getTotalCompilationTime, 0);
+    private final long startNanos = System.nanoTime();
+
+    private WarmUpThread() {}
+
+    /** Starts the thread, unless the process has no core or memory to spare. */
+    public static void startThread(Consumer<Boolean> warmingUpListener) {
+        Runtime runtime = Runtime.getRuntime();
+        if (runtime.availableProcessors() >= MIN_PROCESSOR_COUNT && runtime.maxMemory() >= MIN_HEAP_BYTES) {
+            warmingUpListener.accept(true);
+            Thread.ofPlatform().name(THREAD_NAME).daemon().start(() -> {
+                try {
+                    WarmUpThread thread = new WarmUpThread();
+                    thread.runUntilCompiled();
+                    thread.monitorCompilers(warmingUpListener);
+                } finally {
+                    warmingUpListener.accept(false);
+                }
+            });
+        }
+    }
+
+    private void runUntilCompiled() {
+        try (WarmUp warmUp = new WarmUp()) {
+            for (long cycleCount = 1; getElapsedMillis() < MAX_SYNTHETIC_MILLIS; cycleCount++) {
+                long cycleStartNanos = System.nanoTime();
+                warmUp.runCycle();
+                LockSupport.parkNanos(
+                        Math.clamp(System.nanoTime() - cycleStartNanos, MIN_PAUSE_NANOS, MAX_PAUSE_NANOS));
+                if (cycleCount % WarmUp.CYCLES_PER_ROUND == 0 && !monitor.checkBusy(getElapsedMillis())) {
+                    break;
+                }
+            }
+            LOG.info(
+                    "Warmed up in {} ms, with {} synthetic transactions and {} ms of compilation",
+                    getElapsedMillis(),
+                    warmUp.getResultCount(Response.ResultCase.TRANSACTION),
+                    compilers.getTotalCompilationTime());
+        } catch (RuntimeException e) {
+            LOG.warn("The warm-up failed, so the first requests may be slow", e);
+        }
+    }
+
+    private void monitorCompilers(Consumer<Boolean> warmingUpListener) {
+        while (getElapsedMillis() < MAX_MONITORED_MILLIS) {
+            warmingUpListener.accept(monitor.checkBusy(getElapsedMillis()));
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(CompilerMonitor.SAMPLE_MILLIS));
+        }
+    }
+
+    private long getElapsedMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+}
