@@ -59,7 +59,7 @@ final class RecordWriter {
     void apply(ChangeView change) {
         EncodedRecord.checkSizes(change);
         Customer customer = index.findOrAdd(change.getDigestHigh(), change.getDigestLow());
-        if (change.isClear() || !customer.present) {
+        if (change.isClear() || !customer.isPresent()) {
             cache.eraseCustomer(customer);
         }
         if (change.isClear()) {
@@ -84,8 +84,8 @@ final class RecordWriter {
         Customer customer = index.find(digest);
         Changes pending = customer == null ? null : customer.pending;
         return customer != null
-                && customer.present
-                && !customer.damaged
+                && customer.isPresent()
+                && !customer.isDamaged()
                 && (pending == null || (pending.spillingMemtable == null && pending.spilledExtents.length == 0));
     }
 
@@ -104,12 +104,12 @@ final class RecordWriter {
             if (customer.getDigest().compareTo(last) > 0) {
                 return false;
             }
-            if (customer.present) {
-                customer.present = false;
+            if (customer.isPresent()) {
+                customer.setPresent(false);
                 unfinishedMoves.remove(customer.getDigest());
                 replacePending(buffer.createChanges(customer, 0, true));
             }
-            customer.everRemoved = true;
+            customer.setEverRemoved(true);
             buffer.queueErasure(customer);
             return true;
         });
@@ -127,7 +127,7 @@ final class RecordWriter {
     /** Changes that hide all earlier records hide damaged ones too. */
     private void replacePending(Changes changes) {
         deletedRanges.removeCustomer(changes.customer);
-        if (changes.cleared && changes.customer.damaged) {
+        if (changes.cleared && changes.customer.isDamaged()) {
             damage.markRepaired(changes.customer);
         }
         Changes replaced = changes.customer.pending;
@@ -141,14 +141,14 @@ final class RecordWriter {
         // A new customer is included if its generation is above 0, because the caller relies on that fence being
         // durable.
         boolean erases = Integer.compareUnsigned(header.getGeneration(), customer.generation) > 0
-                || (!customer.present && customer.everRemoved);
+                || (!customer.isPresent() && customer.wasEverRemoved());
         if (erases) {
             buffer.queueErasure(customer);
         }
 
         if (header.hasUnfinishedMoves()) {
             unfinishedMoves.add(customer.getDigest());
-        } else if (customer.hasUnfinishedMoves) {
+        } else if (customer.hasUnfinishedMoves()) {
             unfinishedMoves.remove(customer.getDigest());
         }
         headerCache.putHeader(customer, header);

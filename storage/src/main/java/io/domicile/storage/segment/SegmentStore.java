@@ -270,7 +270,7 @@ public final class SegmentStore implements RecordStore {
             if (entries.size() >= limit || customer.getDigest().compareTo(last) > 0) {
                 return false;
             }
-            if (customer.present) {
+            if (customer.isPresent()) {
                 entries.add(new IndexEntry(customer.getDigest(), customer.sequence));
             }
             return true;
@@ -412,7 +412,7 @@ public final class SegmentStore implements RecordStore {
     }
 
     private Customer eraseCacheIfRemoved(Customer customer) {
-        if (!customer.present) {
+        if (!customer.isPresent()) {
             cache.eraseCustomer(customer);
         }
         return customer;

@@ -217,7 +217,7 @@ final class StoreRecovery {
             return true;
         }
         // A purge zeroes dead extents of the present generation too, and a crash may have left those torn.
-        boolean fenced = customer.everRemoved || customer.generation != 0;
+        boolean fenced = customer.wasEverRemoved() || customer.generation != 0;
         return fenced && log.getSegment(customer.descriptor).id >= purgedSegmentId;
     }
 
@@ -226,15 +226,15 @@ final class StoreRecovery {
                 Address.pack(false, segment.slot, segment.footerStart + entry.getOffset(), entry.getLengthBytes());
         segment.countDescriptor(customer.descriptor, 1);
         Descriptor descriptor = Descriptor.decode(entry);
-        customer.everRemoved = descriptor.everRemoved();
+        customer.setEverRemoved(descriptor.everRemoved());
         if (descriptor.encodedHeader() == null) {
             return;
         }
         header.clear().mergeFields(headerReader.wrap(descriptor.encodedHeader()), placementDecoder);
         if (hasAllSegments(descriptor.extents(), segment)) {
             customer.extents = descriptor.extents();
-            customer.shadowedBytes = descriptor.shadowedBytes();
-            customer.deltaFloorSequence = descriptor.deltaFloorSequence();
+            customer.setShadowedBytes(descriptor.shadowedBytes());
+            customer.setDeltaFloorSequence(descriptor.deltaFloorSequence());
             for (long extent : customer.extents) {
                 log.getSegment(extent).countExtent(extent, 1);
             }

@@ -54,7 +54,7 @@ public final class CachePrefetch {
 
     /** Adds the customer's newest records if a key with one of {@code keyTags} will probably update them. */
     public void addChangedPrefix(Customer customer, long keyTags) {
-        if ((keyTags & (1L << customer.scannedPrefixTag)) != 0) {
+        if ((keyTags & (1L << customer.getScannedPrefixTag())) != 0) {
             addNewestRecords(customer.digestLow);
         }
     }

@@ -26,8 +26,8 @@ public final class NewestRecords {
     /** Each mutation in the prefix rewrites the payload. */
     private static final int MAX_PAYLOAD_BYTES = 8 << 10;
 
-    /** The value of {@link Customer#scannedPrefixTag} that matches every key. */
-    private static final byte ANY_TAG = RecordStore.SYSTEM_KEY_PREFIX;
+    /** The value of {@link Customer#getScannedPrefixTag} that matches every key. */
+    private static final int ANY_TAG = RecordStore.SYSTEM_KEY_PREFIX & Customer.MAX_PREFIX_TAG;
 
     private final EntryTable table;
     private final Slice emptyKey = new Slice();
@@ -98,7 +98,7 @@ public final class NewestRecords {
         Bytes.putInt(payload, COMPLETE_OFFSET, complete ? 1 : 0);
         Bytes.putInt(payload, PREFIX_LENGTH_OFFSET, prefix.getLength());
         prefix.copyTo(payload, PREFIX_OFFSET);
-        customer.scannedPrefixTag = selectTag(prefix);
+        customer.setScannedPrefixTag(selectTag(prefix));
         table.putEntry(customer, Kind.NEWEST_RECORDS, emptyKey, 0, payload, payloadBytes);
     }
 
@@ -112,7 +112,8 @@ public final class NewestRecords {
 
     void applyMutation(Customer customer, RecordView mutation) {
         Slice key = mutation.getKey();
-        boolean mayHavePrefix = customer.scannedPrefixTag == selectTag(key) || customer.scannedPrefixTag == ANY_TAG;
+        boolean mayHavePrefix =
+                customer.getScannedPrefixTag() == selectTag(key) || customer.getScannedPrefixTag() == ANY_TAG;
         if (!mayHavePrefix || !tryLoadPayload(customer) || !hasPrefix(key)) {
             return;
         }
@@ -166,8 +167,8 @@ public final class NewestRecords {
                 && (key.getLength() == prefixBytes || key.getByte(prefixBytes) != RecordStore.SYSTEM_KEY_PREFIX);
     }
 
-    static byte selectTag(Slice key) {
-        return key.isEmpty() ? ANY_TAG : key.getByte(0);
+    static int selectTag(Slice key) {
+        return key.isEmpty() ? ANY_TAG : key.getByte(0) & Customer.MAX_PREFIX_TAG;
     }
 
     private int getFirstRecordOffset() {

@@ -98,7 +98,7 @@ public final class ChangeBuffer {
         }
         Slice mutations = change.getEncodedMutations();
         if (mutations.getLength() <= MAX_NODE_PAGES * maxPageBytes
-                && customer.unsortedBytes < MAX_UNSORTED_PAGES * maxPageBytes) {
+                && customer.getUnsortedBytes() < MAX_UNSORTED_PAGES * maxPageBytes) {
             appendNode(customer, mutations);
         } else {
             insertMutations(sortPending(customer).memtable, mutations);
@@ -142,25 +142,25 @@ public final class ChangeBuffer {
      * the customer's last change.
      */
     public boolean findUnsortedMutation(Customer customer, Slice key, RecordView target) {
-        if (customer.unsortedBytes > maxPageBytes) {
+        if (customer.getUnsortedBytes() > maxPageBytes) {
             sortPending(customer);
         }
         sortFlushing(customer);
-        return sorter.findMutation(customer.lastChangePosition, customer.unsortedBytes, key, target);
+        return sorter.findMutation(customer.lastChangePosition, customer.getUnsortedBytes(), key, target);
     }
 
     /** Visits the mutations since {@link Customer#pending} was last completed, from the oldest on. */
     public void visitUnsortedMutations(Customer customer, Consumer<RecordView> visitor) {
-        sorter.visitMutations(customer.lastChangePosition, customer.unsortedBytes, visitor);
+        sorter.visitMutations(customer.lastChangePosition, customer.getUnsortedBytes(), visitor);
     }
 
     /** Returns whether the customer's records are its runs plus a few mutations in memory. */
     public boolean hasFewChanges(Customer customer) {
         Changes pending = customer.pending;
-        return customer.present
+        return customer.isPresent()
                 && customer.flushing == null
                 && (pending == null || !pending.cleared)
-                && customer.unsortedBytes + (pending == null ? 0 : pending.memtable.getEncodedBytes())
+                && customer.getUnsortedBytes() + (pending == null ? 0 : pending.memtable.getEncodedBytes())
                         <= (long) MAX_NODE_PAGES * maxPageBytes;
     }
 
@@ -184,7 +184,7 @@ public final class ChangeBuffer {
 
     /** Sorts all the customer's changes into the memtables of its layers. */
     public void prepareScan(Customer customer) {
-        if (customer.unsortedBytes != 0) {
+        if (customer.getUnsortedBytes() != 0) {
             sortPending(customer);
         }
         sortFlushing(customer);
@@ -206,9 +206,9 @@ public final class ChangeBuffer {
         // The step would copy a large memtable to add the nodes.
         if (changes.cleared || changes.memtable.getMemoryBytes() > (long) MAX_UNSORTED_PAGES * maxPageBytes) {
             sortPending(customer);
-        } else if (customer.unsortedBytes != 0) {
+        } else if (customer.getUnsortedBytes() != 0) {
             changes.unsorted =
-                    new Changes.Unsorted(changes.memtable, customer.lastChangePosition, customer.unsortedBytes);
+                    new Changes.Unsorted(changes.memtable, customer.lastChangePosition, customer.getUnsortedBytes());
         }
         if (changes.cleared) {
             // A step may have been reading these nodes when the records were cleared.
@@ -216,7 +216,7 @@ public final class ChangeBuffer {
             customer.lastChangePosition = ChangeRing.NO_POSITION;
         }
         customer.pending = null;
-        customer.unsortedBytes = 0;
+        customer.setUnsortedBytes(0);
         customer.changedKeyFilter = 0;
         return changes;
     }
@@ -282,8 +282,8 @@ public final class ChangeBuffer {
 
     /** Makes the next purge erase the customer's dead extents. */
     public void queueErasure(Customer customer) {
-        if (!customer.erasureQueued) {
-            customer.erasureQueued = true;
+        if (!customer.isErasureQueued()) {
+            customer.setErasureQueued(true);
             customersToErase.add(customer);
         }
     }
@@ -291,7 +291,7 @@ public final class ChangeBuffer {
     public List<Customer> takeCustomersToErase() {
         List<Customer> customers = customersToErase;
         customersToErase = new ArrayList<>();
-        customers.forEach(customer -> customer.erasureQueued = false);
+        customers.forEach(customer -> customer.setErasureQueued(false));
         return customers;
     }
 
@@ -313,8 +313,8 @@ public final class ChangeBuffer {
         if (!customer.hasPendingChanges()) {
             dirtyBytes += CHANGES_OVERHEAD_BYTES;
         }
-        if (!customer.changeQueued) {
-            customer.changeQueued = true;
+        if (!customer.isChangeQueued()) {
+            customer.setChangeQueued(true);
             changedCustomers.add(customer);
         }
     }
@@ -335,7 +335,7 @@ public final class ChangeBuffer {
     private Customer takeChangedCustomer() {
         Customer customer = changedCustomers.remove();
         dequeuedCustomerCount++;
-        customer.changeQueued = false;
+        customer.setChangeQueued(false);
         return customer;
     }
 
@@ -354,7 +354,7 @@ public final class ChangeBuffer {
     private void appendNode(Customer customer, Slice mutations) {
         int nodeBytes = ChangeRing.NODE_HEADER_BYTES + mutations.getLength();
         customer.lastChangePosition = ring.appendNode(customer.lastChangePosition, mutations);
-        customer.unsortedBytes += nodeBytes;
+        customer.setUnsortedBytes(customer.getUnsortedBytes() + nodeBytes);
         dirtyBytes += nodeBytes;
     }
 
@@ -374,15 +374,15 @@ public final class ChangeBuffer {
     private Changes sortPending(Customer customer) {
         Changes changes = getOrCreatePending(customer);
         dirtyBytes -= changes.memtable.getMemoryBytes();
-        sorter.insertNodes(customer.lastChangePosition, customer.unsortedBytes, changes.memtable);
+        sorter.insertNodes(customer.lastChangePosition, customer.getUnsortedBytes(), changes.memtable);
         dirtyBytes += changes.memtable.getMemoryBytes();
         eraseUnsortedNodes(customer);
         return changes;
     }
 
     private void eraseUnsortedNodes(Customer customer) {
-        customer.lastChangePosition = ring.eraseNodes(customer.lastChangePosition, customer.unsortedBytes);
-        dirtyBytes -= customer.unsortedBytes;
-        customer.unsortedBytes = 0;
+        customer.lastChangePosition = ring.eraseNodes(customer.lastChangePosition, customer.getUnsortedBytes());
+        dirtyBytes -= customer.getUnsortedBytes();
+        customer.setUnsortedBytes(0);
     }
 }

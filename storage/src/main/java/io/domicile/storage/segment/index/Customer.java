@@ -8,6 +8,7 @@ import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.memtable.ChangeRing;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.MergingCursor;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,11 +16,21 @@ import org.jspecify.annotations.Nullable;
  * {@link #flushing} and {@link #extents}. The {@link ChangeBuffer} completes the first two before a read.
  */
 public final class Customer {
+    public static final int MAX_PREFIX_TAG = 63;
+
+    private static final int PRESENT = 1;
+    private static final int DAMAGED = 1 << 1;
+    private static final int EVER_REMOVED = 1 << 2;
+    private static final int UNFINISHED_MOVES = 1 << 3;
+    private static final int PLACEMENT = 1 << 4;
+    private static final int DELETED_RANGES = 1 << 5;
+    private static final int CHANGE_QUEUED = 1 << 6;
+    private static final int ERASURE_QUEUED = 1 << 7;
+    private static final int TAG_SHIFT = 8;
+    private static final int UNSORTED_SHIFT = 14;
+
     public final long digestHigh;
     public final long digestLow;
-
-    /** False if the customer has no header: the entry then only tracks extents. */
-    public boolean present;
 
     public long sequence;
     public int generation;
@@ -28,18 +39,13 @@ public final class Customer {
     public long watermarkMillis;
     long latestRequestMillis;
     long clockReading;
-    public boolean hasUnfinishedMoves;
-    boolean hasPlacement;
 
-    /** That of the newest header while the {@link HeaderCache} keeps it. Stale unless {@link #present}. */
+    /** That of the newest header while the {@link HeaderCache} keeps it. Stale unless {@link #isPresent}. */
     @Nullable
     Placement placement;
 
     /** The customer's newest node in the {@link ChangeRing}. Its list continues with nodes that were written already. */
     long lastChangePosition = ChangeRing.NO_POSITION;
-
-    /** The size of the nodes that are newer than {@link #pending}. */
-    int unsortedBytes;
 
     /** A Bloom filter of the keys of those nodes and of {@link #pending}. */
     long changedKeyFilter;
@@ -57,27 +63,14 @@ public final class Customer {
     /** Superseded extents whose bytes may still be on disk. Only steps use it. */
     public long[] deadExtents = Runs.EMPTY;
 
-    /** The size of the records of the oldest run that are known to be shadowed. Only steps use it. */
-    public long shadowedBytes;
-
-    /** That of the newest descriptor. */
-    public long deltaFloorSequence;
-
     /** The length and the head of the list of the customer's entries in the record cache. */
     public long cacheEntries;
 
-    /** Derived from the prefix whose newest records are cached, so that most other keys need no lookup there. */
-    public byte scannedPrefixTag;
+    /** The flags, the prefix tag and the unsorted bytes, which keeps the object at 152 bytes. Only the shard's thread writes it. */
+    private int state;
 
-    /** Generations restart after a removal, so they do not tell which dead extents must be erased. */
-    public boolean everRemoved;
-
-    /** Only the shard's thread uses it. */
-    public boolean damaged;
-
-    boolean hasDeletedRanges;
-    boolean changeQueued;
-    boolean erasureQueued;
+    private float shadowedBytes;
+    private float roundedFloorSequence;
 
     Customer(long digestHigh, long digestLow) {
         this.digestHigh = digestHigh;
@@ -88,13 +81,122 @@ public final class Customer {
         return new Digest(digestHigh, digestLow);
     }
 
+    /** False if the customer has no header: the entry then only tracks extents. */
+    public boolean isPresent() {
+        return (state & PRESENT) != 0;
+    }
+
+    public void setPresent(boolean value) {
+        setBits(PRESENT, value ? PRESENT : 0);
+    }
+
+    public boolean isDamaged() {
+        return (state & DAMAGED) != 0;
+    }
+
+    void setDamaged(boolean value) {
+        setBits(DAMAGED, value ? DAMAGED : 0);
+    }
+
+    /** Generations restart after a removal, so they do not tell which dead extents must be erased. */
+    public boolean wasEverRemoved() {
+        return (state & EVER_REMOVED) != 0;
+    }
+
+    public void setEverRemoved(boolean value) {
+        setBits(EVER_REMOVED, value ? EVER_REMOVED : 0);
+    }
+
+    public boolean hasUnfinishedMoves() {
+        return (state & UNFINISHED_MOVES) != 0;
+    }
+
+    void setHasUnfinishedMoves(boolean value) {
+        setBits(UNFINISHED_MOVES, value ? UNFINISHED_MOVES : 0);
+    }
+
+    boolean hasPlacement() {
+        return (state & PLACEMENT) != 0;
+    }
+
+    void setHasPlacement(boolean value) {
+        setBits(PLACEMENT, value ? PLACEMENT : 0);
+    }
+
+    boolean hasDeletedRanges() {
+        return (state & DELETED_RANGES) != 0;
+    }
+
+    void setHasDeletedRanges(boolean value) {
+        setBits(DELETED_RANGES, value ? DELETED_RANGES : 0);
+    }
+
+    boolean isChangeQueued() {
+        return (state & CHANGE_QUEUED) != 0;
+    }
+
+    void setChangeQueued(boolean value) {
+        setBits(CHANGE_QUEUED, value ? CHANGE_QUEUED : 0);
+    }
+
+    boolean isErasureQueued() {
+        return (state & ERASURE_QUEUED) != 0;
+    }
+
+    void setErasureQueued(boolean value) {
+        setBits(ERASURE_QUEUED, value ? ERASURE_QUEUED : 0);
+    }
+
+    /** Returns a value derived from the prefix whose newest records are cached, so that most keys need no lookup there. */
+    public int getScannedPrefixTag() {
+        return (state >>> TAG_SHIFT) & MAX_PREFIX_TAG;
+    }
+
+    public void setScannedPrefixTag(int tag) {
+        setBits(MAX_PREFIX_TAG << TAG_SHIFT, tag << TAG_SHIFT);
+    }
+
+    /** Returns the size of the nodes that are newer than {@link #pending}. */
+    int getUnsortedBytes() {
+        return state >>> UNSORTED_SHIFT;
+    }
+
+    void setUnsortedBytes(int byteCount) {
+        setBits(
+                -1 << UNSORTED_SHIFT,
+                Objects.checkIndex(byteCount, 1 << (Integer.SIZE - UNSORTED_SHIFT)) << UNSORTED_SHIFT);
+    }
+
+    /** Returns the approximate size of the oldest run's records that are known to be shadowed. Only steps use it. */
+    public long getShadowedBytes() {
+        return (long) shadowedBytes;
+    }
+
+    public void setShadowedBytes(long byteCount) {
+        shadowedBytes = (float) byteCount;
+    }
+
+    /** Returns that of the newest descriptor. Above 2^24 it is rounded up, which can only refuse a delta. */
+    public long getDeltaFloorSequence() {
+        return (long) roundedFloorSequence;
+    }
+
+    public void setDeltaFloorSequence(long floorSequence) {
+        float nearest = (float) floorSequence;
+        roundedFloorSequence = (long) nearest < floorSequence ? Math.nextUp(nearest) : nearest;
+    }
+
+    private void setBits(int mask, int bits) {
+        state = (state & ~mask) | (bits & mask);
+    }
+
     /** Loads a field from each cache line of the object. The JVM orders fields by size, and references last. */
     long prefetchFields() {
-        return generation + digestHigh + clockReading + descriptor + (present ? 1 : 0) + (flushing == null ? 0 : 1);
+        return generation + digestHigh + clockReading + descriptor + state + (flushing == null ? 0 : 1);
     }
 
     boolean hasPendingChanges() {
-        return pending != null || unsortedBytes != 0;
+        return pending != null || getUnsortedBytes() != 0;
     }
 
     /** Returns the newest record or deletion of {@code key}. */
@@ -127,7 +229,7 @@ public final class Customer {
                 return true;
             }
         }
-        return baseSequence >= deltaFloorSequence;
+        return baseSequence >= getDeltaFloorSequence();
     }
 
     private @Nullable Changes getNewestLayer() {

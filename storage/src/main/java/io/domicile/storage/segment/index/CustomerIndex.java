@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The customers in digest order, as a B+ tree of two levels. Unlike a hash table it supports range listing and never
- * pauses to rehash, and it costs about 17 bytes per customer. A {@link LookupCache} spares most lookups the search.
+ * pauses to rehash, and it costs about 14 bytes per customer. A {@link LookupCache} spares most lookups the search.
  */
 public final class CustomerIndex {
     private static final int LEAF_CAPACITY = 256;
@@ -17,21 +17,22 @@ public final class CustomerIndex {
     private static final int CACHE_SLOTS_PER_LEAF = 4 * LEAF_CAPACITY;
     private static final int MAX_CACHE_SLOTS = 1 << 20;
 
-    /** Sorted customers, with a copy of each digest's high half so that a search touches one array. */
+    /** Sorted customers, with a copy of each digest's first 32 bits so that a search touches one array. */
     private static final class Node {
-        long[] highs = new long[INITIAL_CAPACITY];
+        int[] prefixes = new int[INITIAL_CAPACITY];
         Customer[] customers = new Customer[INITIAL_CAPACITY];
         int size;
 
         /** Returns the number of customers whose digest is at most the given one. */
         int countAtMost(long high, long low) {
+            int prefix = getPrefix(high);
             int fromIndex = 0;
             int toIndex = size;
             while (fromIndex < toIndex) {
                 int middle = (fromIndex + toIndex) >>> 1;
-                int order = highs[middle] != high
-                        ? Long.compareUnsigned(highs[middle], high)
-                        : Long.compareUnsigned(customers[middle].digestLow, low);
+                int order = prefixes[middle] != prefix
+                        ? Integer.compareUnsigned(prefixes[middle], prefix)
+                        : compareDigest(customers[middle], high, low);
                 if (order <= 0) {
                     fromIndex = middle + 1;
                 } else {
@@ -42,17 +43,17 @@ public final class CustomerIndex {
         }
 
         boolean matchesAt(int index, long high, long low) {
-            return index >= 0 && highs[index] == high && customers[index].digestLow == low;
+            return index >= 0 && prefixes[index] == getPrefix(high) && compareDigest(customers[index], high, low) == 0;
         }
 
         void insertAt(int index, Customer customer) {
-            if (size == highs.length) {
-                highs = Arrays.copyOf(highs, 2 * size);
+            if (size == prefixes.length) {
+                prefixes = Arrays.copyOf(prefixes, 2 * size);
                 customers = Arrays.copyOf(customers, 2 * size);
             }
-            System.arraycopy(highs, index, highs, index + 1, size - index);
+            System.arraycopy(prefixes, index, prefixes, index + 1, size - index);
             System.arraycopy(customers, index, customers, index + 1, size - index);
-            highs[index] = customer.digestHigh;
+            prefixes[index] = getPrefix(customer.digestHigh);
             customers[index] = customer;
             size++;
         }
@@ -77,7 +78,10 @@ public final class CustomerIndex {
             int fromIndex = leafIndex * LOADED_LEAF_SIZE;
             Node leaf = new Node();
             leaf.size = Math.min(LOADED_LEAF_SIZE, highs.length - fromIndex);
-            leaf.highs = Arrays.copyOfRange(highs, fromIndex, fromIndex + LEAF_CAPACITY);
+            leaf.prefixes = new int[LEAF_CAPACITY];
+            for (int index = 0; index < leaf.size; index++) {
+                leaf.prefixes[index] = getPrefix(highs[fromIndex + index]);
+            }
             leaf.customers = Arrays.copyOfRange(sortedCustomers, fromIndex, fromIndex + LEAF_CAPACITY);
             leaves[leafIndex] = leaf;
             if (leafIndex > 0) {
@@ -160,12 +164,22 @@ public final class CustomerIndex {
         }
     }
 
+    private static int getPrefix(long digestHigh) {
+        return (int) (digestHigh >>> Integer.SIZE);
+    }
+
+    private static int compareDigest(Customer customer, long high, long low) {
+        return customer.digestHigh != high
+                ? Long.compareUnsigned(customer.digestHigh, high)
+                : Long.compareUnsigned(customer.digestLow, low);
+    }
+
     private void splitLeaf(int leafIndex) {
         Node left = leaves[leafIndex];
         Node right = new Node();
         left.size = LEAF_CAPACITY / 2;
         right.size = LEAF_CAPACITY - left.size;
-        right.highs = Arrays.copyOfRange(left.highs, left.size, left.size + LEAF_CAPACITY);
+        right.prefixes = Arrays.copyOfRange(left.prefixes, left.size, left.size + LEAF_CAPACITY);
         right.customers = Arrays.copyOfRange(left.customers, left.size, left.size + LEAF_CAPACITY);
         int leafCount = separators.size + 1;
         if (leafCount == leaves.length) {

@@ -51,7 +51,7 @@ public final class DamageTracker {
 
     /** Sets the mark in memory. The caller makes it durable. */
     public void setDamaged(Customer customer, boolean damaged) {
-        customer.damaged = damaged;
+        customer.setDamaged(damaged);
         if (damaged) {
             damagedDigests.add(customer.getDigest());
         } else {
@@ -67,7 +67,7 @@ public final class DamageTracker {
     }
 
     public void markCustomer(Customer customer) {
-        if (customer.present && !customer.damaged) {
+        if (customer.isPresent() && !customer.isDamaged()) {
             queueDescriptor(customer);
             setDamaged(customer, true);
         }
@@ -82,7 +82,8 @@ public final class DamageTracker {
 
     /** Makes the customer's next flush write a descriptor from memory. */
     public void queueDescriptor(Customer customer) {
-        HeaderView header = customer.present ? headerCache.readHeader(customer, salvageReader, new HeaderView()) : null;
+        HeaderView header =
+                customer.isPresent() ? headerCache.readHeader(customer, salvageReader, new HeaderView()) : null;
         buffer.markPending(customer);
         if (header != null) {
             headerCache.putHeader(customer, header);

@@ -42,7 +42,7 @@ public final class DeletedRanges {
         TreeMap<byte[], byte[]> ranges = rangesByCustomer.remove(customer);
         ranges = ranges != null ? ranges : new TreeMap<>(Arrays::compareUnsigned);
         rangesByCustomer.put(customer, ranges);
-        customer.hasDeletedRanges = true;
+        customer.setHasDeletedRanges(true);
 
         byte[] fromKey = range.fromKey;
         byte[] toKey = range.toKey;
@@ -59,7 +59,7 @@ public final class DeletedRanges {
 
     /** Takes the keys that {@code change} puts out of the customer's ranges. */
     public void applyMutations(Customer customer, ChangeView change) {
-        TreeMap<byte[], byte[]> ranges = customer.hasDeletedRanges ? rangesByCustomer.get(customer) : null;
+        TreeMap<byte[], byte[]> ranges = customer.hasDeletedRanges() ? rangesByCustomer.get(customer) : null;
         if (ranges == null) {
             return;
         }
@@ -75,8 +75,8 @@ public final class DeletedRanges {
 
     /** Forgets the customer's ranges, whose keys are contents. */
     public void removeCustomer(Customer customer) {
-        TreeMap<byte[], byte[]> ranges = customer.hasDeletedRanges ? rangesByCustomer.remove(customer) : null;
-        customer.hasDeletedRanges = false;
+        TreeMap<byte[], byte[]> ranges = customer.hasDeletedRanges() ? rangesByCustomer.remove(customer) : null;
+        customer.setHasDeletedRanges(false);
         if (ranges != null) {
             ranges.forEach((fromKey, toKey) -> memoryBytes -= computeMemoryBytes(fromKey, toKey));
         }

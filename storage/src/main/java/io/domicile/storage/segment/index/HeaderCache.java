@@ -51,15 +51,15 @@ public final class HeaderCache {
 
     /** Sets the customer's header. It is not evicted while the customer has unsaved changes. */
     public void putHeader(Customer customer, HeaderView header) {
-        customer.present = true;
+        customer.setPresent(true);
         customer.generation = header.getGeneration();
         customer.sequence = header.getSequence();
         customer.version = header.getVersion();
         customer.watermarkMillis = header.getWatermarkMillis();
         customer.latestRequestMillis = header.getLatestRequestMillis();
         customer.clockReading = header.getClockReading();
-        customer.hasUnfinishedMoves = header.hasUnfinishedMoves();
-        customer.hasPlacement = header.hasPlacement();
+        customer.setHasUnfinishedMoves(header.hasUnfinishedMoves());
+        customer.setHasPlacement(header.hasPlacement());
         if (!Objects.equals(header.getPlacement(), customer.placement)) {
             putPlacement(customer, header.getPlacement());
         }
@@ -72,8 +72,8 @@ public final class HeaderCache {
                 .setWatermarkMillis(customer.watermarkMillis)
                 .setLatestRequestMillis(customer.latestRequestMillis)
                 .setClockReading(customer.clockReading)
-                .setHasUnfinishedMoves(customer.hasUnfinishedMoves)
-                .setPlacement(customer.hasPlacement ? customer.placement : null);
+                .setHasUnfinishedMoves(customer.hasUnfinishedMoves())
+                .setPlacement(customer.hasPlacement() ? customer.placement : null);
     }
 
     private void putPlacement(Customer customer, Placement placement) {

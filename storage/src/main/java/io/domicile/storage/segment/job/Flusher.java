@@ -65,8 +65,8 @@ public final class Flusher {
                 continue;
             }
             customer.flushing = changes;
-            changes.header = customer.present ? Objects.requireNonNull(HeaderCache.findHeader(customer)) : null;
-            changes.damaged = customer.damaged;
+            changes.header = customer.isPresent() ? Objects.requireNonNull(HeaderCache.findHeader(customer)) : null;
+            changes.damaged = customer.isDamaged();
             batch.add(changes);
             long[] extents = customer.extents;
             int firstIndex = MergePolicy.selectFirstExtent(
@@ -116,7 +116,7 @@ public final class Flusher {
         Customer customer = changes.customer;
         long[] extents = customer.extents;
         long[] replaced = Runs.EMPTY;
-        long shadowedBytes = customer.shadowedBytes;
+        long shadowedBytes = customer.getShadowedBytes();
         if (changes.cleared) {
             merger.cancelMerge(customer);
             storage.log().changePins(changes.spilledExtents, -1);
@@ -128,7 +128,7 @@ public final class Flusher {
             extents = Runs.concatenate(extents, changes.spilledExtents);
         }
         long deltaFloorSequence =
-                Math.max(changes.deltaFloorSequence, changes.cleared ? 0 : customer.deltaFloorSequence);
+                Math.max(changes.deltaFloorSequence, changes.cleared ? 0 : customer.getDeltaFloorSequence());
         Digest digest = customer.getDigest();
         HeaderView header = changes.header;
         Memtable memtable = buffer.sortFrozen(changes);
@@ -156,7 +156,7 @@ public final class Flusher {
                         extents,
                         shadowedBytes,
                         deltaFloorSequence,
-                        customer.everRemoved,
+                        customer.wasEverRemoved(),
                         changes.damaged),
                 replaced);
     }

@@ -45,7 +45,7 @@ public final class Merger implements Job {
             this.customer = customer;
             this.fromIndex = fromIndex;
             this.toIndex = toIndex;
-            this.initialShadowedBytes = customer.shadowedBytes;
+            this.initialShadowedBytes = customer.getShadowedBytes();
         }
     }
 
@@ -125,10 +125,10 @@ public final class Merger implements Job {
     }
 
     private int selectFirstExtent(Customer customer) {
-        return customer.damaged
+        return customer.isDamaged()
                 ? customer.extents.length
                 : MergePolicy.selectFirstExtent(
-                        storage.settings(), customer.extents, customer.shadowedBytes, 0, 0, Long.MAX_VALUE);
+                        storage.settings(), customer.extents, customer.getShadowedBytes(), 0, 0, Long.MAX_VALUE);
     }
 
     /** Selects the smallest window of consecutive runs among those that the policy names. */
@@ -226,7 +226,7 @@ public final class Merger implements Job {
         Customer customer = merge.customer;
         long[] input = Arrays.copyOfRange(customer.extents, merge.fromIndex, merge.toIndex);
         long[] extents = Runs.replaceRange(customer.extents, merge.fromIndex, merge.toIndex, merge.output);
-        long shadowedBytes = customer.shadowedBytes - (merge.fromIndex == 0 ? merge.initialShadowedBytes : 0);
+        long shadowedBytes = customer.getShadowedBytes() - (merge.fromIndex == 0 ? merge.initialShadowedBytes : 0);
         storage.log().changePins(merge.output, -1);
         storage.retireExtents(customer, input);
         return storage.writeDescriptor(
@@ -238,7 +238,7 @@ public final class Merger implements Job {
                         extents,
                         shadowedBytes,
                         Math.max(previous.deltaFloorSequence(), merge.deltaFloorSequence),
-                        customer.everRemoved,
+                        customer.wasEverRemoved(),
                         previous.damaged()),
                 input);
     }

@@ -50,10 +50,10 @@ public record Storage(
     Runnable writeDescriptor(Customer customer, Descriptor descriptor, long[] replacedExtents) {
         long address = log.appendDescriptor(descriptor, customer.descriptor);
         long[] extents = descriptor.extents();
-        customer.shadowedBytes = descriptor.shadowedBytes();
+        customer.setShadowedBytes(descriptor.shadowedBytes());
         long deltaFloorSequence = descriptor.deltaFloorSequence();
         return () -> {
-            customer.deltaFloorSequence = deltaFloorSequence;
+            customer.setDeltaFloorSequence(deltaFloorSequence);
             customer.descriptor = address;
             customer.extents = extents;
             shardReader.evictExtents(replacedExtents);

@@ -103,7 +103,7 @@ final class ReadAheadBatch {
             if (runs.metadata != null
                     && customer.extents == runs.addresses
                     && buffer.hasFewChanges(customer)
-                    && !customer.damaged) {
+                    && !customer.isDamaged()) {
                 cache.getKeyFilters().putFilter(customer, IntList.of(), runs.metadata);
                 putRecords(runs, cache, sample);
                 buffer.visitChanges(customer, mutation -> cache.applyMutation(customer, mutation));

@@ -86,7 +86,7 @@ public final class RecordReader implements AutoCloseable {
 
     public boolean readHeader(long digestHigh, long digestLow, HeaderView target) {
         Customer customer = index.find(digestHigh, digestLow);
-        if (customer == null || !customer.present) {
+        if (customer == null || !customer.isPresent()) {
             return false;
         }
         headerCache.readHeader(customer, salvageReader, target);
@@ -186,7 +186,7 @@ public final class RecordReader implements AutoCloseable {
 
     public boolean hasDelta(Digest digest, long baseSequence) {
         Customer customer = index.find(digest);
-        if (customer == null || !customer.present || customer.damaged) {
+        if (customer == null || !customer.isPresent() || customer.isDamaged()) {
             return false;
         }
         return scanner.hasDelta(customer, baseSequence);
@@ -296,10 +296,10 @@ public final class RecordReader implements AutoCloseable {
 
     private @Nullable Customer findIntactCustomer(long digestHigh, long digestLow) {
         Customer customer = index.find(digestHigh, digestLow);
-        if (customer != null && customer.damaged) {
+        if (customer != null && customer.isDamaged()) {
             throw new DamagedCustomerException();
         }
-        return customer != null && customer.present ? customer : null;
+        return customer != null && customer.isPresent() ? customer : null;
     }
 
     private DamagedCustomerException markDamaged(Customer customer, CorruptDataException cause) {
