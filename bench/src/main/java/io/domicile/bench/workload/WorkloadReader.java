@@ -20,8 +20,16 @@ import java.util.stream.Collectors;
 
 /** Reads workload files strictly: an unknown, repeated or mistyped field is an error that names its position. */
 public final class WorkloadReader {
-    public static final List<String> BUILT_IN_NAMES =
-            List.of("bank", "bank-steady", "kv", "bank-moves", "merchant", "second-failure", "large-catch-up");
+    public static final List<String> BUILT_IN_NAMES = List.of(
+            "bank",
+            "bank-steady",
+            "kv",
+            "bank-moves",
+            "merchant",
+            "second-failure",
+            "large-catch-up",
+            "restart",
+            "rolling-restart");
 
     private static final int MAX_FILE_BYTES = 1 << 20;
     private static final ObjectMapper MAPPER = Json.createMapper()

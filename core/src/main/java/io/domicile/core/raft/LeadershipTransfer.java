@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
 final class LeadershipTransfer {
     static final long TIMEOUT_MILLIS = 150;
 
-    /** How long the home replica must be ready, so that a flapping node does not take its groups back. */
+    /** How long the home replica must be healthy, so that a flapping node does not take its groups back. */
     private static final long FAILBACK_DELAY_MILLIS = 1_000;
+
+    /** The last part of that time, in which it must also be caught up. */
+    private static final long MIN_READY_MILLIS = 200;
 
     private static final long RETRY_MILLIS = 1_000;
 
@@ -108,7 +111,8 @@ final class LeadershipTransfer {
             }
             if (region == identity.home()
                     && !replicator.isWarmingUp()
-                    && replicator.isReadyFor(urgent ? 0 : FAILBACK_DELAY_MILLIS)) {
+                    && replicator.isReadyFor(urgent ? 0 : MIN_READY_MILLIS)
+                    && (urgent || replicator.isHealthyFor(FAILBACK_DELAY_MILLIS))) {
                 return replicator;
             }
             if (urgent && (selected == null || selected.isWarmingUp()) && replicator.isReadyFor(0)) {

@@ -72,6 +72,7 @@ final class Replicator {
     private boolean merging;
 
     private long readySinceMillis = NOT_READY;
+    private long healthySinceMillis = NOT_READY;
     private boolean warmingUp;
 
     Replicator(
@@ -161,6 +162,11 @@ final class Replicator {
         return caughtUp && transport.isHealthy(replica) && readySinceMillis <= clock.getNowMillis() - durationMillis;
     }
 
+    /** Returns whether the follower has answered claims, and been healthy, for at least {@code durationMillis}. */
+    boolean isHealthyFor(long durationMillis) {
+        return healthySinceMillis <= clock.getNowMillis() - durationMillis;
+    }
+
     /** Returns whether the follower should take over only if no other can. */
     boolean isWarmingUp() {
         return warmingUp;
@@ -178,6 +184,8 @@ final class Replicator {
         roundTrip.addSample(clock.getNowMillis() - heartbeat.getSentAtMillis());
         pacer.setRateFactor(reply.getBacklogDeferred() ? 0 : Math.max(1, reply.getBacklogRateFactor()));
         warmingUp = reply.getWarmingUp();
+        healthySinceMillis =
+                transport.isHealthy(replica) ? Math.min(healthySinceMillis, clock.getNowMillis()) : NOT_READY;
         boolean ready = reply.getReady() && transport.isHealthy(replica);
         readySinceMillis = ready ? Math.min(readySinceMillis, clock.getNowMillis()) : NOT_READY;
         if (reply.getHolder()) {
@@ -219,6 +227,7 @@ final class Replicator {
             sampledLastIndex = log.getLastIndex();
             nextSampleMillis = nowMillis + LAG_SAMPLE_MILLIS;
             readySinceMillis = caughtUp ? readySinceMillis : NOT_READY;
+            healthySinceMillis = transport.isHealthy(replica) ? healthySinceMillis : NOT_READY;
             if (!transport.isReachable(replica)) {
                 pacer.resetSchedule();
             }

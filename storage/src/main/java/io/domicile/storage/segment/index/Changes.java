@@ -21,7 +21,7 @@ public final class Changes {
     /** The customer's header when a step took these changes. Null before that, and for a removal. */
     public @Nullable HeaderView header;
 
-    /** {@link Customer#damaged} when a step took these changes. */
+    /** {@link Customer#isDamaged} when a step took these changes. */
     public boolean damaged;
 
     public Memtable memtable;
