@@ -489,7 +489,7 @@ public final class Shard {
     }
 
     private void runPeriodicTasks() {
-        waitList.wakeAll();
+        waitList.wakeForPolling();
         heartbeats.updateLinks();
         health.checkDiskSpace(localShard);
         bootstrap.tick();

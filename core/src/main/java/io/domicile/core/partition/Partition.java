@@ -326,8 +326,10 @@ public final class Partition {
     }
 
     void notifyLeadershipChange(RaftGroup group) {
-        waitList.wake(group);
         Leader leader = group.getLeader();
+        if (leader == null || leader.isServing()) {
+            waitList.wake(group);
+        }
         if (leader != null && leader.isServing() && !leader.equals(announcedLeaders[group.getHome()])) {
             announcedLeaders[group.getHome()] = leader;
             listener.notifyLeadership(this);

@@ -8,6 +8,9 @@ import java.util.Map;
 
 /** Tasks that wait for a change of a customer or of a group, or for their own records. The key is the digest, the group or the task. */
 public final class WaitList {
+    private static final int MIN_POLLED_TASK_COUNT = 64;
+    private static final int POLLED_TASK_DIVISOR = 10;
+
     private final Map<Object, List<Runnable>> waiting = new LinkedHashMap<>();
     private final ArrayDeque<Runnable> ready = new ArrayDeque<>();
     private int size;
@@ -28,10 +31,18 @@ public final class WaitList {
         }
     }
 
-    /** Lets every task check its deadline and its condition. */
-    public void wakeAll() {
-        waiting.values().forEach(ready::addAll);
-        waiting.clear();
+    /**
+     * Lets tasks check their deadline and their condition. Of a long list it wakes a tenth in turn, since thousands wait
+     * exactly when the loop is needed to restore a quorum.
+     */
+    public void wakeForPolling() {
+        waiting.values().removeIf(tasks -> {
+            List<Runnable> polled = tasks.subList(
+                    0, Math.min(tasks.size(), Math.max(MIN_POLLED_TASK_COUNT, tasks.size() / POLLED_TASK_DIVISOR)));
+            ready.addAll(polled);
+            polled.clear();
+            return tasks.isEmpty();
+        });
     }
 
     /** Returns whether any task ran. */
