@@ -50,7 +50,7 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
             PartitionListener listener,
             Partitions partitions,
             LoopScheduler loopScheduler) {
-        backlogTask = loopScheduler.createTask(WorkClass.CATCH_UP, this::commitBacklogSlice);
+        backlogTask = loopScheduler.createTask(WorkClass.CATCH_UP, this::runBacklogSlice);
         this.localShard = localShard;
         this.counters = counters;
         this.health = health;
@@ -78,16 +78,19 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
 
     @Override
     public void requestBacklogSlices() {
-        backlogTask.setWorkClass(getGroup().getLeader() != null ? WorkClass.QUORUM_RECOVERY : WorkClass.CATCH_UP);
+        backlogTask.setWorkClass(
+                getGroup().getLeader() != null && getGroup().hasBacklog()
+                        ? WorkClass.QUORUM_RECOVERY
+                        : WorkClass.CATCH_UP);
         backlogTask.wakeTask();
     }
 
-    /** It pauses while checkpoints lag. Each heartbeat requests the slices again. */
-    private boolean commitBacklogSlice() {
+    /** Applying pauses while checkpoints lag. Each heartbeat requests the slices again. */
+    private boolean runBacklogSlice() {
         counters.count(Counter.BACKLOG_SLICES);
         return partition.equals(partitions.find(partition.getIndex()))
-                && !health.isBacklogged()
-                && getGroup().commitBacklogSlice();
+                && !(getGroup().hasBacklog() && health.isBacklogged())
+                && getGroup().runBacklogSlice();
     }
 
     @Override

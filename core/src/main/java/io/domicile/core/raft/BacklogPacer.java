@@ -11,8 +11,8 @@ final class BacklogPacer {
     /** The follower has its backlog after this time, however few new entries there are. */
     private static final long MAX_DURATION_MILLIS = 30_000;
 
-    /** An append waits for the credit of this fraction of a chunk, because each also costs a reply and two frames. */
-    private static final int MIN_APPEND_DIVISOR = 12;
+    /** An append has this fraction of a chunk: each also costs a reply and two frames, and a larger one delays requests. */
+    private static final int APPEND_DIVISOR = 12;
 
     private static final long NOT_STARTED = -1;
 
@@ -60,12 +60,14 @@ final class BacklogPacer {
         double overdueBytes = (double) backlogBytes - bytesPerMilli * (double) Math.max(0, deadlineMillis - nowMillis);
         creditBytes = Math.max(creditBytes + factor * CATCH_UP_SPEED * (double) appendedBytes, overdueBytes);
         long grantedBytes = (long) Math.ceil(creditBytes);
-        return grantedBytes >= Math.min(settings.chunkBytes() / MIN_APPEND_DIVISOR, backlogBytes) ? grantedBytes : 0;
+        long appendBytes = Math.ceilDiv(settings.chunkBytes(), APPEND_DIVISOR);
+        return grantedBytes >= Math.min(appendBytes, backlogBytes) ? Math.min(appendBytes, grantedBytes) : 0;
     }
 
-    /** Records sent entries, which may exceed the grant. Credit that a full window left unused expires above one chunk. */
+    /** Records sent entries, which may exceed the grant. Credit that a full window left unused expires above one window. */
     void consumeBytes(long byteCount) {
-        creditBytes = Math.min(creditBytes - (double) byteCount, settings.chunkBytes());
+        creditBytes =
+                Math.min(creditBytes - (double) byteCount, (double) Replicator.WINDOW_CHUNKS * settings.chunkBytes());
     }
 
     /** Makes the next grant start a new schedule. */

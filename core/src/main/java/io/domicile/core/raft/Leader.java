@@ -295,6 +295,10 @@ public final class Leader {
             stepDown(RaftEvent.COMMIT_TIMEOUT);
         } else {
             replicators.getAll().forEach(Replicator::tick);
+            if (replicators.hasLaggingFollower()
+                    && replicators.updatePacing(node.isBusy() && commitsWithoutLaggingFollowers())) {
+                listener.requestBacklogSlices();
+            }
             transfer.tick();
             requestFlushIfPending();
         }
@@ -307,8 +311,7 @@ public final class Leader {
             syncRequestedIndex = lastIndex;
             state.awaitDurability(syncListener);
         }
-        replicators.flushAll(
-                announceCommit, replicators.hasLaggingFollower() && node.isBusy() && commitsWithoutLaggingFollowers());
+        replicators.flushAll(announceCommit);
         announceCommit = false;
         Replicator transferee = transfer.findReadyTransferee();
         if (transferee != null) {
@@ -354,6 +357,12 @@ public final class Leader {
                 announceFirstCommit();
             }
         }
+    }
+
+    boolean sendBacklogSlices() {
+        boolean hasSent = replicators.sendBacklogSlices();
+        requestFlushIfPending();
+        return hasSent;
     }
 
     /** A new leader can have a backlog, and its heartbeats must continue while it applies that. */

@@ -359,13 +359,16 @@ public final class RaftGroup implements EntryReader {
         return follower.isReceivingBacklog();
     }
 
-    /** Returns whether committed entries wait for {@link #commitBacklogSlice}. */
+    /** Returns whether committed entries wait for {@link #runBacklogSlice}. */
     public boolean hasBacklog() {
         return committer.hasBacklog();
     }
 
-    /** Applies a few entries of the backlog, and returns whether another call can apply more at once. */
-    public boolean commitBacklogSlice() {
+    /** Applies a few entries of this replica's backlog, or sends some of a follower's. Returns whether more may be due. */
+    public boolean runBacklogSlice() {
+        if (leader != null && !committer.hasBacklog()) {
+            return leader.sendBacklogSlices();
+        }
         return leader != null ? leader.commitBacklogSlice() : committer.commitBacklogSlice();
     }
 

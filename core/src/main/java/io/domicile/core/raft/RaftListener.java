@@ -14,7 +14,7 @@ public interface RaftListener {
     /** The replica may have something to send, so the host must call {@link RaftGroup#flush} at the end of the batch. */
     void requestFlush();
 
-    /** The replica has a backlog to apply, so the host must call {@link RaftGroup#commitBacklogSlice} until it returns false. */
+    /** The replica has a backlog to apply or to send, so the host must call {@link RaftGroup#runBacklogSlice} until it returns false. */
     void requestBacklogSlices();
 
     void countEvent(RaftEvent event);

@@ -17,7 +17,7 @@ import io.domicile.protocol.wire.TimeoutNow;
 final class Replicator {
     private static final long PROBE_INTERVAL_MILLIS = 100;
     private static final long ACKNOWLEDGEMENT_TIMEOUT_MILLIS = 300;
-    private static final int WINDOW_CHUNKS = 8;
+    static final int WINDOW_CHUNKS = 8;
 
     /** The windows of all lagging groups together. A link drops frames at twice that, and votes queue behind them. */
     private static final int SHARED_WINDOW_CHUNKS = 32;
@@ -54,8 +54,14 @@ final class Replicator {
 
     private long lastHintIndex = -1;
 
-    /** The last index at the previous flush. */
-    private long flushedLastIndex;
+    /** The last index at the previous grant of the pacer. */
+    private long pacedLastIndex;
+
+    /** The node is busy, and no commit waits for a lagging follower. */
+    private boolean pacesBacklog;
+
+    /** Entries are sent by {@link #flush}, not by {@link #sendBacklogSlice} or after a probe. */
+    private boolean streaming;
 
     private boolean probing;
 
@@ -98,7 +104,7 @@ final class Replicator {
         nextIndex = log.getLastIndex() + 1;
         windowBaseIndex = nextIndex - 1;
         sampledLastIndex = nextIndex;
-        flushedLastIndex = nextIndex - 1;
+        streaming = !probing;
         replyTimer.start(clock.getNowMillis(), probing ? 0 : ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
     }
 
@@ -127,12 +133,25 @@ final class Replicator {
     }
 
     boolean hasUnsentEntries() {
-        return !probing && nextIndex <= log.getLastIndex();
+        return streaming && nextIndex <= log.getLastIndex();
     }
 
     /** Returns whether entries were committed before they could be sent to the follower. */
     boolean isLagging() {
         return !probing && nextIndex <= log.getCommitIndex();
+    }
+
+    boolean isStreaming() {
+        return streaming;
+    }
+
+    boolean isPaced() {
+        return !streaming && !probing;
+    }
+
+    void setPacing(boolean newPacesBacklog) {
+        pacesBacklog = newPacesBacklog;
+        setProbing(probing);
     }
 
     /** Returns whether the follower took part in the latest commit, and will probably take part in the next. */
@@ -206,11 +225,13 @@ final class Replicator {
                 matchIndex = reply.getIndex();
                 windowBaseIndex = matchIndex;
                 nextIndex = probing ? matchIndex + 1 : Math.max(nextIndex, matchIndex + 1);
-                probing = false;
+                if (probing) {
+                    setProbing(false);
+                }
                 replyTimer.start(clock.getNowMillis(), ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
             }
         } else if (reply.getIndex() > matchIndex && (!probing || reply.getIndex() == nextIndex - 1)) {
-            probing = true;
+            setProbing(true);
             nextIndex = Math.max(matchIndex, Math.min(reply.getIndex() - 1, reply.getHintIndex())) + 1;
             // A follower that is merging, or that makes no progress, is asked again at the normal interval.
             if (reply.getIndex() > log.getBaseIndex() && reply.getHintIndex() != lastHintIndex) {
@@ -233,46 +254,35 @@ final class Replicator {
             }
         }
         if ((probing || quorumIndex < nextIndex - 1) && replyTimer.isExpired(nowMillis, getBacklogMillis())) {
-            probing = true;
+            setProbing(true);
             sendProbe();
         }
     }
 
-    /**
-     * Sends the entries that fit the window, or with {@code announceCommit} at least the commit index.
-     *
-     * @param pacesBacklog the node is busy and no commit waits for a lagging follower
-     */
-    void flush(boolean announceCommit, boolean pacesBacklog) {
-        long previousLastIndex = flushedLastIndex;
-        flushedLastIndex = log.getLastIndex();
-        if (probing || (nextIndex > log.getLastIndex() && !announceCommit) || !mayReceive()) {
+    /** Sends the entries that fit the window, or with {@code announceCommit} at least the commit index. */
+    void flush(boolean announceCommit) {
+        if (!streaming || (nextIndex > log.getLastIndex() && !announceCommit) || !mayReceive()) {
             return;
         }
-        if (nextIndex <= log.getBaseIndex()) {
-            probing = true;
-            sendProbe();
-            return;
-        }
-        if (windowBaseIndex == nextIndex - 1) {
-            replyTimer.start(clock.getNowMillis(), ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
-        }
-        long sentBytes;
-        if (pacesBacklog && isLagging()) {
-            sentBytes = sendEntries(pacer.grantBytes(
-                    clock.getNowMillis(),
-                    log.countBytes(previousLastIndex, flushedLastIndex),
-                    log.countBytes(nextIndex - 1, flushedLastIndex)));
-            pacer.consumeBytes(sentBytes);
-        } else {
-            sentBytes = sendEntries(Long.MAX_VALUE);
-        }
-        if (!isLagging()) {
-            pacer.resetSchedule();
-        }
-        if (announceCommit && sentBytes == 0) {
+        if (sendEntries(Long.MAX_VALUE) == 0 && announceCommit && streaming) {
             sendEmptyAppend();
         }
+    }
+
+    /** Sends one append if the pacer allows that, and returns whether it did. */
+    boolean sendBacklogSlice() {
+        if (!isPaced() || !mayReceive()) {
+            return false;
+        }
+        long lastIndex = log.getLastIndex();
+        long sentBytes = sendEntries(pacer.grantBytes(
+                clock.getNowMillis(),
+                log.countBytes(pacedLastIndex, lastIndex),
+                log.countBytes(nextIndex - 1, lastIndex)));
+        pacedLastIndex = lastIndex;
+        pacer.consumeBytes(sentBytes);
+        setProbing(probing);
+        return sentBytes > 0;
     }
 
     /** Tells the follower to campaign at once. The leader has stepped down. */
@@ -282,8 +292,26 @@ final class Replicator {
                 PeerMessage.newBuilder().setTimeoutNow(TimeoutNow.newBuilder().setTerm(term)));
     }
 
+    /** Also updates {@link #streaming}. */
+    private void setProbing(boolean newProbing) {
+        pacedLastIndex = isPaced() ? pacedLastIndex : log.getLastIndex();
+        probing = newProbing;
+        streaming = !probing && !(pacesBacklog && isLagging());
+        if (!probing && !isLagging()) {
+            pacer.resetSchedule();
+        }
+    }
+
     /** Sends entries until the window is full or they reach {@code limitBytes}, and returns their size. */
     private long sendEntries(long limitBytes) {
+        if (nextIndex <= log.getBaseIndex()) {
+            setProbing(true);
+            sendProbe();
+            return 0;
+        }
+        if (windowBaseIndex == nextIndex - 1) {
+            replyTimer.start(clock.getNowMillis(), ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
+        }
         long sentBytes = 0;
         long windowBytes = getWindowBytes();
         while (nextIndex <= log.getLastIndex()

@@ -63,17 +63,36 @@ final class ReplicatorSet {
 
     boolean hasLaggingFollower() {
         for (int index = 0; index < replicators.size(); index++) {
-            if (replicators.get(index).isLagging()) {
+            if (!replicators.get(index).isStreaming() || replicators.get(index).isLagging()) {
                 return true;
             }
         }
         return false;
     }
 
-    void flushAll(boolean announceCommit, boolean pacesBacklog) {
+    void flushAll(boolean announceCommit) {
         for (int index = 0; index < replicators.size(); index++) {
-            replicators.get(index).flush(announceCommit, pacesBacklog);
+            replicators.get(index).flush(announceCommit);
         }
+    }
+
+    /** Returns whether any follower's backlog is paced now. */
+    boolean updatePacing(boolean pacesBacklog) {
+        boolean isAnyPaced = false;
+        for (Replicator replicator : replicators) {
+            replicator.setPacing(pacesBacklog);
+            isAnyPaced |= replicator.isPaced();
+        }
+        return isAnyPaced;
+    }
+
+    /** Returns whether it has sent anything. */
+    boolean sendBacklogSlices() {
+        boolean hasSent = false;
+        for (Replicator replicator : replicators) {
+            hasSent |= replicator.sendBacklogSlice();
+        }
+        return hasSent;
     }
 
     /** Returns the highest index, up to {@code lastIndex}, that every follower has. */

@@ -138,7 +138,7 @@ final class ScriptedGroup implements ReplicaDirectory {
             case "stall-disk" -> replica.getStorage().stallSyncs();
             case "fill-disk" -> replica.setDiskFull(true);
             case "free-disk" -> replica.setDiskFull(false);
-            case "apply-backlog" -> replica.getGroup().commitBacklogSlice();
+            case "apply-backlog" -> replica.getGroup().runBacklogSlice();
             case "make-busy" -> replica.makeBusy();
             case "shut-down" -> replica.beginShutdown();
             case "command-recovery" -> replica.commandRecovery();

@@ -158,6 +158,9 @@ final class TestReplica
 
     void runTimers() {
         group.tick();
+        for (boolean hasSent = true; hasSent; ) {
+            hasSent = !group.hasBacklog() && group.runBacklogSlice();
+        }
         if (group.getLeader() != null) {
             group.getLeader().reconfigure();
         }
