@@ -204,7 +204,8 @@ public final class Shard {
                 partitions,
                 customers,
                 checkpointer);
-        scrubber = new Scrubber(localShard, settings, clock, random, counters, store, partitions, customers);
+        scrubber = new Scrubber(
+                localShard, settings, clock, random, counters, health, loopScheduler, partitions, customers);
         Router router =
                 new Router(settings, clock, counters, partitions, customers, waitList, heartbeats, loopScheduler);
         border = new Border(localShard, counters, network, incarnations);

@@ -8,13 +8,13 @@ import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHash;
 import io.domicile.protocol.wire.HashReply;
 import io.domicile.protocol.wire.HashRequest;
 import io.domicile.protocol.wire.PeerMessage;
-import io.domicile.storage.RecordStore;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,12 +74,15 @@ final class Comparison {
     private long nextPollMillis;
     private long deadlineMillis;
 
+    /** The scan has advanced, or a reply has arrived, since the answers were last compared. */
+    private boolean hasChanged;
+
     Comparison(
             LocalShard localShard,
             ShardSettings settings,
             LocalClock clock,
             Counters counters,
-            RecordStore store,
+            LoopScheduler scheduler,
             Customers customers,
             List<RemoteReplica> peers,
             HashRequest request) {
@@ -88,7 +91,7 @@ final class Comparison {
         this.counters = counters;
         this.customers = customers;
         this.peers = peers;
-        batch = new HashBatch(settings, clock, store, customers, request);
+        batch = new HashBatch(settings, clock, scheduler, customers, request, () -> {});
         subjects = batch.getHashes().stream().map(Subject::new).toList();
         deadlineMillis = clock.getNowMillis() + TIMEOUT_MILLIS;
     }
@@ -105,6 +108,7 @@ final class Comparison {
             deadlineMillis = clock.getNowMillis() + TIMEOUT_MILLIS;
             return;
         }
+        hasChanged = true;
         for (int index = 0; index < subjects.size(); index++) {
             subjects.get(index).answers.put(from, reply.getHashes(index));
         }
@@ -114,9 +118,13 @@ final class Comparison {
     boolean advance() {
         long nowMillis = clock.getNowMillis();
         if (batch.isScanning()) {
-            batch.scanSlice();
             deadlineMillis = nowMillis + TIMEOUT_MILLIS;
+            hasChanged = true;
         }
+        if (nowMillis < nextPollMillis && (batch.isScanning() || !hasChanged)) {
+            return false;
+        }
+        hasChanged = batch.isScanning();
         subjects.forEach(Subject::compareAnswers);
         List<RemoteReplica> awaitedPeers = peers.stream()
                 .filter(peer -> subjects.stream().anyMatch(subject -> subject.awaitsAnswer(peer)))

@@ -5,6 +5,8 @@ import io.domicile.core.merge.Positions;
 import io.domicile.core.partition.ContentHash;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.RecordLoad;
+import io.domicile.core.runtime.LoopScheduler;
+import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.CustomerHash;
 import io.domicile.protocol.wire.HashReply;
@@ -24,8 +26,8 @@ import java.util.stream.IntStream;
  * in memory, go only to holders, and are never logged.
  */
 final class HashBatch {
-    /** A slice is this fraction of a chunk, or 32 KiB by default, because it runs on the shard's thread. */
-    private static final int SLICES_PER_CHUNK = 16;
+    /** A slice is this fraction of a chunk, or 8 KiB by default, because it runs on the shard's thread. */
+    private static final int SLICES_PER_CHUNK = 64;
     /** What a customer counts for besides its records: about its metadata in the store. */
     private static final int CUSTOMER_BYTES = 256;
 
@@ -36,12 +38,25 @@ final class HashBatch {
     private final List<ContentHash> hashes;
     private final RecordLoad recordLoad = new RecordLoad();
     private final MessageDigest sha256;
+    private final LoopScheduler.Task scanTask;
+    private final Runnable onScanned;
     private long scannedBytes;
 
-    HashBatch(ShardSettings settings, LocalClock clock, RecordStore store, Customers customers, HashRequest request) {
+    /** The hashes before this index have ended their scan. */
+    private int scanIndex;
+
+    /** Starts to scan the customers in the background. */
+    HashBatch(
+            ShardSettings settings,
+            LocalClock clock,
+            LoopScheduler scheduler,
+            Customers customers,
+            HashRequest request,
+            Runnable onScanned) {
+        this.onScanned = onScanned;
         this.settings = settings;
         this.clock = clock;
-        this.store = store;
+        this.store = customers.getStore();
         this.request = request;
         try {
             sha256 = MessageDigest.getInstance("SHA-256");
@@ -54,6 +69,8 @@ final class HashBatch {
                         this::hashRecord,
                         request.getHorizonsMillis(index)))
                 .toList();
+        scanTask = scheduler.createTask(WorkClass.SCRUB, this::scanSlice);
+        scanTask.wakeTask();
     }
 
     HashRequest getRequest() {
@@ -70,14 +87,10 @@ final class HashBatch {
     }
 
     boolean isScanning() {
-        return hashes.stream().anyMatch(ContentHash::isScanning);
-    }
-
-    /** Scans one slice if it is in memory, and otherwise starts to load it. */
-    void scanSlice() {
-        if (recordLoad.isReady(store, clock, () -> readSlice(ContentHash::trySlice), () -> {})) {
-            scannedBytes += readSlice(ContentHash::scanSlice);
+        while (scanIndex < hashes.size() && !hashes.get(scanIndex).isScanning()) {
+            scanIndex++;
         }
+        return scanIndex < hashes.size();
     }
 
     HashReply createReply() {
@@ -93,15 +106,29 @@ final class HashBatch {
     }
 
     void close() {
+        scanTask.cancelTask();
         hashes.forEach(ContentHash::close);
     }
 
+    /** Scans one slice if it is in memory, and otherwise starts to load it. Returns whether the next can follow at once. */
+    private boolean scanSlice() {
+        if (!recordLoad.isReady(store, clock, () -> readSlice(ContentHash::trySlice), scanTask::wakeTask)) {
+            scanTask.wakeTaskAt(clock.getNowMillis());
+            return false;
+        }
+        scannedBytes += readSlice(ContentHash::scanSlice);
+        if (!isScanning()) {
+            onScanned.run();
+        }
+        return isScanning();
+    }
+
     private long readSlice(ToLongBiFunction<ContentHash, Long> reader) {
-        long maxBytes = settings.chunkBytes() / SLICES_PER_CHUNK;
+        long maxBytes = Math.ceilDiv(settings.chunkBytes(), SLICES_PER_CHUNK);
         long byteCount = 0;
-        for (ContentHash hash : hashes) {
-            if (byteCount < maxBytes && hash.isScanning()) {
-                byteCount += reader.applyAsLong(hash, maxBytes - byteCount) + CUSTOMER_BYTES;
+        for (int index = scanIndex; index < hashes.size() && byteCount < maxBytes; index++) {
+            if (hashes.get(index).isScanning()) {
+                byteCount += reader.applyAsLong(hashes.get(index), maxBytes - byteCount) + CUSTOMER_BYTES;
             }
         }
         return byteCount;

@@ -3,14 +3,14 @@ package io.domicile.core.scrub;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.HashRequest;
 import io.domicile.protocol.wire.PeerMessage;
-import io.domicile.storage.RecordStore;
 import java.util.LinkedHashMap;
 import java.util.List;
 
-/** Hashes customers for the peers' comparisons: one batch per peer, and one slice per tick for all of them in turn. */
+/** Hashes customers for the peers' comparisons, one batch per peer. */
 final class HashResponder {
     /** A batch is closed when its peer has not asked for this long. */
     private static final long TIMEOUT_MILLIS = 1_000;
@@ -23,14 +23,14 @@ final class HashResponder {
 
     private final ShardSettings settings;
     private final LocalClock clock;
-    private final RecordStore store;
+    private final LoopScheduler scheduler;
     private final Customers customers;
     private final LinkedHashMap<Integer, Job> jobsByNodeId = new LinkedHashMap<>();
 
-    HashResponder(ShardSettings settings, LocalClock clock, RecordStore store, Customers customers) {
+    HashResponder(ShardSettings settings, LocalClock clock, LoopScheduler scheduler, Customers customers) {
         this.settings = settings;
         this.clock = clock;
-        this.store = store;
+        this.scheduler = scheduler;
         this.customers = customers;
     }
 
@@ -42,7 +42,7 @@ final class HashResponder {
         }
         HashBatch batch = previous != null && repeated
                 ? previous.batch()
-                : new HashBatch(settings, clock, store, customers, request);
+                : new HashBatch(settings, clock, scheduler, customers, request, () -> sendReply(from));
         Job job = new Job(from, batch, clock.getNowMillis() + TIMEOUT_MILLIS);
         jobsByNodeId.put(from.peer().getNodeId(), job);
         job.sendReply();
@@ -55,16 +55,11 @@ final class HashResponder {
                 jobsByNodeId.remove(job.requester().peer().getNodeId());
             }
         }
-        jobsByNodeId.values().stream()
-                .filter(job -> job.batch().isScanning())
-                .findFirst()
-                .ifPresent(this::advanceJob);
     }
 
-    private void advanceJob(Job job) {
-        jobsByNodeId.putLast(job.requester().peer().getNodeId(), job);
-        job.batch().scanSlice();
-        if (!job.batch().isScanning()) {
+    private void sendReply(RemoteReplica requester) {
+        Job job = jobsByNodeId.get(requester.peer().getNodeId());
+        if (job != null) {
             job.sendReply();
         }
     }

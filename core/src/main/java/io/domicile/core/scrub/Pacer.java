@@ -1,12 +1,13 @@
 package io.domicile.core.scrub;
 
 import io.domicile.core.host.ShardSettings;
+import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
 import io.domicile.storage.RecordStore;
 
 /**
  * Spaces the slices of a scrubbing pass. It allows one slice per scrubbing interval, or as many as a pass over the store
- * needs to end within {@link #MAX_PASS_INTERVALS}.
+ * needs to end within {@link #MAX_PASS_INTERVALS}. A busy shard has a lower minimum.
  */
 final class Pacer {
     /** 20 hours with the default interval. */
@@ -14,12 +15,16 @@ final class Pacer {
     /** The pause after a start and after each pass. */
     private static final int PAUSE_INTERVALS = 60;
 
+    private static final int BUSY_RATE_DIVISOR = 8;
+
     private final ShardSettings settings;
     private final LocalClock clock;
     private final RecordStore store;
+    private final ShardHealth health;
     private long nextSliceMillis;
 
-    Pacer(ShardSettings settings, LocalClock clock, RecordStore store) {
+    Pacer(ShardSettings settings, LocalClock clock, RecordStore store, ShardHealth health) {
+        this.health = health;
         this.settings = settings;
         this.clock = clock;
         this.store = store;
@@ -37,7 +42,8 @@ final class Pacer {
 
     /** Schedules the slice after one of {@code byteCount} that started at {@code startMillis}. */
     void recordSlice(long startMillis, long byteCount) {
-        long bytesPerInterval = Math.max(getSliceBytes(), store.getStoredBytes() / MAX_PASS_INTERVALS);
+        long minBytes = health.isBusy() ? getSliceBytes() / BUSY_RATE_DIVISOR : getSliceBytes();
+        long bytesPerInterval = Math.max(minBytes, store.getStoredBytes() / MAX_PASS_INTERVALS);
         nextSliceMillis = startMillis + byteCount * settings.scrubIntervalMillis() / bytesPerInterval;
     }
 

@@ -9,6 +9,8 @@ import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.LoopScheduler;
+import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.HashRequest;
@@ -38,7 +40,7 @@ public final class Scrubber {
     private final LocalClock clock;
     private final RandomGenerator random;
     private final Counters counters;
-    private final RecordStore store;
+    private final LoopScheduler scheduler;
     private final Partitions partitions;
     private final Customers customers;
     private final HashResponder responder;
@@ -61,7 +63,8 @@ public final class Scrubber {
             LocalClock clock,
             RandomGenerator random,
             Counters counters,
-            RecordStore store,
+            ShardHealth health,
+            LoopScheduler scheduler,
             Partitions partitions,
             Customers customers) {
         this.localShard = localShard;
@@ -69,12 +72,12 @@ public final class Scrubber {
         this.clock = clock;
         this.random = random;
         this.counters = counters;
-        this.store = store;
+        this.scheduler = scheduler;
         this.partitions = partitions;
         this.customers = customers;
-        responder = new HashResponder(settings, clock, store, customers);
-        devicePacer = new Pacer(settings, clock, store);
-        comparisonPacer = new Pacer(settings, clock, store);
+        responder = new HashResponder(settings, clock, scheduler, customers);
+        devicePacer = new Pacer(settings, clock, customers.getStore(), health);
+        comparisonPacer = new Pacer(settings, clock, customers.getStore(), health);
     }
 
     public void receive(Partition partition, RemoteReplica from, PeerMessage message) {
@@ -173,7 +176,8 @@ public final class Scrubber {
         digests.forEach(digest -> request.addCustomers(Positions.create(digest, 0))
                 .addHorizonsMillis(customers.getHeader(digest).getWatermarkMillis() + HORIZON_MILLIS));
         comparisonStartMillis = clock.getNowMillis();
-        comparison = new Comparison(localShard, settings, clock, counters, store, customers, peers, request.build());
+        comparison =
+                new Comparison(localShard, settings, clock, counters, scheduler, customers, peers, request.build());
     }
 
     private boolean isValid(Partition partition, HashRequest request) {

@@ -38,7 +38,7 @@ public final class DiskSpace {
     }
 
     public boolean hasRoomFor(long byteCount) {
-        long requiredBytes = byteCount + RESERVED_SEGMENT_COUNT * segmentBytes - spareBytes;
+        long requiredBytes = computeRequiredBytes(byteCount);
         // Other writers may fill the disk while changes accumulate and no step runs.
         if (usableBytes < requiredBytes
                 || nanoClock.getAsLong() - measuredNanos >= MEASUREMENT_INTERVAL_NANOS
@@ -48,6 +48,15 @@ public final class DiskSpace {
             measuredNanos = nanoClock.getAsLong();
         }
         return usableBytes >= requiredBytes;
+    }
+
+    /** Does the same as {@link #hasRoomFor} with the latest measurement, which is recent right after a step. */
+    public boolean hadRoomFor(long byteCount) {
+        return usableBytes >= computeRequiredBytes(byteCount);
+    }
+
+    private long computeRequiredBytes(long byteCount) {
+        return byteCount + RESERVED_SEGMENT_COUNT * segmentBytes - spareBytes;
     }
 
     public long getUsableBytes() {

@@ -18,6 +18,7 @@ import io.domicile.storage.segment.index.Customer;
 import io.domicile.storage.segment.index.CustomerIndex;
 import io.domicile.storage.segment.index.DamageTracker;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reclaims one segment at a time: copies its live data, commits without it, and reuses or zeroes its file. */
 public final class Cleaner implements Job {
+    private static final int PREFETCH_COUNT = 16;
 
     /** A segment to reclaim, with the customers that may still refer to it. */
     private static final class Victim {
@@ -69,7 +71,12 @@ public final class Cleaner implements Job {
     private final Flusher flusher;
     private final Merger merger;
     private final Scheduler scheduler;
+    private final LongArrayList prefetchedDigestLows = new LongArrayList();
     private @Nullable Victim current;
+
+    /** Keeps the compiler from removing the loads of {@link #prefetchIndexEntries}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
 
     public Cleaner(
             Storage storage,
@@ -136,9 +143,20 @@ public final class Cleaner implements Job {
         }
         while (!victim.digests.isEmpty()
                 && victim.customers.size() < storage.settings().stepCustomers()) {
+            if (victim.digests.size() % PREFETCH_COUNT == 0) {
+                prefetchIndexEntries(victim.digests.iterator());
+            }
             victim.customers.add(Objects.requireNonNull(index.find(victim.digests.remove())));
         }
         return () -> evacuateCustomers(victim, stepBytes);
+    }
+
+    private void prefetchIndexEntries(Iterator<Digest> digests) {
+        prefetchedDigestLows.clear();
+        while (prefetchedDigestLows.size() < PREFETCH_COUNT) {
+            prefetchedDigestLows.add(digests.next().low());
+        }
+        prefetchSink = index.prefetchCustomers(prefetchedDigestLows);
     }
 
     private Runnable listCustomers(Segment segment) {

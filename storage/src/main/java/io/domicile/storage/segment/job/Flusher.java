@@ -46,6 +46,9 @@ public final class Flusher {
     private final DamageTracker damage;
     private final ProtoWriter headerWriter = new ProtoWriter();
 
+    /** The running step selects them, which saves the shard a cache miss per customer. */
+    private final List<Customer> mergeCandidates = new ArrayList<>();
+
     public Flusher(Storage storage, ChangeBuffer buffer, Merger merger, DamageTracker damage) {
         this.damage = damage;
         this.storage = storage;
@@ -99,8 +102,9 @@ public final class Flusher {
                     damage.markExtents(changes.customer);
                 }
                 changes.customer.flushing = null;
-                merger.considerCustomer(changes.customer);
             }
+            mergeCandidates.forEach(merger::considerCustomer);
+            mergeCandidates.clear();
             buffer.releaseBytes(releasedBytes);
         };
     }
@@ -143,6 +147,9 @@ public final class Flusher {
             }
         }
         storage.retireExtents(customer, replaced);
+        if (merger.needsMerge(extents, shadowedBytes)) {
+            mergeCandidates.add(customer);
+        }
         headerWriter.clear();
         if (header != null) {
             header.writeFields(headerWriter);

@@ -61,16 +61,20 @@ public final class Merger implements Job {
         this.storage = storage;
     }
 
-    /** Queues the customer if its runs should be merged, unless they are small, new ones that its next checkpoint merges. */
     public void considerCustomer(Customer customer) {
-        int firstIndex = selectFirstExtent(customer);
-        long[] extents = customer.extents;
-        if (firstIndex < extents.length
-                && (firstIndex == 0
-                        || Runs.sumBytes(extents, firstIndex, extents.length)
-                                > storage.settings().extentBytes())) {
+        if (!customer.damaged && needsMerge(customer.extents, customer.shadowedBytes)) {
             candidates.add(customer);
         }
+    }
+
+    /** Returns whether runs should be merged, unless they are small, new ones that the customer's next checkpoint merges. */
+    boolean needsMerge(long[] extents, long shadowedBytes) {
+        int firstIndex =
+                MergePolicy.selectFirstExtent(storage.settings(), extents, shadowedBytes, 0, 0, Long.MAX_VALUE);
+        return firstIndex < extents.length
+                && (firstIndex == 0
+                        || Runs.sumBytes(extents, firstIndex, extents.length)
+                                > storage.settings().extentBytes());
     }
 
     /**
@@ -151,7 +155,7 @@ public final class Merger implements Job {
             }
         }
         // Without room for the output, the customer's next checkpoint queues it again.
-        return smallest != null && storage.space().hasRoomFor(smallestBytes) ? smallest : null;
+        return smallest != null && storage.space().hadRoomFor(smallestBytes) ? smallest : null;
     }
 
     private Runnable continueMerge(Merge merge, int stepBytes) {

@@ -26,6 +26,7 @@ public final class Pipeline implements AutoCloseable {
     private final SegmentFiles files;
     private final SegmentLog log;
     private final ExtentReader stepReader;
+    private final ExtentReader shardReader;
     private final DiskSpace space;
     private final Scheduler scheduler;
     private final List<Job> jobs;
@@ -42,6 +43,7 @@ public final class Pipeline implements AutoCloseable {
         this.files = storage.files();
         this.log = storage.log();
         this.stepReader = storage.stepReader();
+        this.shardReader = storage.shardReader();
         this.space = storage.space();
         this.stepBytes = storage.settings().stepBytes();
         this.pacedStepBytes = Math.ceilDiv(stepBytes, STEP_DIVISOR);
@@ -111,6 +113,7 @@ public final class Pipeline implements AutoCloseable {
 
     private void completeStep(Outcome outcome) {
         if (outcome.written) {
+            shardReader.evictQueuedExtents();
             outcome.publication.run();
             busy = false;
             startNextStep();

@@ -104,6 +104,7 @@ public final class Spiller implements Job {
     private Runnable retireSpilledExtents(Changes changes) {
         storage.log().changePins(changes.spilledExtents, -1);
         storage.retireExtents(changes.customer, changes.spilledExtents);
-        return () -> storage.shardReader().evictExtents(changes.spilledExtents);
+        storage.shardReader().queueEvictions(changes.spilledExtents);
+        return () -> {};
     }
 }

@@ -52,11 +52,11 @@ public record Storage(
         long[] extents = descriptor.extents();
         customer.setShadowedBytes(descriptor.shadowedBytes());
         long deltaFloorSequence = descriptor.deltaFloorSequence();
+        shardReader.queueEvictions(replacedExtents);
         return () -> {
             customer.setDeltaFloorSequence(deltaFloorSequence);
             customer.descriptor = address;
             customer.extents = extents;
-            shardReader.evictExtents(replacedExtents);
         };
     }
 }

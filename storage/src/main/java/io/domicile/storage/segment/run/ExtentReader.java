@@ -9,6 +9,7 @@ import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.Extent;
 import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ public final class ExtentReader {
 
     /** Holds small reads until {@link #releaseBlocks}. Reads that do not fit get an array of their own. */
     private final byte[] blockBuffer;
+
+    /** One array, so that the shard does not load one per customer from the cache of the step's core. */
+    private final LongArrayList queuedEvictions = new LongArrayList();
 
     private int blockBufferBytes;
 
@@ -105,10 +109,15 @@ public final class ExtentReader {
         return new Block(block.getArray(), block.getOffset(), block.getEndOffset());
     }
 
-    /** Forgets extents, which must happen before their bytes are erased or their addresses reused. */
-    public void evictExtents(long[] addresses) {
-        for (long address : addresses) {
-            cache.evictExtent(address);
+    /** Makes the publication of the running step forget extents, which must precede their erasure and the reuse of their addresses. */
+    public void queueEvictions(long[] addresses) {
+        queuedEvictions.addElements(queuedEvictions.size(), addresses);
+    }
+
+    /** No step may be in progress. */
+    public void evictQueuedExtents() {
+        while (!queuedEvictions.isEmpty()) {
+            cache.evictExtent(queuedEvictions.popLong());
         }
     }
 
