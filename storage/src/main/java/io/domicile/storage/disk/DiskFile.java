@@ -35,6 +35,9 @@ public interface DiskFile extends AutoCloseable {
         return true;
     }
 
+    /** Starts to read a range into the page cache, and does not wait for the device. It may do nothing. */
+    default void startRead(long offset, int lengthBytes) {}
+
     /**
      * Writes the remainder of {@code source}. The range must be inside the file, so a write needs no free space. Each
      * unreadable block that it touches becomes readable, and is zero outside the range.

@@ -14,8 +14,10 @@ import java.util.concurrent.Semaphore;
  * system calls, because a page fault delays safepoints. Linux keeps both views coherent.
  */
 final class MappedFile implements DiskFile {
+    private static final int PAGE_BYTES = 4 << 10;
+
     /** Outside the page cache, a longer read would fault once per page instead of issuing one request. */
-    private static final int MAX_MAPPED_READ_BYTES = 4 << 10;
+    private static final int MAX_MAPPED_READ_BYTES = PAGE_BYTES;
 
     /** Linux allows a process 65,530 mappings by default, and the JVM needs some of them. */
     private static final Semaphore MAPPING_PERMITS = new Semaphore(32_768);
@@ -59,6 +61,16 @@ final class MappedFile implements DiskFile {
     public boolean isCached(long offset, int lengthBytes) {
         return offset + lengthBytes > mapping.byteSize()
                 || mapping.asSlice(offset, lengthBytes).isLoaded();
+    }
+
+    /** A failure only leaves the range to the read that needs it. */
+    @Override
+    public void startRead(long offset, int lengthBytes) {
+        if (offset + lengthBytes <= mapping.byteSize()) {
+            long pageOffset = offset & -PAGE_BYTES;
+            NativeMemory.adviseKernel(
+                    mapping.asSlice(pageOffset, offset + lengthBytes - pageOffset), NativeMemory.MADV_WILLNEED);
+        }
     }
 
     @Override

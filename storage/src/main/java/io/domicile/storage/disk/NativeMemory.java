@@ -14,6 +14,7 @@ import java.lang.invoke.MethodHandle;
 /** The memory management calls of the C library for which the JDK has no API. */
 public final class NativeMemory {
     static final int MADV_RANDOM = 1;
+    static final int MADV_WILLNEED = 3;
 
     private static final int MADV_HUGEPAGE = 14;
     private static final int PROT_READ_WRITE = 0x3;

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.ObjLongConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -87,12 +88,25 @@ public final class SegmentFiles implements AutoCloseable {
 
     /** Brings a range into the page cache. Its segment may have been released, or its slot reused, since it was live. */
     public void loadRange(long address, int offset, int lengthBytes) {
+        accessRange(
+                address,
+                offset,
+                lengthBytes,
+                (file, fileOffset) -> file.read(fileOffset, ByteBuffer.allocate(lengthBytes)));
+    }
+
+    /** Does the same as {@link #loadRange} without waiting, so that several loads overlap. */
+    public void startLoad(long address, int offset, int lengthBytes) {
+        accessRange(address, offset, lengthBytes, (file, fileOffset) -> file.startRead(fileOffset, lengthBytes));
+    }
+
+    private void accessRange(long address, int offset, int lengthBytes, ObjLongConsumer<DiskFile> reader) {
         releaseLock.readLock().lock();
         try {
             Handle handle = handles.get(Address.getSlot(address));
             long fileOffset = Address.getOffset(address) + (long) offset;
             if (handle != null && fileOffset + lengthBytes <= handle.sizeBytes) {
-                handle.file.read(fileOffset, ByteBuffer.allocate(lengthBytes));
+                reader.accept(handle.file, fileOffset);
             }
         } catch (UnreadableRangeException _) {
             // The read that needs the range fails too, and identifies the customer.

@@ -56,6 +56,15 @@ public final class Runs {
         return false;
     }
 
+    /** Returns the index of the first extent in the segment at {@code slot}, or else the number of extents. */
+    public static int findFirstInSlot(long[] extents, int slot) {
+        int index = 0;
+        while (index < extents.length && Address.getSlot(extents[index]) != slot) {
+            index++;
+        }
+        return index;
+    }
+
     /** Returns the extents that are not in the segment at {@code slot}. */
     public static long[] removeSlot(long[] extents, int slot) {
         long[] remaining = new long[extents.length];

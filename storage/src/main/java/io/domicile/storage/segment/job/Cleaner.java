@@ -208,7 +208,9 @@ public final class Cleaner implements Job {
         long targetLiveBytes = victim.segment.liveBytes - stepBytes;
         while (!victim.customers.isEmpty()) {
             Customer customer = victim.customers.element();
-
+            if (victim.evacuatedCustomers.size() % PREFETCH_COUNT == 0 && storage.needsReadAhead()) {
+                victim.customers.stream().limit(PREFETCH_COUNT).forEach(next -> startLoads(next, victim.segment.slot));
+            }
             if (refersToSlot(customer, victim.segment.slot)) {
                 try {
                     publications.add(evacuateCustomer(customer, victim.segment, targetLiveBytes));
@@ -231,6 +233,18 @@ public final class Cleaner implements Job {
         return () -> publications.forEach(Runnable::run);
     }
 
+    /** Starts to load what the evacuation of a small customer reads. */
+    private void startLoads(Customer customer, int slot) {
+        if (refersToSlot(customer, slot)) {
+            storage.startLoad(customer.descriptor);
+            int firstIndex = Runs.findFirstInSlot(customer.extents, slot);
+            if (Runs.sumBytes(customer.extents, firstIndex, customer.extents.length)
+                    <= storage.settings().extentBytes()) {
+                storage.startLoads(customer.extents, firstIndex);
+            }
+        }
+    }
+
     /** Returns whether the customer's descriptor or a live extent is in the segment at {@code slot}. */
     private static boolean refersToSlot(Customer customer, int slot) {
         return containsSlot(customer.extents, slot)
@@ -238,12 +252,7 @@ public final class Cleaner implements Job {
     }
 
     private static boolean containsSlot(long[] extents, int slot) {
-        for (long extent : extents) {
-            if (Address.getSlot(extent) == slot) {
-                return true;
-            }
-        }
-        return false;
+        return Runs.findFirstInSlot(extents, slot) < extents.length;
     }
 
     /** Copies extents with their checksums, so corruption stays detectable. */

@@ -72,8 +72,7 @@ public final class Flusher {
             changes.damaged = customer.isDamaged();
             batch.add(changes);
             long[] extents = customer.extents;
-            int firstIndex = MergePolicy.selectFirstExtent(
-                    settings, extents, 0, 0, changes.estimateEncodedBytes(), computeMaxInputBytes(changes));
+            int firstIndex = estimateFirstMergedExtent(changes);
             estimatedBytes += changes.estimateEncodedBytes() + Runs.sumBytes(extents, firstIndex, extents.length);
         }
         return batch;
@@ -86,7 +85,7 @@ public final class Flusher {
         long memoryBytes = 0;
         for (int index = 0; index < batch.size(); index++) {
             if (index % PREFETCH_COUNT == 0) {
-                buffer.prefetchFrozen(batch.subList(index, Math.min(batch.size(), index + PREFETCH_COUNT)));
+                prefetchInput(batch.subList(index, Math.min(batch.size(), index + PREFETCH_COUNT)));
             }
             Changes changes = batch.get(index);
             publications.add(writeCustomer(changes, reader));
@@ -107,6 +106,27 @@ public final class Flusher {
             mergeCandidates.clear();
             buffer.releaseBytes(releasedBytes);
         };
+    }
+
+    private void prefetchInput(List<Changes> batch) {
+        if (storage.needsReadAhead()) {
+            for (Changes changes : batch) {
+                if (!changes.cleared) {
+                    storage.startLoads(changes.customer.extents, estimateFirstMergedExtent(changes));
+                }
+            }
+        }
+        buffer.prefetchFrozen(batch);
+    }
+
+    private int estimateFirstMergedExtent(Changes changes) {
+        return MergePolicy.selectFirstExtent(
+                storage.settings(),
+                changes.customer.extents,
+                0,
+                0,
+                changes.estimateEncodedBytes(),
+                computeMaxInputBytes(changes));
     }
 
     /** A large change may absorb as much as its own size, which saves writing an overwritten value twice. */

@@ -84,10 +84,7 @@ public final class Merger implements Job {
     @Nullable
     Runnable tryMergeOutOfSlot(Customer customer, Descriptor descriptor, int slot) {
         long[] extents = customer.extents;
-        int extentIndex = 0;
-        while (extentIndex < extents.length && Address.getSlot(extents[extentIndex]) != slot) {
-            extentIndex++;
-        }
+        int extentIndex = Runs.findFirstInSlot(extents, slot);
         if (extentIndex >= extents.length - 1
                 || !Address.startsRun(extents[extentIndex])
                 || getLockedExtentCount(customer) > 0

@@ -4,6 +4,7 @@ import io.domicile.storage.segment.file.DiskSpace;
 import io.domicile.storage.segment.file.SalvageReader;
 import io.domicile.storage.segment.file.SegmentFiles;
 import io.domicile.storage.segment.file.SegmentLog;
+import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.Descriptor;
 import io.domicile.storage.segment.format.ExtentBuilder;
 import io.domicile.storage.segment.format.Runs;
@@ -31,6 +32,22 @@ public record Storage(
     /** Starts a run, in a step. The previous one must be finished or abandoned. */
     RunWriter startRun(RunWriter.Target target) {
         return new RunWriter(log, settings, extentBuilder, target, deletionRetention.isEnabled());
+    }
+
+    /** Returns whether a step should start its reads ahead, since they may miss the page cache. */
+    boolean needsReadAhead() {
+        return shardReader.getSource().hasMissed() || stepReader.getSource().hasMissed();
+    }
+
+    /** Starts to load the extents from {@code fromIndex} on. */
+    void startLoads(long[] addresses, int fromIndex) {
+        for (int index = fromIndex; index < addresses.length; index++) {
+            startLoad(addresses[index]);
+        }
+    }
+
+    void startLoad(long address) {
+        files.startLoad(address, 0, Address.getLength(address));
     }
 
     /** Moves extents from the live data to the customer's dead extents. */

@@ -19,13 +19,13 @@ import java.util.stream.Gatherers;
 
 /** Tries reads on the shard's thread, and brings the ranges that they miss into the page cache on other threads. */
 public final class Loader implements AutoCloseable {
-    /** The reads that one shard has at the device. Each needs a thread, which starts on first use. */
+    /** The batches of reads that one shard has at the device. Each needs a thread, which starts on first use. */
     private static final int QUEUE_COUNT = 8;
 
     private static final int MAX_PENDING_RANGES = 2048;
 
-    /** Waking a thread costs about as much CPU time as a read, so one thread reads a few ranges in turn. */
-    private static final int RANGES_PER_BATCH = 4;
+    /** Waking a thread costs about as much CPU time as a read, so one thread starts the reads of several ranges. */
+    private static final int RANGES_PER_BATCH = 16;
 
     /** A device reads this much in about the time of one page. */
     private static final int SMALL_BYTES = 32 << 10;
@@ -99,17 +99,19 @@ public final class Loader implements AutoCloseable {
         for (List<Range> batch : batches) {
             int queueIndex = findShortestQueue();
             pendingCounts[queueIndex] += batch.size();
-            queues.get(queueIndex)
-                    .execute(
-                            () -> batch.forEach(
-                                    range -> files.loadRange(range.address, range.offset, range.lengthBytes)),
-                            () -> {
-                                pendingCounts[queueIndex] -= batch.size();
-                                if (--remainingCount[0] == 0) {
-                                    onLoaded.run();
-                                }
-                            });
+            queues.get(queueIndex).execute(() -> loadRanges(batch), () -> {
+                pendingCounts[queueIndex] -= batch.size();
+                if (--remainingCount[0] == 0) {
+                    onLoaded.run();
+                }
+            });
         }
+    }
+
+    /** Starting a load also keeps the kernel from reading ahead, into the data of other customers. */
+    private void loadRanges(List<Range> ranges) {
+        ranges.forEach(range -> files.startLoad(range.address, range.offset, range.lengthBytes));
+        ranges.forEach(range -> files.loadRange(range.address, range.offset, range.lengthBytes));
     }
 
     private int findShortestQueue() {

@@ -44,12 +44,19 @@ public final class ExtentSource {
     /** The trials since the last miss. Those that the record cache answers make no check, but must end the trials too. */
     private int trialCount;
 
+    private volatile boolean hasMissed;
+
     public ExtentSource(SegmentFiles files) {
         this.files = files;
     }
 
     public boolean isCold() {
         return hitCount < WARM_HIT_COUNT && trialCount < WARM_HIT_COUNT;
+    }
+
+    /** Returns whether a check has missed since the source was last warm. Any thread may call it. */
+    public boolean hasMissed() {
+        return hasMissed;
     }
 
     /** In a trial, a read that would wait for the disk throws {@link MissException}. */
@@ -66,6 +73,9 @@ public final class ExtentSource {
         if (inTrial || (hitCount < WARM_HIT_COUNT && !isCold()) || ++readCount % READS_PER_SAMPLE == 0) {
             hitCount = file.isCached(fileOffset, lengthBytes) ? Math.min(hitCount + 1, WARM_HIT_COUNT) : 0;
             trialCount = hitCount == 0 ? 0 : trialCount;
+            if (hitCount == 0 || hitCount == WARM_HIT_COUNT - 1) {
+                hasMissed = hitCount == 0;
+            }
             if (inTrial && hitCount == 0) {
                 throw new MissException(address, offset, lengthBytes);
             }
