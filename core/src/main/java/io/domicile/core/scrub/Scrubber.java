@@ -15,6 +15,7 @@ import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.HashRequest;
 import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.protocol.wire.Residence;
 import io.domicile.storage.RecordStore;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -161,8 +162,13 @@ public final class Scrubber {
         }
     }
 
-    private void startComparison(List<Digest> digests) {
-        Partition partition = partitions.find(digests.getFirst());
+    /** It skips the copy of a move in progress, whose hash would cost a lookup for each record that arrives. */
+    private void startComparison(List<Digest> candidates) {
+        List<Digest> digests = candidates.stream()
+                .filter(digest ->
+                        customers.getHeader(digest).getPlacement().getResidence() != Residence.RESIDENCE_STAGING)
+                .toList();
+        Partition partition = digests.isEmpty() ? null : partitions.find(digests.getFirst());
         List<RemoteReplica> peers = partition == null || !isComparable(partition)
                 ? List.of()
                 : partition.getReplicas().getListedOthers().stream()
