@@ -4,9 +4,11 @@ import io.domicile.storage.disk.DiskFile;
 import io.domicile.storage.disk.FileDisk;
 import io.domicile.storage.wal.SectorHeaders;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -106,32 +108,28 @@ public final class MarkerReader {
             carriedCount = 0;
         }
         nextLogOffset = logOffset;
-        if (isLogSegment) {
-            searchLogSegment(file);
-            return;
-        }
-        try (InputStream input = Files.newInputStream(file)) {
-            int readCount;
-            while ((readCount = input.readNBytes(buffer, carriedCount, BUFFER_BYTES)) > 0) {
-                byteCount += readCount;
-                searchAndCarryOver(file, carriedCount + readCount);
-            }
-        }
-    }
-
-    /** A log is not in the page cache, whose read-ahead would fill the device's queue with requests of several MiB. */
-    private void searchLogSegment(Path file) throws IOException {
-        try (DiskFile segment =
-                FileDisk.openReadOnly(file.resolveSibling(".")).openFile(String.valueOf(file.getFileName()))) {
-            long sizeBytes = segment.getSizeBytes();
-            for (long offset = 0; offset < sizeBytes; offset += BUFFER_BYTES) {
-                int readCount = (int) Math.min(BUFFER_BYTES, sizeBytes - offset);
-                segment.read(offset, ByteBuffer.wrap(buffer, carriedCount, readCount));
+        try (FileChannel channel = FileChannel.open(file);
+                Arena arena = Arena.ofConfined();
+                DiskFile directFile =
+                        FileDisk.openReadOnly(file.resolveSibling(".")).openFile(String.valueOf(file.getFileName()))) {
+            MemorySegment mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+            for (long offset = 0; offset < mapping.byteSize(); offset += BUFFER_BYTES) {
+                ByteBuffer target = ByteBuffer.wrap(
+                        buffer, carriedCount, (int) Math.min(BUFFER_BYTES, mapping.byteSize() - offset));
+                if (mapping.asSlice(offset, target.remaining()).isLoaded()) {
+                    channel.read(target, offset);
+                } else {
+                    // The page cache would read ahead by several MiB per request, and would keep the data for the node.
+                    directFile.read(offset, target);
+                }
+                int readCount = target.position() - carriedCount;
                 byteCount += readCount;
                 searchAndCarryOver(
                         file,
-                        SectorHeaders.removeHeaders(buffer, carriedCount, carriedCount + readCount, nextLogOffset));
-                nextLogOffset += readCount;
+                        isLogSegment
+                                ? SectorHeaders.removeHeaders(buffer, carriedCount, target.position(), nextLogOffset)
+                                : target.position());
+                nextLogOffset += isLogSegment ? readCount : 0;
             }
         } catch (UncheckedIOException e) {
             throw e.getCause();

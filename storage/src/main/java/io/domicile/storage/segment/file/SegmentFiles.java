@@ -8,6 +8,8 @@ import io.domicile.storage.segment.format.Bytes;
 import io.domicile.storage.segment.format.Segment;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Map;
@@ -29,6 +31,11 @@ public final class SegmentFiles implements AutoCloseable {
     private static final Pattern NAME_PATTERN = Pattern.compile(PREFIX + "(0|[1-9][0-9]{0,4})");
     private static final int MAX_SPARE_COUNT = 2;
     private static final int TRANSFER_BYTES = 256 << 10;
+    private static final int LOAD_BUFFER_BYTES = 64 << 10;
+
+    /** Zero between loads, so that it keeps no contents in memory. */
+    private static final ThreadLocal<MemorySegment> LOAD_BUFFER =
+            ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(LOAD_BUFFER_BYTES));
 
     /** An open file and the segment in it, unless the manifest lists none. */
     private record Handle(DiskFile file, @Nullable Segment segment, long sizeBytes) {}
@@ -88,16 +95,23 @@ public final class SegmentFiles implements AutoCloseable {
 
     /** Brings a range into the page cache. Its segment may have been released, or its slot reused, since it was live. */
     public void loadRange(long address, int offset, int lengthBytes) {
-        accessRange(
-                address,
-                offset,
-                lengthBytes,
-                (file, fileOffset) -> file.read(fileOffset, ByteBuffer.allocate(lengthBytes)));
+        accessRange(address, offset, lengthBytes, (file, fileOffset) -> readAndDiscard(file, fileOffset, lengthBytes));
     }
 
     /** Does the same as {@link #loadRange} without waiting, so that several loads overlap. */
     public void startLoad(long address, int offset, int lengthBytes) {
         accessRange(address, offset, lengthBytes, (file, fileOffset) -> file.startRead(fileOffset, lengthBytes));
+    }
+
+    private static void readAndDiscard(DiskFile file, long offset, int lengthBytes) {
+        for (int loadedBytes = 0; loadedBytes < lengthBytes; loadedBytes += LOAD_BUFFER_BYTES) {
+            MemorySegment buffer = LOAD_BUFFER.get().asSlice(0, Math.min(LOAD_BUFFER_BYTES, lengthBytes - loadedBytes));
+            try {
+                file.read(offset + loadedBytes, buffer.asByteBuffer());
+            } finally {
+                buffer.fill((byte) 0);
+            }
+        }
     }
 
     private void accessRange(long address, int offset, int lengthBytes, ObjLongConsumer<DiskFile> reader) {
