@@ -62,7 +62,7 @@ public final class Merger implements Job {
     }
 
     public void considerCustomer(Customer customer) {
-        if (!customer.damaged && needsMerge(customer.extents, customer.shadowedBytes)) {
+        if (!customer.isDamaged() && needsMerge(customer.extents, customer.getShadowedBytes())) {
             candidates.add(customer);
         }
     }
