@@ -9,6 +9,7 @@ import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.server.audit.AuditLog;
 import io.domicile.server.audit.RequestAuditor;
+import io.domicile.server.console.ConsoleSite;
 import io.domicile.server.http.HttpApi;
 import io.domicile.server.limits.ConnectionLimit;
 import io.domicile.server.limits.PortLimits;
@@ -29,6 +30,7 @@ import io.domicile.transport.ConnectionListener;
 import io.domicile.transport.EventLoops;
 import io.domicile.transport.TlsContexts;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -71,6 +73,7 @@ public final class DomicileServer implements AutoCloseable {
     private final NodeMetrics metrics;
     private final AuditLog auditLog;
     private final NodeTimers timers;
+    private final LoopClients clients;
     private final EventLoopGroup shardLoops;
     private final EventLoopGroup handshakeLoops = EventLoops.createGroup("handshake", 1);
     private final EventLoopGroup httpLoops;
@@ -80,7 +83,6 @@ public final class DomicileServer implements AutoCloseable {
     private final AtomicReference<String> stopReason = new AtomicReference<>();
     private @Nullable HttpApi httpApi;
     private @Nullable NodeMonitor monitor;
-    private @Nullable DomicileClient gatewayClient;
 
     private DomicileServer(NodeSetup setup, DataDirectory directory, TopologyHolder holder, AuditLog auditLog) {
         this.auditLog = auditLog;
@@ -95,9 +97,11 @@ public final class DomicileServer implements AutoCloseable {
                 ShardRunner.POLL_INTERVAL,
                 ShardRunner.MAX_POLL_INTERVAL,
                 ShardRunner.MIN_READY_COUNT_FOR_POLL_INTERVAL);
-        this.httpLoops = EventLoops.createGroup("http", Math.ceilDiv(setup.topology.shardCount(), 2));
+        this.httpLoops =
+                EventLoops.createGroup("http", Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
         this.gossip = new MapGossip(handshakeLoops.next(), holder, setup::applyDialOverrides, tls);
         this.revocations = new RevocationFilter(holder);
+        this.clients = new LoopClients(setup, holder, () -> shards.stream().anyMatch(ShardRunner::isIsolated));
         this.timers = new NodeTimers(setup, directory, metrics);
         metrics.registerAuditFailures(auditLog::getFailureCount);
     }
@@ -243,21 +247,15 @@ public final class DomicileServer implements AutoCloseable {
 
     /** Holds the lock of {@link #close}, since a peer can stop the node as soon as the first port listens. */
     private synchronized void startServices() throws IOException {
+        EventLoop serviceLoop = httpLoops.next();
         monitor = new NodeMonitor(
                 setup.location.regionIndex(),
                 shards.stream()
                         .<Supplier<CompletableFuture<ShardStatus>>>map(shard -> shard::requestStatus)
                         .toList(),
-                httpLoops);
-        DomicileClient client = DomicileClient.builder()
-                .setTlsContexts(tls.local())
-                .setTopology(setup.applyDialOverrides(holder.getTopology()), setup.clusterSecret)
-                .setEventLoopGroup(httpLoops)
-                .setRequestTimeout(HttpApi.REQUEST_TIMEOUT)
-                .setIsolationCheck(() -> shards.stream().anyMatch(ShardRunner::isIsolated))
-                .build();
-        gatewayClient = client;
-        holder.addListener(topology -> client.updateTopology(setup.applyDialOverrides(topology)));
+                serviceLoop);
+        holder.addListener(clients::updateTopology);
+        DomicileClient client = clients.getClient(serviceLoop);
         metrics.setMapVersions(holder.getTopology());
 
         PortLimits limits = PortLimits.createForProcess("port");
@@ -276,7 +274,15 @@ public final class DomicileServer implements AutoCloseable {
                     PortLimits.createForProcess("border_port").handshakes(),
                     ShardConnections::acceptBorderConnection);
         }
-        HttpApi api = new HttpApi(tls.local(), revocations, client, setup.clusterSecret, auditLog, monitor, metrics);
+        HttpApi api = new HttpApi(
+                tls.local(),
+                revocations,
+                clients::getClient,
+                new ConsoleSite(List.of(client.getJurisdiction()), _ -> client),
+                setup.clusterSecret,
+                auditLog,
+                monitor,
+                metrics);
         httpApi = api;
         bindPort("http_port", setup.node.httpPort(), address -> api.bind(httpLoops, address));
         gossip.start();
@@ -364,9 +370,7 @@ public final class DomicileServer implements AutoCloseable {
         timers.close();
         stopLoops(handshakeLoops, 0);
         holder.close();
-        if (gatewayClient != null) {
-            gatewayClient.close();
-        }
+        clients.close();
         stopLoops(httpLoops, HANDOVER_POLL_MILLIS);
         shards.forEach(ShardRunner::close);
         // A shard that is stuck on its disk may still write, so it keeps the directory's lock until the process exits.

@@ -11,10 +11,10 @@ import io.domicile.protocol.Permission;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** The routes of the HTTP API. In a path pattern, group 1 is the customer id and group 2 the record key or move id. */
+/** The routes of the HTTP API. See {@link PathTemplate} for the syntax of their paths. */
+@SuppressWarnings("ImmutableEnumChecker") // A PathTemplate holds one string.
 enum Endpoint {
     CREATE_CUSTOMER(PUT, Paths.CUSTOMER),
     GET_CUSTOMER(GET, Paths.CUSTOMER),
@@ -31,26 +31,28 @@ enum Endpoint {
     GET_HEALTH(GET, "/healthz"),
     GET_READINESS(GET, "/readyz"),
     GET_METRICS(GET, "/metrics"),
-    /** Group 1 is empty, because the path names no customer. */
-    GET_CONSOLE(GET, "/console/()([^/]*)");
+    GET_CONSOLE(GET, "/console/{name...}");
 
     /** Leaves room for the largest transaction in base64, which takes a third more than its decoded size. */
     static final int MAX_TRANSACTION_BODY_BYTES = 2 * Limits.MAX_TRANSACTION_BYTES;
 
     static final int MAX_SMALL_BODY_BYTES = 4 << 10;
 
+    static final List<Endpoint> ALL = List.of(values());
+
     private final String methodName;
-    private final Pattern pathPattern;
+    private final PathTemplate path;
+    private final String label = name().toLowerCase(Locale.ROOT);
 
     private static final class Paths {
-        static final String CUSTOMER = "/v1/customers/([^/]+)";
-        static final String RECORD = CUSTOMER + "/records/(.*)";
-        static final String MOVE = CUSTOMER + "/moves/([^/]+)";
+        static final String CUSTOMER = "/v1/customers/{id}";
+        static final String RECORD = CUSTOMER + "/records/{name...}";
+        static final String MOVE = CUSTOMER + "/moves/{name}";
     }
 
-    Endpoint(HttpMethod method, String pathPattern) {
+    Endpoint(HttpMethod method, String path) {
         this.methodName = method.name();
-        this.pathPattern = Pattern.compile(pathPattern, Pattern.DOTALL);
+        this.path = new PathTemplate(path);
     }
 
     /** Returns the endpoint's method, and HEAD beside GET. */
@@ -70,13 +72,17 @@ enum Endpoint {
                 || this == START_MOVE;
     }
 
-    Matcher createMatcher(String rawPath) {
-        return pathPattern.matcher(rawPath);
+    PathTemplate.@Nullable Match matchPath(String rawPath) {
+        return path.matchPath(rawPath);
+    }
+
+    boolean acceptsMethod(HttpMethod method) {
+        return methodName.equals(method.name()) || (isRead() && method.equals(HEAD));
     }
 
     /** Returns the name that metrics and logs use in place of the path, which holds contents. */
     String getLabel() {
-        return name().toLowerCase(Locale.ROOT);
+        return label;
     }
 
     Permission getRequiredPermission() {

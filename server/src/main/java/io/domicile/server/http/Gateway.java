@@ -65,13 +65,19 @@ final class Gateway implements RequestExecutor {
     @RefusesNull
     record RehomeJson(String home, @Nullable Boolean pinned) {}
 
-    Gateway(DomicileClient client, byte[] clusterSecret, AuditLog auditLog, NodeMonitor monitor, NodeMetrics metrics) {
+    Gateway(
+            DomicileClient client,
+            ConsoleSite console,
+            byte[] clusterSecret,
+            AuditLog auditLog,
+            NodeMonitor monitor,
+            NodeMetrics metrics) {
         this.client = client;
         this.clusterSecret = clusterSecret;
         this.auditLog = auditLog;
         this.monitor = monitor;
         this.metrics = metrics;
-        this.console = new ConsoleSite(List.of(client.getJurisdiction()), _ -> client);
+        this.console = console;
     }
 
     @Override

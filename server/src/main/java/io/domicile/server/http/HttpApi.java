@@ -2,6 +2,7 @@ package io.domicile.server.http;
 
 import io.domicile.client.DomicileClient;
 import io.domicile.server.audit.AuditLog;
+import io.domicile.server.console.ConsoleSite;
 import io.domicile.server.http.HttpConnection.Drain;
 import io.domicile.server.limits.PortLimits;
 import io.domicile.server.metrics.NodeMetrics;
@@ -18,6 +19,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
@@ -27,6 +29,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,24 +44,26 @@ public final class HttpApi {
 
     private final TlsContexts tls;
     private final RevocationFilter revocations;
-    private final Gateway gateway;
+    private final Function<EventLoop, Gateway> gatewayFactory;
     private final NodeMetrics metrics;
     private final ChannelGroup listeners = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final PortLimits limits = PortLimits.createForProcess("http_port");
 
-    /** Creates the API of a node, whose {@code client} has the node's certificate. */
+    /** Creates the API of a node. {@code clients} returns the node's client that runs on the given loop. */
     public HttpApi(
             TlsContexts tls,
             RevocationFilter revocations,
-            DomicileClient client,
+            Function<EventLoop, DomicileClient> clients,
+            ConsoleSite console,
             byte[] clusterSecret,
             AuditLog auditLog,
             NodeMonitor monitor,
             NodeMetrics metrics) {
         this.tls = tls;
         this.revocations = revocations;
-        this.gateway = new Gateway(client, clusterSecret, auditLog, monitor, metrics);
+        this.gatewayFactory =
+                loop -> new Gateway(clients.apply(loop), console, clusterSecret, auditLog, monitor, metrics);
         this.metrics = metrics;
     }
 
@@ -110,7 +115,12 @@ public final class HttpApi {
                 }
                 ExpiryTimer.closeAtExpiry(context.channel());
                 limits.handshakes().removeChannel(context.channel());
-                new HttpConnection(context.channel(), caller, gateway, limits, metrics)
+                new HttpConnection(
+                                context.channel(),
+                                caller,
+                                gatewayFactory.apply(context.channel().eventLoop()),
+                                limits,
+                                metrics)
                         .addToPipeline(context.pipeline());
                 context.pipeline().remove(this);
             } else if (event == Drain.CLOSE_IF_IDLE) {

@@ -206,10 +206,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             receiving = null;
             isExecuting = true;
             account.setEvictable(false);
-            executeRequest(exchange)
-                    .exceptionally(Responses::createErrorResponse)
-                    .thenApply(response -> admitResponse(exchange, response))
-                    .thenAcceptAsync(response -> finishExchange(context, exchange, response), context.executor());
+            executeRequest(exchange).whenComplete((result, error) -> {
+                FullHttpResponse response =
+                        admitResponse(exchange, error == null ? result : Responses.createErrorResponse(error));
+                // Also on this thread: the next request must not be decoded inside the decoder or the client.
+                context.executor().execute(() -> finishExchange(context, exchange, response));
+            });
         }
     }
 

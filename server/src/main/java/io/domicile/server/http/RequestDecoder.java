@@ -14,8 +14,9 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.util.List;
 
 /**
- * Decodes one request, and then neither decodes nor reads until {@link #resumeDecoding}. Pipelined requests therefore
- * wait in the socket, or as the bytes of one read, and not as objects of many times their size.
+ * Decodes one request, and then no other until {@link #resumeDecoding}. It stops reading once further bytes arrive, which
+ * costs two system calls. Pipelined requests therefore wait in the socket, or as the bytes of one read, and not as
+ * objects of many times their size.
  */
 final class RequestDecoder extends HttpRequestDecoder {
     static final int MAX_LINE_BYTES = 8 << 10;
@@ -64,7 +65,7 @@ final class RequestDecoder extends HttpRequestDecoder {
                 channelRead(context, Unpooled.EMPTY_BUFFER);
                 context.fireChannelReadComplete();
             }
-            context.channel().config().setAutoRead(!isPaused);
+            context.channel().config().setAutoRead(!isPaused || actualReadableBytes() == 0);
         } catch (Exception e) {
             context.fireExceptionCaught(e);
         }
@@ -83,10 +84,10 @@ final class RequestDecoder extends HttpRequestDecoder {
             input.skipBytes(input.readableBytes());
         } else if (!isPaused) {
             super.decode(context, input, output);
-            if (!output.isEmpty() && output.getLast() instanceof LastHttpContent) {
-                isPaused = true;
-                context.channel().config().setAutoRead(false);
-            }
+            isPaused = !output.isEmpty() && output.getLast() instanceof LastHttpContent;
+        }
+        if (isPaused && input.isReadable()) {
+            context.channel().config().setAutoRead(false);
         }
     }
 

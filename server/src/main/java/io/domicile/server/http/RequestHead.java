@@ -16,11 +16,9 @@ import io.domicile.server.json.ScanCursors;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -44,13 +42,13 @@ final class RequestHead {
     private final Preconditions preconditions;
     private final OptionalLong expectedEpoch;
 
-    private RequestHead(Endpoint endpoint, Matcher path, QueryStringDecoder target, HttpHeaders headers) {
+    private RequestHead(Endpoint endpoint, PathTemplate.Match path, QueryStringDecoder target, HttpHeaders headers) {
         RequestHeaders.checkOrigin(endpoint, headers);
         RequestHeaders.checkSupport(headers);
         this.endpoint = endpoint;
-        this.customerId = path.groupCount() < 1 ? "" : decodePathComponent("customer id", path.group(1));
-        this.resourceName = path.groupCount() < 2 ? "" : decodePathComponent("record key or move id", path.group(2));
-        this.parameters = parseParameters(endpoint, target);
+        this.customerId = decodePathComponent("customer id", path.id());
+        this.resourceName = decodePathComponent("record key or move id", path.name());
+        this.parameters = target.rawQuery().isEmpty() ? Map.of() : parseParameters(endpoint, target);
         this.options = new RequestOptions(parseIdempotencyKey(headers), parseQuorumRead());
         this.preconditions = Preconditions.parse(endpoint, headers);
         this.expectedEpoch = parseExpectedEpoch();
@@ -63,17 +61,16 @@ final class RequestHead {
         }
         QueryStringDecoder target = new QueryStringDecoder(request.uri(), ISO_8859_1, true, MAX_QUERY_PARAMETERS, true);
         String rawPath = target.rawPath();
-        List<String> allowedMethods = new ArrayList<>();
-        for (Endpoint endpoint : Endpoint.values()) {
-            Matcher path = endpoint.createMatcher(rawPath);
-            if (path.matches()) {
-                if (endpoint.listMethodNames().contains(request.method().name())) {
-                    return new RequestHead(endpoint, path, target, request.headers());
-                }
-                allowedMethods.addAll(endpoint.listMethodNames());
+        for (Endpoint endpoint : Endpoint.ALL) {
+            PathTemplate.Match path = endpoint.acceptsMethod(request.method()) ? endpoint.matchPath(rawPath) : null;
+            if (path != null) {
+                return new RequestHead(endpoint, path, target, request.headers());
             }
         }
-        throw new RouteException(allowedMethods);
+        throw new RouteException(Endpoint.ALL.stream()
+                .filter(endpoint -> endpoint.matchPath(rawPath) != null)
+                .flatMap(endpoint -> endpoint.listMethodNames().stream())
+                .toList());
     }
 
     Endpoint getEndpoint() {

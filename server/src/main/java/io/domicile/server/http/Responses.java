@@ -8,9 +8,13 @@ import io.domicile.server.json.StrictJson;
 import io.domicile.server.metrics.Logging;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
@@ -20,16 +24,30 @@ import org.slf4j.LoggerFactory;
 final class Responses {
     private static final Logger LOG = LoggerFactory.getLogger(Responses.class);
 
+    /** The node chooses every name and value, so they need no validation. */
+    private static final HttpHeadersFactory HEADERS_FACTORY =
+            DefaultHttpHeadersFactory.headersFactory().withValidation(false);
+
+    // An AsciiString caches its hash, and is encoded by one copy.
+    private static final AsciiString CONTENT_TYPE = AsciiString.cached("Content-Type");
+    private static final AsciiString CONTENT_LENGTH = AsciiString.cached("Content-Length");
+    private static final AsciiString CACHE_CONTROL = AsciiString.cached("Cache-Control");
+    private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.cached("X-Content-Type-Options");
+
     private Responses() {}
 
     static FullHttpResponse createResponse(HttpResponseStatus status, String contentType, ByteBuffer body) {
-        FullHttpResponse response =
-                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+        FullHttpResponse response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                status,
+                Unpooled.wrappedBuffer(body),
+                HEADERS_FACTORY.newHeaders(),
+                EmptyHttpHeaders.INSTANCE);
         response.headers()
-                .set("Content-Type", contentType)
-                .setInt("Content-Length", response.content().readableBytes())
-                .set("Cache-Control", "no-store")
-                .set("X-Content-Type-Options", "nosniff");
+                .set(CONTENT_TYPE, contentType)
+                .setInt(CONTENT_LENGTH, response.content().readableBytes())
+                .set(CACHE_CONTROL, "no-store")
+                .set(CONTENT_TYPE_OPTIONS, "nosniff");
         return response;
     }
 

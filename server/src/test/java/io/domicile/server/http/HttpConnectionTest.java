@@ -164,6 +164,9 @@ class HttpConnectionTest {
 
     @Test
     void readsNoMoreWhilePipelinedRequestsWait() {
+        sendText(GET);
+        assertThat(channel.config().isAutoRead()).isTrue();
+
         sendText(GET.repeat(2));
         assertThat(channel.config().isAutoRead()).isFalse();
 
