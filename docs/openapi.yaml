@@ -298,6 +298,36 @@ paths:
         "500": {$ref: "#/components/responses/Error500"}
         "503": {$ref: "#/components/responses/Error503"}
         "504": {$ref: "#/components/responses/Error504"}
+  /v1/status:
+    get:
+      operationId: get_status
+      summary: Show whether the node's jurisdiction serves and would survive a region loss, and what moves wait for
+      x-role: admin
+      responses:
+        "200":
+          description: What `status --output json` prints for this jurisdiction.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cluster_id, jurisdictions, moves, disks_to_retire]
+                properties:
+                  cluster_id: {type: string}
+                  jurisdictions: {type: array, items: {type: object}}
+                  moves: {type: array, items: {type: object}}
+                  disks_to_retire: {type: array, items: {type: object}}
+        "403": {$ref: "#/components/responses/Error403"}
+  /v1/admin:
+    post:
+      operationId: administer
+      summary: Change nodes, revoke a user or retire a disk
+      description: The command line uses it. Its bodies are internal to the command line, and may change.
+      x-role: admin
+      responses:
+        "200": {description: The result of the operation.}
+        "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
+        "503": {$ref: "#/components/responses/Error503"}
   /healthz:
     get:
       operationId: get_health

@@ -17,3 +17,15 @@ What the first version got wrong, seen in Chromium at 4,000 operations/s and in 
 - With two regions down it showed 0 unfinished moves, because only leaders report them. It now shows "unknown".
 - It asked once for the result of a move that had left the list, and `ConsoleIT` never saw a receipt for a move that was
   done. It now asks at every sample until it has the result.
+
+## One source for the verdicts
+
+The page had health rules of its own, and showed a full disk in green. Now a node computes the health, and the page prints it.
+A node that is cut off sees a jurisdiction without a quorum, so the command line prefers an answer that says "serving".
+
+Seen in Chromium with 500 operations/s, which the page showed as 499:
+
+- With two regions paused, each sample waited 3 s for the other nodes' connect timeouts, and the page alternated with
+  "No current data". Once one node has answered, the others now get 500 ms.
+- When the answering node was paused, the takeover was missing from the events, because a change of that node dropped the
+  counters' increase. Only the rates have a gap now.

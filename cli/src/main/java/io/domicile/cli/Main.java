@@ -17,6 +17,7 @@ import io.domicile.cli.deploy.InitCommand;
 import io.domicile.cli.deploy.ServerCommand;
 import io.domicile.cli.local.LocalCommand;
 import io.domicile.cli.operator.DiskCommand;
+import io.domicile.cli.operator.HistoryCommand;
 import io.domicile.cli.operator.MoveCommand;
 import io.domicile.cli.operator.NodeCommand;
 import io.domicile.cli.operator.ReceiptCommand;
@@ -122,6 +123,7 @@ public final class Main {
                 new ImportCommand(console),
                 new ExportCommand(console),
                 new StatusCommand(console),
+                new HistoryCommand(console),
                 new ConsoleCommand(console),
                 new NodeCommand(console),
                 new RegionCommand(console),

@@ -79,7 +79,6 @@ public final class Operation {
         return new Operation(type, key, value, amount, min, condition);
     }
 
-    /** Returns the size of the output of {@link #writeFields}. */
     /** Returns the size of the operation in a request. */
     public int getEncodedBytes() {
         return encodedBytes;

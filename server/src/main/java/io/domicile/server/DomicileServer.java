@@ -7,9 +7,11 @@ import io.domicile.core.host.DiskListener;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.ShardStatus;
+import io.domicile.server.admin.AdminService;
 import io.domicile.server.audit.AuditLog;
 import io.domicile.server.audit.RequestAuditor;
 import io.domicile.server.console.ConsoleSite;
+import io.domicile.server.console.Sampler;
 import io.domicile.server.http.HttpApi;
 import io.domicile.server.limits.ConnectionLimit;
 import io.domicile.server.limits.PortLimits;
@@ -274,11 +276,16 @@ public final class DomicileServer implements AutoCloseable {
                     PortLimits.createForProcess("border_port").handshakes(),
                     ShardConnections::acceptBorderConnection);
         }
+        ClientCatalogStore catalogStore = new ClientCatalogStore(client);
+        AdminService admin = new AdminService(client, catalogStore, holder, auditLog);
+        ConsoleSite console = new ConsoleSite(
+                List.of(client.getJurisdiction()), new Sampler(setup.node.name(), admin.getSurveyor(), client));
         HttpApi api = new HttpApi(
                 tls.local(),
                 revocations,
                 clients::getClient,
-                new ConsoleSite(List.of(client.getJurisdiction()), _ -> client),
+                console,
+                admin,
                 setup.clusterSecret,
                 auditLog,
                 monitor,
@@ -286,8 +293,9 @@ public final class DomicileServer implements AutoCloseable {
         httpApi = api;
         bindPort("http_port", setup.node.httpPort(), address -> api.bind(httpLoops, address));
         gossip.start();
+        timers.startRetirements(admin, monitor);
         timers.start(
-                new ClientCatalogStore(client),
+                catalogStore,
                 new NodeCatalogHost(holder, monitor, setup.config.dataDirectory()),
                 new ProcessMeter(setup.config.dataDirectory()));
     }

@@ -5,11 +5,14 @@ import io.domicile.core.catalog.CatalogAgent;
 import io.domicile.core.catalog.CatalogHost;
 import io.domicile.core.catalog.CatalogStore;
 import io.domicile.protocol.Clock;
+import io.domicile.server.admin.AdminService;
 import io.domicile.server.metrics.NodeMetrics;
+import io.domicile.server.metrics.NodeMonitor;
 import io.domicile.server.metrics.ProcessMeter;
 import io.domicile.storage.directory.DataDirectory;
 import java.io.File;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +22,7 @@ import org.slf4j.LoggerFactory;
 /** The periodic work of a node outside its shards: the catalog agent, the trust marker, certificates and disk space. */
 final class NodeTimers implements AutoCloseable {
     private static final long CHECK_INTERVAL_MILLIS = 1_000;
+    private static final long RETIREMENT_INTERVAL_MILLIS = 10_000;
     private static final Logger LOG = LoggerFactory.getLogger(NodeTimers.class);
 
     private final NodeSetup setup;
@@ -47,6 +51,19 @@ final class NodeTimers implements AutoCloseable {
         executor.scheduleWithFixedDelay(
                 dataDirectory::renewTrustMarker, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(agent::tick, 0, CatalogAgent.TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Lets the node that leads the catalog's first group complete interrupted retirements. */
+    @SuppressWarnings("FutureReturnValueIgnored") // No task throws, and all end with the executor.
+    void startRetirements(AdminService admin, NodeMonitor monitor) {
+        Runnable check = () -> monitor.collectStatuses().thenAccept(statuses -> {
+            if (CatalogAgent.isBalancer(
+                    setup.topology, statuses.stream().flatMap(Optional::stream).toList())) {
+                admin.resumeRetirements();
+            }
+        });
+        executor.scheduleWithFixedDelay(
+                check, RETIREMENT_INTERVAL_MILLIS, RETIREMENT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override

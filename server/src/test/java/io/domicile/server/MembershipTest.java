@@ -99,8 +99,10 @@ class MembershipTest extends ClusterFixture {
 
         for (String node : List.of("eu-1-0", "eu-2-0", "eu-3-0")) {
             awaitMapVersion("eu-admin@" + node, 2);
-            assertThatThrownBy(() -> nodes.sendRequest("eu-app@" + node, "GET", "/healthz", ""))
-                    .isInstanceOf(IOException.class);
+            assertThat(RunningCluster.parseBody(403, nodes.sendRequest("eu-app@" + node, "GET", "/healthz", ""))
+                            .get("detail")
+                            .asText())
+                    .contains("app of region eu-1 was revoked");
         }
         assertThatThrownBy(() -> revoked.put("eu:1", "key", Contents.ofUtf8("value")))
                 .isInstanceOf(DomicileException.class);

@@ -1,6 +1,7 @@
 package io.domicile.transport;
 
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -16,6 +17,7 @@ import java.security.cert.X509Certificate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
@@ -43,10 +45,7 @@ public final class TlsContexts {
                     SslContextBuilder.forClient().keyManager(key, chain).endpointIdentificationAlgorithm(null));
             material = new Material(authorities, serverContext, clientContext);
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
-            throw new IllegalArgumentException(
-                    "cannot use certificate " + credentials.certificateFile() + " with PKCS#8 key "
-                            + credentials.keyFile() + ": " + e,
-                    e);
+            throw reportUnusableKey(credentials, e);
         }
     }
 
@@ -63,6 +62,30 @@ public final class TlsContexts {
             throw new IllegalArgumentException("a border needs the certificate authority of another jurisdiction");
         }
         return new TlsContexts(credentials, foreignFiles);
+    }
+
+    /** Returns a context for the JDK's HTTP client, which trusts only the authority of the own jurisdiction. */
+    public static SSLContext createJdkClientContext(Credentials credentials) {
+        List<X509Certificate> chain = Credentials.readCertificates(credentials.certificateFile());
+        try {
+            SslContextBuilder builder = SslContextBuilder.forClient()
+                    .sslProvider(SslProvider.JDK)
+                    .keyManager(
+                            credentials.readPrivateKey(
+                                    chain.get(0).getPublicKey().getAlgorithm()),
+                            chain)
+                    .trustManager(Credentials.readCertificates(credentials.caFile()));
+            return ((JdkSslContext) builder.build()).context();
+        } catch (IOException | GeneralSecurityException e) {
+            throw reportUnusableKey(credentials, e);
+        }
+    }
+
+    private static IllegalArgumentException reportUnusableKey(Credentials credentials, Exception cause) {
+        return new IllegalArgumentException(
+                "cannot use certificate " + credentials.certificateFile() + " with key " + credentials.keyFile() + ": "
+                        + cause,
+                cause);
     }
 
     /** Uses the certificate and authorities of {@code renewed} for new connections. Open ones are unaffected. */

@@ -109,8 +109,9 @@ public final class ConnectionOptions {
         requireAbsent(List.of("--region"), "--endpoints, where the certificate gives the region");
         List<String> endpointList =
                 Arrays.stream(endpoints.split(",", -1)).map(String::strip).toList();
-        ClientBuilder builder = new CredentialFiles(caFile, certFile, keyFile).createClientBuilder(endpointList);
-        return Router.wrapClient(configure.apply(builder).build());
+        CredentialFiles credentials = new CredentialFiles(caFile, certFile, keyFile);
+        return Router.wrapClient(
+                configure.apply(credentials.createClientBuilder(endpointList)).build(), credentials);
     }
 
     /** Returns the cluster directory, unless the command connects by endpoints. */

@@ -1,6 +1,7 @@
 package io.domicile.cli.connection;
 
 import io.domicile.cli.directory.ClusterDirectory;
+import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.client.BlockingClient;
 import io.domicile.client.ClientBuilder;
 import io.domicile.client.DomicileClient;
@@ -36,6 +37,9 @@ public final class Router implements AutoCloseable {
     private final Function<String, DomicileClient> clientFactory;
     private final Map<String, DomicileClient> clients = new ConcurrentHashMap<>();
 
+    private final Function<String, CredentialFiles> credentialSource;
+    private final Map<String, AdminClient> adminClients = new ConcurrentHashMap<>();
+
     /** Whether the first jurisdiction that is used becomes the only one. */
     private boolean isConfined;
 
@@ -45,7 +49,9 @@ public final class Router implements AutoCloseable {
             Topology topology,
             List<String> jurisdictions,
             @Nullable String entryJurisdiction,
-            Function<String, DomicileClient> clientFactory) {
+            Function<String, DomicileClient> clientFactory,
+            Function<String, CredentialFiles> credentialSource) {
+        this.credentialSource = credentialSource;
         this.topology = topology;
         this.jurisdictions = jurisdictions;
         this.entryJurisdiction = entryJurisdiction;
@@ -65,22 +71,27 @@ public final class Router implements AutoCloseable {
         List<String> names = topology.jurisdictions().stream()
                 .map(Topology.Jurisdiction::name)
                 .toList();
-        return new Router(topology, names, entryJurisdiction, name -> {
-            String region = entryRegion != null && name.equals(entryJurisdiction)
-                    ? entryRegion
-                    : topology.findJurisdiction(name)
-                            .orElseThrow()
-                            .regions()
-                            .getFirst()
-                            .name();
-            return configure.apply(directory.createClientBuilder(region, role)).build();
-        });
+        UnaryOperator<String> selectRegion = name -> entryRegion != null && name.equals(entryJurisdiction)
+                ? entryRegion
+                : topology.findJurisdiction(name)
+                        .orElseThrow()
+                        .regions()
+                        .getFirst()
+                        .name();
+        return new Router(
+                topology,
+                names,
+                entryJurisdiction,
+                name -> configure
+                        .apply(directory.createClientBuilder(selectRegion.apply(name), role))
+                        .build(),
+                name -> directory.getCredentialFiles(selectRegion.apply(name), role));
     }
 
     /** Returns a router that owns {@code client} and never leaves its jurisdiction. */
-    static Router wrapClient(DomicileClient client) {
+    static Router wrapClient(DomicileClient client, CredentialFiles credentials) {
         String name = client.getJurisdiction();
-        Router router = new Router(client.getTopology(), List.of(name), name, _ -> client);
+        Router router = new Router(client.getTopology(), List.of(name), name, _ -> client, _ -> credentials);
         router.clients.put(name, client);
         return router;
     }
@@ -144,6 +155,11 @@ public final class Router implements AutoCloseable {
 
     /** Returns the client of {@code jurisdiction}, or fails with {@code wrong_jurisdiction} if there is none. */
     public DomicileClient getClient(String jurisdiction) {
+        requireJurisdiction(jurisdiction);
+        return clients.computeIfAbsent(jurisdiction, clientFactory);
+    }
+
+    private void requireJurisdiction(String jurisdiction) {
         selectJurisdiction(jurisdiction);
         if (!jurisdictions.contains(jurisdiction)) {
             throw new DomicileException(
@@ -151,7 +167,19 @@ public final class Router implements AutoCloseable {
                     "the request belongs in jurisdiction %s, and this command stays in %s"
                             .formatted(jurisdiction, String.join(", ", jurisdictions)));
         }
-        return clients.computeIfAbsent(jurisdiction, clientFactory);
+    }
+
+    /** Returns the client of the admin API of {@code jurisdiction}, or fails as {@link #getClient} does. */
+    public AdminClient getAdminClient(String jurisdiction) {
+        requireJurisdiction(jurisdiction);
+        return adminClients.computeIfAbsent(
+                jurisdiction, name -> new AdminClient(name, this::getTopology, credentialSource.apply(name)));
+    }
+
+    /** Returns {@link #getAdminClient} of the jurisdiction that has the node. */
+    public AdminClient getAdminClientOfNode(String nodeName) {
+        int nodeId = findNode(nodeName).id();
+        return getAdminClient(getTopology().locateNode(nodeId).jurisdiction().name());
     }
 
     /**
@@ -265,5 +293,6 @@ public final class Router implements AutoCloseable {
     @Override
     public void close() {
         clients.values().forEach(DomicileClient::close);
+        adminClients.values().forEach(AdminClient::close);
     }
 }

@@ -9,9 +9,9 @@ import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Table;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.directory.CredentialFiles;
-import io.domicile.core.catalog.MapEdits;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.server.admin.AdminRequest;
 import io.domicile.server.pki.CertificateAuthority;
 import io.domicile.server.pki.Credential;
 import io.domicile.server.pki.PemFiles;
@@ -157,12 +157,8 @@ public final class CertCommand {
         requireValidName(name);
         try (Router router = connection.connect(Role.ADMIN)) {
             String jurisdiction = router.getJurisdictionOfRegion(region);
-            CatalogSession session = new CatalogSession(router.getClient(jurisdiction));
-            requireArgument(
-                    session.readTopology().findNode(name).isEmpty(),
-                    name + " is a node; 'node remove' revokes its certificate");
-            Topology updated =
-                    session.updateMap(topology -> MapEdits.revokeUser(topology, new Topology.User(region, name)));
+            Topology updated = router.getAdminClient(jurisdiction)
+                    .executeRequest(new AdminRequest.RevokeUser(new Topology.User(region, name)), Topology.class);
             connection.saveTopology(updated);
             Topology.Jurisdiction map = updated.findJurisdiction(jurisdiction).orElseThrow();
             console.printResult(
@@ -178,8 +174,8 @@ public final class CertCommand {
         Table table = new Table("JURISDICTION", "REGION", "NAME");
         try (Router router = connection.connect(Role.ADMIN)) {
             for (String jurisdiction : router.listSelectedJurisdictions()) {
-                Topology.Jurisdiction map = new CatalogSession(router.getClient(jurisdiction))
-                        .readTopology()
+                Topology.Jurisdiction map = router.getAdminClient(jurisdiction)
+                        .executeRequest(new AdminRequest.ReadMap(), Topology.class)
                         .findJurisdiction(jurisdiction)
                         .orElseThrow();
                 revocations.add(new Revocation(jurisdiction, map.version(), map.revokedUsers()));

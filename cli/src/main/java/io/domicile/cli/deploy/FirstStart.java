@@ -4,6 +4,7 @@ import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.CommandFiles;
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig;
+import io.domicile.server.admin.TopologyRules;
 import io.domicile.storage.directory.DataDirectory;
 import io.domicile.storage.disk.PathChecks;
 import java.io.IOException;

@@ -4,6 +4,7 @@ import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Table;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.protocol.Topology;
+import io.domicile.server.admin.TopologyRules;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

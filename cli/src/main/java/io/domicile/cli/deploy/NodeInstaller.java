@@ -1,19 +1,21 @@
 package io.domicile.cli.deploy;
 
+import io.domicile.cli.connection.AdminClient;
+import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.directory.ClusterDirectory;
-import io.domicile.client.DomicileClient;
-import io.domicile.core.catalog.ClusterView;
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.catalog.NodeAddress;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig;
+import io.domicile.server.admin.AdminRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +34,15 @@ public record NodeInstaller(
 
     /** Adds one node, whose address {@code chooseAddress} derives from the current topology. */
     public Topology.Node addNode(String region, Function<Topology, NodeAddress> chooseAddress) throws IOException {
-        try (DomicileClient client = openClient(region)) {
-            CatalogSession session = new CatalogSession(client);
-            NodeAddress address = chooseAddress.apply(
-                    directory.withTopology(session.readTopology()).topology());
-            return installNodes(session, List.of(address), topology -> MapEdits.addNode(topology, region, address))
+        try (Router router = openRouter(region)) {
+            AdminClient admin = router.getAdminClient(router.getJurisdictionOfRegion(region));
+            Topology known = directory
+                    .withTopology(admin.executeRequest(new AdminRequest.ReadMap(), Topology.class))
+                    .topology();
+            NodeAddress address = chooseAddress.apply(known);
+            return installNodes(
+                            admin.executeRequest(new AdminRequest.AddNode(region, address, known), Topology.class),
+                            List.of(address))
                     .getFirst();
         }
     }
@@ -48,32 +54,21 @@ public record NodeInstaller(
                 && directory.topology().findRegion(newName).isPresent();
         Topology.Location lost = directory.locateRegion(isRepeated ? newName : oldName);
         Topology.Region survivor = lost.jurisdiction().regions().get((lost.regionIndex() + 1) % Topology.REGION_COUNT);
-        try (DomicileClient client = openClient(survivor.name())) {
-            CatalogSession session = new CatalogSession(client);
-            ClusterView view = session.waitForLiveness();
+        try (Router router = openRouter(survivor.name())) {
+            AdminRequest request = new AdminRequest.ReplaceRegion(oldName, newName, addresses, directory.topology());
             return installNodes(
-                    session,
-                    addresses,
-                    topology -> MapEdits.replaceRegion(topology, oldName, newName, addresses, view));
+                    router.getAdminClient(lost.jurisdiction().name()).executeRequest(request, Topology.class),
+                    addresses);
         }
     }
 
-    private DomicileClient openClient(String region) throws IOException {
+    private Router openRouter(String region) throws IOException {
         new ClusterProvisioner(directory, memoryMib, logFile)
                 .requireAuthority(directory.locateRegion(region).jurisdiction().name());
-        return directory.createClientBuilder(region, Role.ADMIN).build();
+        return Router.connectDirectory(directory, region, Role.ADMIN, UnaryOperator.identity());
     }
 
-    private List<Topology.Node> installNodes(
-            CatalogSession session, List<NodeAddress> addresses, Function<Topology, Topology.Jurisdiction> edit)
-            throws IOException {
-        Topology updated = session.updateMap(stored -> {
-            // The directory may know nodes of other jurisdictions that the cluster has not passed on yet.
-            Topology current = directory.withTopology(stored).topology();
-            Topology.Jurisdiction edited = edit.apply(current);
-            TopologyRules.validateAddresses(current.withJurisdiction(edited));
-            return edited;
-        });
+    private List<Topology.Node> installNodes(Topology updated, List<NodeAddress> addresses) throws IOException {
         ClusterProvisioner provisioner = new ClusterProvisioner(directory.saveTopology(updated), memoryMib, logFile);
         List<Topology.Node> nodes = new ArrayList<>();
         for (NodeAddress address : addresses) {

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.domicile.cli.console.CommandException;
 import io.domicile.core.catalog.NodeAddress;
 import io.domicile.protocol.Topology;
+import io.domicile.server.admin.TopologyRules;
 import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.StrictJson;
 import java.io.IOException;

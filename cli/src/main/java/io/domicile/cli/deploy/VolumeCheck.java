@@ -7,6 +7,7 @@ import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig;
 import io.domicile.server.VolumeInspector;
 import io.domicile.server.VolumeInspector.Inspection;
+import io.domicile.server.admin.TopologyRules;
 import io.domicile.storage.directory.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Path;

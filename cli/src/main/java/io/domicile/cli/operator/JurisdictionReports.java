@@ -3,12 +3,10 @@ package io.domicile.cli.operator;
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
-import io.domicile.cli.health.JurisdictionHealth;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
-import io.domicile.client.Move;
 import io.domicile.client.ShardReport;
-import java.util.Comparator;
+import io.domicile.server.admin.JurisdictionHealth;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -47,7 +45,7 @@ record JurisdictionReports(
     }
 
     /** Prints why a jurisdiction accepted no connection, and fails unless at least one shard answered. */
-    static void requireAnswer(List<JurisdictionReports> all, Console console) {
+    private static void requireAnswer(List<JurisdictionReports> all, Console console) {
         all.stream()
                 .filter(each -> each.connectionError != null)
                 .forEach(each -> console.printProgress(
@@ -72,13 +70,5 @@ record JurisdictionReports(
         }
         return new JurisdictionReports(
                 JurisdictionHealth.create(router.getTopology(), jurisdiction, reports), reports, connectionError);
-    }
-
-    /** Returns the unfinished moves whose source is this jurisdiction, oldest first. */
-    List<Move> listMoves() {
-        return reports.stream()
-                .flatMap(report -> report.moves().stream())
-                .sorted(Comparator.comparingLong(Move::startedAtMillis))
-                .toList();
     }
 }

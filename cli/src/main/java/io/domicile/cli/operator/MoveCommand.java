@@ -1,6 +1,5 @@
 package io.domicile.cli.operator;
 
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.domicile.cli.connection.ConnectionOptions;
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.Console;
@@ -10,6 +9,8 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.Move;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Role;
+import io.domicile.server.admin.ClusterStatus;
+import io.domicile.server.admin.ClusterStatus.ListedMove;
 import io.domicile.server.pki.MoveJson;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,23 +24,12 @@ import picocli.CommandLine.Parameters;
 public final class MoveCommand {
     private final Console console;
 
-    /** An unfinished move and its source. */
-    record ListedMove(
-            String sourceJurisdiction, @JsonUnwrapped MoveJson move) {}
-
     private record Result(List<ListedMove> moves) {}
 
     private record FoundMove(BlockingClient source, Move move) {}
 
     public MoveCommand(Console console) {
         this.console = console;
-    }
-
-    static List<ListedMove> collectMoves(List<JurisdictionReports> jurisdictions) {
-        return jurisdictions.stream()
-                .flatMap(reports -> reports.listMoves().stream()
-                        .map(move -> new ListedMove(reports.health().name(), MoveJson.of(move))))
-                .toList();
     }
 
     static Object formatMoves(List<ListedMove> moves) {
@@ -61,7 +51,13 @@ public final class MoveCommand {
     @Command(name = "list", description = "Show the unfinished moves (up to 1,000 per shard) and what they wait for.")
     void listMoves(@Mixin ConnectionOptions connection) {
         try (Router router = connection.connect(Role.ADMIN)) {
-            List<ListedMove> moves = collectMoves(JurisdictionReports.fetchForListing(router, console));
+            List<ListedMove> moves = JurisdictionReports.fetchForListing(router, console).stream()
+                    .flatMap(each ->
+                            ClusterStatus.create(
+                                    router.getTopology(), each.health().name(), each.reports())
+                                    .moves()
+                                    .stream())
+                    .toList();
             console.printResult(new Result(moves), () -> formatMoves(moves));
         }
     }

@@ -2,20 +2,18 @@ package io.domicile.cli.operator;
 
 import static io.domicile.cli.console.CommandException.requireArgument;
 
+import io.domicile.cli.connection.AdminClient;
 import io.domicile.cli.connection.ConnectionOptions;
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
-import io.domicile.cli.console.Polling;
 import io.domicile.cli.console.ProgressThrottle;
-import io.domicile.cli.deploy.CatalogSession;
 import io.domicile.cli.deploy.TopologyFile;
-import io.domicile.core.catalog.ClusterView;
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.catalog.NodeAddress;
-import io.domicile.core.catalog.Obstacles;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.server.admin.AdminRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -37,15 +35,13 @@ public final class NodeCommand {
      * @param waitingFor why a draining or removed node still holds data
      */
     private record Result(String name, Topology.NodeState state, int replicaCount, List<String> waitingFor) {
-        static Result create(Topology topology, String name, ClusterView view) {
-            Topology.Node node = MapEdits.requireNode(topology, name);
+        static Result create(String name, AdminRequest.NodeProgress progress) {
+            Topology.Node node = MapEdits.requireNode(progress.topology(), name);
             return new Result(
                     name,
                     node.state(),
-                    topology.listPartitions(node.id()).size(),
-                    node.state() == Topology.NodeState.ACTIVE
-                            ? List.of()
-                            : Obstacles.listObstacles(topology, node, view));
+                    progress.topology().listPartitions(node.id()).size(),
+                    progress.waitingFor());
         }
 
         String formatText() {
@@ -125,12 +121,12 @@ public final class NodeCommand {
                 options.timeoutSeconds == null || (options.waitsForEnd && options.timeoutSeconds > 0),
                 "--timeout must be positive, and needs --wait");
         try (Router router = connection.connect(Role.ADMIN)) {
-            CatalogSession session = openSession(router, options.name);
-            session.updateMap(topology -> options.cancel
-                    ? MapEdits.resumeNode(topology, options.name)
-                    : MapEdits.drainNode(topology, options.name));
-            session.waitForLiveness();
-            printResult(options.waitsForEnd ? waitForDrain(session, options) : readResult(session, options.name));
+            AdminClient admin = router.getAdminClientOfNode(options.name);
+            Result result = Result.create(
+                    options.name,
+                    admin.executeRequest(
+                            new AdminRequest.DrainNode(options.name, options.cancel), AdminRequest.NodeProgress.class));
+            printResult(options.waitsForEnd ? waitForDrain(admin, options, result) : result);
         }
     }
 
@@ -145,19 +141,18 @@ public final class NodeCommand {
             @Mixin ConnectionOptions connection)
             throws IOException {
         try (Router router = connection.connect(Role.ADMIN)) {
-            CatalogSession session = openSession(router, name);
-            ClusterView view = session.waitForLiveness();
-            Topology updated = session.updateMap(topology -> MapEdits.removeNode(topology, name, view, dead));
-            connection.saveTopology(updated);
-            printResult(Result.create(updated, name, view));
+            AdminRequest.NodeProgress progress = router.getAdminClientOfNode(name)
+                    .executeRequest(new AdminRequest.RemoveNode(name, dead), AdminRequest.NodeProgress.class);
+            connection.saveTopology(progress.topology());
+            printResult(Result.create(name, progress));
         }
     }
 
-    private Result waitForDrain(CatalogSession session, DrainOptions options) {
+    private Result waitForDrain(AdminClient admin, DrainOptions options, Result firstResult) {
         ProgressThrottle throttle = new ProgressThrottle(console::printProgress);
         long startNanos = System.nanoTime();
+        Result result = firstResult;
         while (true) {
-            Result result = readResult(session, options.name);
             if (result.state() == Topology.NodeState.ACTIVE) {
                 throw new CommandException(
                         CommandException.INTERRUPTED, "the drain of node " + options.name + " was cancelled");
@@ -170,18 +165,11 @@ public final class NodeCommand {
                 throw new CommandException("timeout", result.formatText());
             }
             throttle.reportProgress(result::formatText);
-            Polling.sleep(CatalogSession.POLL_INTERVAL);
+            // The node answers once every node has written a new report, which paces this loop.
+            result = Result.create(
+                    options.name,
+                    admin.executeRequest(new AdminRequest.InspectNode(options.name), AdminRequest.NodeProgress.class));
         }
-    }
-
-    private static CatalogSession openSession(Router router, String nodeName) {
-        int nodeId = router.findNode(nodeName).id();
-        return new CatalogSession(router.getClient(
-                router.getTopology().locateNode(nodeId).jurisdiction().name()));
-    }
-
-    private static Result readResult(CatalogSession session, String nodeName) {
-        return Result.create(session.readTopology(), nodeName, session.observeNodes());
     }
 
     private void printResult(Result result) {

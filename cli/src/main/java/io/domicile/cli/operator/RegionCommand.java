@@ -11,9 +11,12 @@ import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.catalog.NodeAddress;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.server.admin.AdminRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +99,37 @@ public final class RegionCommand {
             RegionRecovery.Result result =
                     new RegionRecovery(router, console, location).recoverRegions(acceptsDataLoss, evidence);
             console.printResult(result, result::formatText);
+            if (result.incarnation() > 0) {
+                recordRecovery(router, result);
+            }
+        }
+    }
+
+    private void recordRecovery(Router router, RegionRecovery.Result result) {
+        Map<String, Object> details = new TreeMap<>(Map.of(
+                "rebuilt_nodes",
+                result.rebuiltNodes(),
+                "reerased_customers",
+                result.reerasedCustomers(),
+                "lost_customers",
+                result.lostCustomers(),
+                "uncertain_erasures",
+                result.uncertainErasures(),
+                "unrepeated_erasures",
+                result.unrepeatedErasures(),
+                "customers_with_gaps",
+                result.customersWithGaps()));
+        if (result.newestWriteAt() != null) {
+            details.put("newest_write_at", result.newestWriteAt());
+        }
+        try {
+            router.getAdminClient(result.jurisdiction())
+                    .executeRequest(
+                            new AdminRequest.RecordRecovery(result.incarnation(), details),
+                            AdminRequest.History.Entry.class);
+        } catch (CommandException e) {
+            console.printProgress(
+                    "warning: 'history' will not list this recovery, so keep this output: " + e.getMessage());
         }
     }
 

@@ -2,14 +2,19 @@ package io.domicile.cli.operator;
 
 import io.domicile.cli.connection.ConnectionOptions;
 import io.domicile.cli.connection.Router;
+import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Table;
-import io.domicile.cli.health.JurisdictionHealth;
-import io.domicile.cli.health.NodeHealth;
-import io.domicile.cli.operator.MoveCommand.ListedMove;
 import io.domicile.protocol.Role;
+import io.domicile.server.admin.ClusterStatus;
+import io.domicile.server.admin.ClusterStatus.ListedMove;
+import io.domicile.server.admin.JurisdictionHealth;
+import io.domicile.server.admin.NodeHealth;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -28,34 +33,44 @@ public final class StatusCommand implements Callable<Integer> {
     @Mixin
     private ConnectionOptions connection;
 
-    private record Result(
-            String clusterId,
-            List<JurisdictionHealth> jurisdictions,
-            List<ListedMove> moves,
-            List<Disk> disksToRetire) {}
-
     public StatusCommand(Console console) {
         this.console = console;
     }
 
     @Override
     public Integer call() {
-        try (Router router = connection.connect(Role.ADMIN)) {
-            List<JurisdictionReports> reports = JurisdictionReports.fetchAll(router);
-            Result result = new Result(
-                    router.getTopology().clusterId(),
-                    reports.stream().map(JurisdictionReports::health).toList(),
-                    MoveCommand.collectMoves(reports),
-                    reports.stream()
-                            .flatMap(each -> Disk.listDisksToRetire(router.getTopology(), each.reports()).stream())
-                            .toList());
+        try (Router router = connection.connect(Role.ADMIN);
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<CompletableFuture<ClusterStatus>> statuses = router.listSelectedJurisdictions().stream()
+                    .map(name -> CompletableFuture.supplyAsync(() -> fetchStatus(router, name), executor))
+                    .toList();
+            ClusterStatus result = ClusterStatus.mergeStatuses(
+                    statuses.stream().map(CompletableFuture::join).toList());
             console.printResult(result, () -> formatResult(result));
-            JurisdictionReports.requireAnswer(reports, console);
+            if (result.jurisdictions().stream()
+                    .flatMap(health -> health.nodes().stream())
+                    .allMatch(NodeHealth::isUnreachable)) {
+                throw new CommandException(CommandException.UNAVAILABLE, "no node answered");
+            }
         }
         return ExitCode.OK;
     }
 
-    private static String formatResult(Result result) {
+    private ClusterStatus fetchStatus(Router router, String jurisdiction) {
+        try {
+            return router.getAdminClient(jurisdiction).fetchStatus();
+        } catch (CommandException e) {
+            // A revocation in one jurisdiction must not hide the others.
+            if (!e.getCode().equals(CommandException.UNAVAILABLE)
+                    && router.listSelectedJurisdictions().size() == 1) {
+                throw e;
+            }
+            console.printProgress("warning: jurisdiction " + jurisdiction + ": " + e.getMessage());
+            return ClusterStatus.create(router.getTopology(), jurisdiction, List.of());
+        }
+    }
+
+    private static String formatResult(ClusterStatus result) {
         Table table = new Table("JURISDICTION", "SERVING", "SURVIVES REGION LOSS", "NODES UP", "PROBLEMS");
         for (JurisdictionHealth health : result.jurisdictions()) {
             table.addRow(

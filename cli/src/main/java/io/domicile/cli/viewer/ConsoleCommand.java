@@ -4,8 +4,6 @@ import io.domicile.cli.connection.ConnectionOptions;
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
-import io.domicile.cli.health.JurisdictionHealth;
-import io.domicile.client.DomicileClient;
 import io.domicile.protocol.Role;
 import java.io.IOException;
 import java.util.Map;
@@ -38,13 +36,8 @@ public final class ConsoleCommand implements Callable<Integer> {
         try (Router router = connection.connect(Role.ADMIN);
                 ConsoleViewer viewer = new ConsoleViewer(router, port)) {
             if (connection.findDirectory().isEmpty()) {
-                // Fails with permission_denied if --cert lacks role admin, which the page would show as an outage.
-                DomicileClient client =
-                        router.getClient(router.listJurisdictions().getFirst());
-                JurisdictionHealth.create(
-                        client.getTopology(),
-                        client.getJurisdiction(),
-                        client.asBlocking().getShardReports());
+                // Fails with permission_denied if --cert lacks role admin.
+                router.getAdminClient(router.listJurisdictions().getFirst()).fetchStatus();
             }
             console.printResult(Map.of("url", viewer.getUrl()), viewer::getUrl);
             console.getOutput().flush();

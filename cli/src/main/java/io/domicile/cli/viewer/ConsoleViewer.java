@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.domicile.cli.connection.Router;
-import io.domicile.client.DomicileException;
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.Problems;
 import io.domicile.server.console.ConsoleSite;
 import io.domicile.server.console.ConsoleSite.Resource;
+import io.domicile.server.json.StrictJson;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
@@ -16,7 +18,6 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 
 /**
  * Serves the console with the operator's credentials. Other users of the machine and other web pages can reach a
@@ -35,7 +36,7 @@ public final class ConsoleViewer implements AutoCloseable {
         byte[] token = new byte[TOKEN_BYTES];
         new SecureRandom().nextBytes(token);
         pathPrefix = "/" + HexFormat.of().formatHex(token) + "/";
-        site = new ConsoleSite(router.listSelectedJurisdictions(), router::getClient);
+        site = new ConsoleSite(router.listSelectedJurisdictions(), new RemoteSource(router));
         server = HttpServer.create(new InetSocketAddress(HOST, port), 0, "/", this::handleExchange);
         server.setExecutor(Thread::startVirtualThread);
         server.start();
@@ -57,7 +58,10 @@ public final class ConsoleViewer implements AutoCloseable {
             String path = Objects.toString(exchange.getRequestURI().getRawPath(), "");
             String prefix = path.substring(0, Math.min(path.length(), pathPrefix.length()));
             if (!MessageDigest.isEqual(pathPrefix.getBytes(UTF_8), prefix.getBytes(UTF_8))) {
-                sendError(exchange, HttpURLConnection.HTTP_FORBIDDEN, "the path does not start with the token");
+                sendError(
+                        exchange,
+                        HttpURLConnection.HTTP_FORBIDDEN,
+                        "the path does not start with the token; open the URL that the running 'domicile console' has printed");
             } else if (!exchange.getRequestMethod().equals("GET")) {
                 exchange.getResponseHeaders().set("Allow", "GET");
                 exchange.sendResponseHeaders(HttpURLConnection.HTTP_BAD_METHOD, -1);
@@ -76,8 +80,11 @@ public final class ConsoleViewer implements AutoCloseable {
             } else {
                 sendResponse(exchange, HttpURLConnection.HTTP_OK, resource);
             }
-        } catch (DomicileException | CompletionException e) {
-            sendError(exchange, HttpURLConnection.HTTP_UNAVAILABLE, String.valueOf(e.getMessage()));
+        } catch (CommandException | IllegalArgumentException e) {
+            sendResponse(
+                    exchange,
+                    HttpURLConnection.HTTP_BAD_GATEWAY,
+                    new Resource("application/problem+json", StrictJson.encode(Problems.create(e))));
         }
     }
 

@@ -3,7 +3,6 @@ package io.domicile.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.domicile.cli.health.JurisdictionHealth;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.ShardReport;
@@ -11,6 +10,8 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.ShardStatus;
+import io.domicile.server.admin.DiskState;
+import io.domicile.server.admin.JurisdictionHealth;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -175,15 +176,15 @@ class ShardReportsTest {
                 .addHolders(createHolder(0, 1, true))
                 .addHolders(createHolder(0, 2, false));
 
-        assertThat(Disk.listDisks(TOPOLOGY, List.of(createReport(0, first), createReport(1, second))))
+        assertThat(DiskState.listDisks(TOPOLOGY, List.of(createReport(0, first), createReport(1, second))))
                 .containsExactly(
-                        new Disk("n0", "0000000000000001", "retired"),
-                        new Disk("n0", "0000000000000002", "replaced"),
-                        new Disk("n0", "0000000000000003", "in_use"),
-                        new Disk("n1", "0000000000000001", "in_use"),
-                        new Disk("n2", "0000000000000001", "unreachable"));
-        assertThat(Disk.listDisksToRetire(TOPOLOGY, List.of(createReport(0, first), createReport(1, second))))
-                .containsExactly(new Disk("n0", "0000000000000002", "replaced"));
+                        new DiskState("n0", "0000000000000001", "retired"),
+                        new DiskState("n0", "0000000000000002", "replaced"),
+                        new DiskState("n0", "0000000000000003", "in_use"),
+                        new DiskState("n1", "0000000000000001", "in_use"),
+                        new DiskState("n2", "0000000000000001", "unreachable"));
+        assertThat(DiskState.listDisksToRetire(TOPOLOGY, List.of(createReport(0, first), createReport(1, second))))
+                .containsExactly(new DiskState("n0", "0000000000000002", "replaced"));
     }
 
     private static JurisdictionHealth fetchHealth(JurisdictionHealth... surveys) {

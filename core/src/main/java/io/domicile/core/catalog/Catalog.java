@@ -29,7 +29,8 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
 /**
- * The records of a catalog: the map as compressed JSON, its version as decimal text, and one report per node. The
+ * The records of a catalog: the map as compressed JSON, its version as decimal text, one report per node, and the
+ * history of retirements and recoveries. The
  * version has its own record so that polling it does not transfer the map.
  */
 public final class Catalog {
@@ -37,6 +38,7 @@ public final class Catalog {
     private static final String MAP_KEY = "v1/map";
     private static final String VERSION_KEY = "v1/map-version";
     private static final String REPORT_PREFIX = "v1/report/";
+    private static final String HISTORY_PREFIX = "v1/history/";
 
     /**
      * The version of the stored map, and the condition for replacing it. Both are 0 before the first change.
@@ -93,7 +95,22 @@ public final class Catalog {
     }
 
     public CompletableFuture<List<NodeReport>> readReports() {
-        return readReportPages(ByteString.EMPTY, new ArrayList<>());
+        return readPages(REPORT_PREFIX, ByteString.EMPTY, new ArrayList<>())
+                .thenApply(records -> records.stream().map(Catalog::parseReport).toList());
+    }
+
+    public CompletableFuture<List<ByteString>> readHistory() {
+        return readPages(HISTORY_PREFIX, ByteString.EMPTY, new ArrayList<>())
+                .thenApply(
+                        records -> records.stream().map(StoredRecord::getValue).toList());
+    }
+
+    /** Stores {@code entry}, unless the history has one with this name. It fails if another call adds that meanwhile. */
+    public CompletableFuture<TransactionResult> addToHistory(String name, ByteString entry) {
+        return execute(createOperation(OperationType.OPERATION_TYPE_GET, HISTORY_PREFIX + name))
+                .thenCompose(result -> result.getResults(0).getVersion() != 0
+                        ? CompletableFuture.completedFuture(result)
+                        : execute(createPut(HISTORY_PREFIX + name, entry).setIfAbsent(true)));
     }
 
     /** Writes a report and reads the map's revision in one transaction. */
@@ -130,17 +147,18 @@ public final class Catalog {
                 });
     }
 
-    private CompletableFuture<List<NodeReport>> readReportPages(ByteString afterKey, List<NodeReport> reports) {
+    private CompletableFuture<List<StoredRecord>> readPages(
+            String prefix, ByteString afterKey, List<StoredRecord> records) {
         Scan scan = Scan.newBuilder()
-                .setPrefix(ByteString.copyFromUtf8(REPORT_PREFIX))
+                .setPrefix(ByteString.copyFromUtf8(prefix))
                 .setLimit(Limits.MAX_SCAN_RECORDS)
                 .setAfterKey(afterKey)
                 .build();
         return store.scan(scan).thenCompose(page -> {
-            page.getRecordsList().forEach(stored -> reports.add(parseReport(stored)));
+            records.addAll(page.getRecordsList());
             return page.getHasMore()
-                    ? readReportPages(page.getRecordsList().getLast().getKey(), reports)
-                    : CompletableFuture.completedFuture(reports);
+                    ? readPages(prefix, page.getRecordsList().getLast().getKey(), records)
+                    : CompletableFuture.completedFuture(records);
         });
     }
 

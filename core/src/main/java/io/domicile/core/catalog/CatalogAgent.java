@@ -70,7 +70,7 @@ public final class CatalogAgent {
     private CompletableFuture<Void> runRound(List<ShardStatus> statuses) {
         return catalog.writeReport(createReport(statuses))
                 .thenCompose(revision -> updateLocalMap(revision).thenCompose(updated -> {
-                    if (isBalancer(statuses)) {
+                    if (isBalancer(host.getTopology(), statuses)) {
                         return catalog.readReports()
                                 .thenCompose(reports -> runBalancer(
                                         revision,
@@ -111,8 +111,9 @@ public final class CatalogAgent {
         return catalog.readTopology(known).thenCompose(topology -> host.installMap(getMap(topology)));
     }
 
-    private boolean isBalancer(List<ShardStatus> statuses) {
-        int catalogPartition = host.getTopology().getCatalogPartition();
+    /** Returns whether the node with these shards leads the catalog partition's first group. */
+    public static boolean isBalancer(Topology topology, List<ShardStatus> statuses) {
+        int catalogPartition = topology.getCatalogPartition();
         return statuses.stream()
                 .flatMap(status -> status.getGroupsList().stream())
                 .anyMatch(group ->

@@ -102,7 +102,10 @@ public final class CommandExecutor {
         } else if (resident && followTraffic(customer, request)) {
             return false;
         } else if (!request.isWrite()) {
-            return reads.executeRead(customer, request, responder);
+            if (!reads.executeRead(customer, request, responder)) {
+                return false;
+            }
+            counters.count(Counter.OPERATIONS_SERVED, request.isDataOperation() ? 1 : 0);
         } else if (residence == Residence.RESIDENCE_FROZEN) {
             return false;
         } else {

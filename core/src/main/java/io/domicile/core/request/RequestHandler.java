@@ -308,6 +308,7 @@ public final class RequestHandler {
                 return true;
             }
             counters.count(Counter.REDIRECTS);
+            counters.count(Counter.OPERATIONS_REFUSED, leader == null && request.isDataOperation() ? 1 : 0);
             Redirect.Builder redirect = Redirect.newBuilder()
                     .setHome(header.getPlacement().getHome())
                     .setSequence(header.getSequence())
@@ -343,6 +344,7 @@ public final class RequestHandler {
 
         @Override
         protected void refuse(CustomerHeader header, boolean overloaded) {
+            counters.count(Counter.OPERATIONS_REFUSED, request.isDataOperation() ? 1 : 0);
             Residence residence = header.getPlacement().getResidence();
             if (overloaded) {
                 sendResponse(Failures.create(FailureCode.FAILURE_CODE_OVERLOADED, "too many requests are waiting"));
@@ -367,6 +369,7 @@ public final class RequestHandler {
 
         @Override
         protected void refuseDamaged(CustomerHeader header, boolean unrepairable) {
+            counters.count(Counter.OPERATIONS_REFUSED, request.isDataOperation() ? 1 : 0);
             sendResponse(
                     unrepairable
                             ? Failures.create(

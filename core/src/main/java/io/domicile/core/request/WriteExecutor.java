@@ -95,7 +95,9 @@ final class WriteExecutor {
         Response.Builder refusal = checkAdmission(customer, request);
         if (refusal != null) {
             counters.count(Counter.REQUESTS_SHED);
+            counters.count(Counter.OPERATIONS_REFUSED, request.isDataOperation() ? 1 : 0);
         } else {
+            counters.count(Counter.OPERATIONS_SERVED, request.isDataOperation() ? 1 : 0);
             refusal = request.hasTransaction() ? null : placements.checkAdmission(customer, request.toMessage());
             Response.Builder answer = refusal == null ? deduplicator.findAnswer(customer, request) : null;
             if (answer != null) {

@@ -3,6 +3,10 @@ package io.domicile.core.runtime;
 /** Events that a shard counts. The simulator uses them to show that it reached the rare paths. */
 public enum Counter {
     REQUESTS,
+    /** Transactions and scans of customers that ran here. */
+    OPERATIONS_SERVED,
+    /** Their attempts that found no leader, no capacity or a damaged customer. */
+    OPERATIONS_REFUSED,
     WRITES_EXECUTED,
     WRITE_EXECUTION_NANOS,
     BACKGROUND_NANOS,

@@ -237,6 +237,11 @@ public final class RequestView {
         return commandNumber == Request.RESTORE_RECORDS_FIELD_NUMBER;
     }
 
+    /** Returns whether the request reads or writes a customer's records. */
+    public boolean isDataOperation() {
+        return (hasTransaction() || hasScan()) && !isForCatalog();
+    }
+
     /** Returns whether the request names a move by its id, which holds the digest but no issuer. */
     public boolean refersToMove() {
         return commandNumber == Request.GET_MOVE_FIELD_NUMBER || commandNumber == Request.ABORT_MOVE_FIELD_NUMBER;

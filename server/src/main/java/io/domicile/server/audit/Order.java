@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param destination null unless the topology has the region
  * @param disks the targets of a forced rebuild, each as {@code <node>/<disk id>}
+ * @param target the node or region that a change of nodes names
  * @param revokedUsers the revocations in the request that the node's map does not have yet
  */
 public record Order(
@@ -27,7 +28,8 @@ public record Order(
         @Nullable String diskNode,
         @Nullable String diskId,
         @Nullable List<String> disks,
-        @Nullable List<Topology.User> revokedUsers) {
+        @Nullable List<Topology.User> revokedUsers,
+        @Nullable String target) {
     /** No customer has this epoch, so a command that expects it only asks for the current one. */
     public static final long QUERY_EPOCH = Long.MAX_VALUE;
 
@@ -46,16 +48,9 @@ public record Order(
     public static Order describeRequest(Request request, Topology topology) {
         Digest digest = Requests.getDigest(request);
         if (request.hasRetireDisk()) {
-            String diskId = HexFormat.of().toHexDigits(request.getRetireDisk().getDiskId());
-            return new Order(
-                    "retire_disk",
-                    null,
-                    null,
-                    null,
+            return describeRetirement(
                     getNodeName(topology, request.getRetireDisk().getNodeId()),
-                    diskId,
-                    null,
-                    null);
+                    request.getRetireDisk().getDiskId());
         } else if (request.hasForceRebuild()) {
             List<String> disks = request.getForceRebuild().getDisksList().stream()
                     // A longer list repeats nodes.
@@ -65,9 +60,10 @@ public record Order(
                     .toList();
             List<Topology.User> users = selectUnrevoked(
                     Topology.User.decodeAll(request.getForceRebuild().getRevokedUsersList()), topology);
-            return new Order("force_rebuild", null, null, null, null, null, disks, users.isEmpty() ? null : users);
+            return new Order(
+                    "force_rebuild", null, null, null, null, null, disks, users.isEmpty() ? null : users, null);
         } else if (request.hasRestoreRecords()) {
-            return new Order("restore", digest.toString(), null, null, null, null, null, null);
+            return new Order("restore", digest.toString(), null, null, null, null, null, null, null);
         } else if (request.hasAbortMove()) {
             return describeAbort(new MoveId(digest, request.getAbortMove().getAttempt()));
         } else if (request.getStartMove().getDestinationJurisdiction().isEmpty()) {
@@ -86,23 +82,33 @@ public record Order(
 
     public static Order describeMove(Digest digest, Optional<Topology.Location> destination) {
         String region = destination.map(location -> location.getRegion().name()).orElse(null);
-        return new Order("move", digest.toString(), null, region, null, null, null, null);
+        return new Order("move", digest.toString(), null, region, null, null, null, null, null);
     }
 
     public static Order describeErasure(Digest digest) {
-        return new Order("erase", digest.toString(), null, null, null, null, null, null);
+        return new Order("erase", digest.toString(), null, null, null, null, null, null, null);
     }
 
     public static Order describeAbort(MoveId moveId) {
-        return new Order("abort", moveId.digest().toString(), moveId.toString(), null, null, null, null, null);
+        return new Order("abort", moveId.digest().toString(), moveId.toString(), null, null, null, null, null, null);
+    }
+
+    public static Order describeRetirement(String node, long diskId) {
+        return new Order("retire_disk", null, null, null, node, HexFormat.of().toHexDigits(diskId), null, null, null);
+    }
+
+    public static Order describeNodeChange(String action, String target) {
+        return new Order(action, null, null, null, null, null, null, null, target);
+    }
+
+    public static Order describeRevocation(List<Topology.User> users) {
+        return new Order("revoke", null, null, null, null, null, null, users, null);
     }
 
     /** Describes a transaction on the catalog, unless it revokes no further user. */
     static Optional<Order> describeRevocation(Transaction transaction, Topology topology) {
         List<Topology.User> users = selectUnrevoked(Catalog.listRevokedUsers(transaction), topology);
-        return users.isEmpty()
-                ? Optional.empty()
-                : Optional.of(new Order("revoke", null, null, null, null, null, null, users));
+        return users.isEmpty() ? Optional.empty() : Optional.of(describeRevocation(users));
     }
 
     private static List<Topology.User> selectUnrevoked(List<Topology.User> users, Topology topology) {

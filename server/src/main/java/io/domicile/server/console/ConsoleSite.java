@@ -1,6 +1,5 @@
 package io.domicile.server.console;
 
-import io.domicile.client.DomicileClient;
 import io.domicile.server.json.StrictJson;
 import io.domicile.server.metrics.NodeMetrics;
 import java.io.IOException;
@@ -12,8 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The console's resources by name, independent of the HTTP server that hosts them. Thread-safe. */
 public final class ConsoleSite {
@@ -29,42 +28,53 @@ public final class ConsoleSite {
             "X-Content-Type-Options",
             "nosniff");
 
-    private final Map<String, Supplier<CompletableFuture<Resource>>> resources = new HashMap<>();
+    private static final Pattern DATA_NAME = Pattern.compile(
+            "sample-(?<sampled>.+)\\.json|move-(?<move>\\p{XDigit}{32}-\\d{1,10})-(?<source>.+)\\.json");
+
+    private final Map<String, Resource> resources = new HashMap<>();
+    private final List<String> jurisdictions;
+    private final DataSource source;
+
+    /** Supplies the JSON documents that change. */
+    public interface DataSource {
+        CompletableFuture<byte[]> fetchSample(String jurisdiction);
+
+        CompletableFuture<byte[]> fetchMove(String jurisdiction, String moveId);
+    }
 
     /** The body of a response. */
     public record Resource(String contentType, byte[] body) {}
 
     private record Settings(List<String> jurisdictions, List<Double> latencyBoundsSeconds) {}
 
-    /**
-     * Creates a site that sends no request to the cluster until a page polls it.
-     *
-     * @param clients returns the client of one of {@code jurisdictions}, with role admin or node
-     */
-    public ConsoleSite(List<String> jurisdictions, Function<String, DomicileClient> clients) {
-        addConstant("", readFile("index.html", "text/html"));
-        addConstant("console.css", readFile("console.css", "text/css"));
-        addConstant("console.js", readFile("console.js", "text/javascript"));
-        addConstant("settings.json", encodeJson(new Settings(jurisdictions, NodeMetrics.listLatencyBounds())));
-        for (String jurisdiction : jurisdictions) {
-            Sampler sampler = new Sampler();
-            resources.put(
-                    "sample-" + jurisdiction + ".json",
-                    () -> sampler.takeSample(clients.apply(jurisdiction)).thenApply(ConsoleSite::encodeJson));
-        }
+    /** Creates a site that sends no request to the cluster until a page polls it. */
+    public ConsoleSite(List<String> jurisdictions, DataSource source) {
+        this.jurisdictions = jurisdictions;
+        this.source = source;
+        resources.put("", readFile("index.html", "text/html"));
+        resources.put("console.css", readFile("console.css", "text/css"));
+        List.of("console.js", "charts.js").forEach(name -> resources.put(name, readFile(name, "text/javascript")));
+        resources.put(
+                "settings.json",
+                wrapJson(StrictJson.encode(new Settings(jurisdictions, NodeMetrics.listLatencyBounds()))));
     }
 
     /** Returns the resource, or empty if {@code name} is unknown. The name of the page is the empty string. */
     public Optional<CompletableFuture<Resource>> findResource(String name) {
-        return Optional.ofNullable(resources.get(name)).map(Supplier::get);
+        Matcher data = DATA_NAME.matcher(name);
+        if (!data.matches()) {
+            return Optional.ofNullable(resources.get(name)).map(CompletableFuture::completedFuture);
+        }
+        String moveId = data.group("move");
+        return Optional.of(data.group(moveId == null ? "sampled" : "source"))
+                .filter(jurisdictions::contains)
+                .map(jurisdiction ->
+                        moveId == null ? source.fetchSample(jurisdiction) : source.fetchMove(jurisdiction, moveId))
+                .map(json -> json.thenApply(ConsoleSite::wrapJson));
     }
 
-    private void addConstant(String name, Resource resource) {
-        resources.put(name, () -> CompletableFuture.completedFuture(resource));
-    }
-
-    private static Resource encodeJson(Object value) {
-        return new Resource("application/json", StrictJson.encode(value));
+    private static Resource wrapJson(byte[] json) {
+        return new Resource("application/json", json);
     }
 
     private static Resource readFile(String name, String mediaType) {

@@ -1,27 +1,35 @@
 package io.domicile.server.console;
 
-import io.domicile.client.Move;
 import io.domicile.client.ShardReport;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.ShardStatus;
-import io.domicile.server.pki.ReceiptJson;
-import io.domicile.server.pki.Receipts;
+import io.domicile.server.admin.DiskState;
+import io.domicile.server.admin.JurisdictionHealth;
+import io.domicile.server.pki.MoveJson;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one jurisdiction at one time. Counts are cumulative, and the page computes rates from two samples.
  *
+ * @param observer the node that asked the shards
  * @param timeMillis when the shards were asked
  * @param moves the oldest unfinished moves, and then the latest finished ones
  */
-record Sample(long timeMillis, int groupsPerHome, List<Region> regions, int unfinishedMoveCount, List<MoveRow> moves) {
+record Sample(
+        String observer,
+        long timeMillis,
+        JurisdictionHealth health,
+        List<DiskState> disksToRetire,
+        int groupsPerHome,
+        List<Region> regions,
+        int unfinishedMoveCount,
+        List<MoveJson> moves) {
     /**
      * One region.
      *
@@ -33,35 +41,13 @@ record Sample(long timeMillis, int groupsPerHome, List<Region> regions, int unfi
     /** The sums over the shards of one node. */
     record Node(
             String name,
-            boolean caughtUp,
-            long requests,
+            long startedAtMillis,
+            long served,
+            long refused,
             long electionsWon,
             long handoversWon,
             List<Long> readLatencyCounts,
             List<Long> writeLatencyCounts) {}
-
-    /** A move, with the holders that its receipt lists. An erasure has no destination. */
-    record MoveRow(
-            String moveId,
-            String state,
-            @Nullable String destinationHome,
-            List<String> waitingFor,
-            long startedAtMillis,
-            long finishedAtMillis,
-            @Nullable List<ReceiptJson.HolderJson> holders) {
-        static MoveRow convertMove(Move move) {
-            return new MoveRow(
-                    move.moveId(),
-                    move.state().getStateName(),
-                    move.destinationHome().or(move::destinationJurisdiction).orElse(null),
-                    move.waitingFor(),
-                    move.startedAtMillis(),
-                    move.finishedAtMillis(),
-                    move.receipt()
-                            .map(receipt -> Receipts.convertToJson(receipt).holders())
-                            .orElse(null));
-        }
-    }
 
     static List<Region> summarizeRegions(Topology topology, String jurisdiction, List<ShardReport> reports) {
         int[][] leaderCounts = countLeaders(topology, reports);
@@ -103,10 +89,9 @@ record Sample(long timeMillis, int groupsPerHome, List<Region> regions, int unfi
     private static Node summarizeNode(String name, List<ShardStatus> shards) {
         return new Node(
                 name,
-                shards.stream()
-                        .flatMap(shard -> shard.getGroupsList().stream())
-                        .allMatch(group -> group.getCaughtUp() && !group.getRecovering()),
-                sumCounter(shards, "requests"),
+                shards.getFirst().getNodeCosts().getStartedAtMillis(),
+                sumCounter(shards, "operations_served"),
+                sumCounter(shards, "operations_refused"),
                 sumCounter(shards, "elections_won"),
                 sumCounter(shards, "handovers_won"),
                 sumBuckets(shards, ShardStatus::getReadLatencyCountsList),

@@ -28,6 +28,8 @@ enum Endpoint {
     START_MOVE(POST, Paths.CUSTOMER + "/moves"),
     GET_MOVE(GET, Paths.MOVE),
     ABORT_MOVE(POST, Paths.MOVE + "/abort"),
+    GET_STATUS(GET, "/v1/status"),
+    ADMINISTER(POST, "/v1/admin"),
     GET_HEALTH(GET, "/healthz"),
     GET_READINESS(GET, "/readyz"),
     GET_METRICS(GET, "/metrics"),
@@ -69,7 +71,8 @@ enum Endpoint {
                 || this == PUT_RECORD
                 || this == TRANSACT
                 || this == REHOME
-                || this == START_MOVE;
+                || this == START_MOVE
+                || this == ADMINISTER;
     }
 
     PathTemplate.@Nullable Match matchPath(String rawPath) {
@@ -90,14 +93,15 @@ enum Endpoint {
             case GET_HEALTH, GET_READINESS, GET_METRICS -> Permission.MONITOR;
             case CREATE_CUSTOMER, GET_CUSTOMER, PUT_RECORD, GET_RECORD, DELETE_RECORD, SCAN, TRANSACT, REHOME ->
                 Permission.ACCESS_DATA;
-            case ERASE_CUSTOMER, START_MOVE, GET_MOVE, ABORT_MOVE, GET_CONSOLE -> Permission.OPERATE;
+            case ERASE_CUSTOMER, START_MOVE, GET_MOVE, ABORT_MOVE, GET_STATUS, ADMINISTER, GET_CONSOLE ->
+                Permission.OPERATE;
         };
     }
 
     int getMaxBodyBytes() {
         return switch (this) {
             case PUT_RECORD -> Limits.MAX_VALUE_BYTES;
-            case TRANSACT -> MAX_TRANSACTION_BODY_BYTES;
+            case TRANSACT, ADMINISTER -> MAX_TRANSACTION_BODY_BYTES;
             default -> MAX_SMALL_BODY_BYTES;
         };
     }

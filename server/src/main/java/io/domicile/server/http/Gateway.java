@@ -22,6 +22,7 @@ import io.domicile.client.ScanQuery;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Digester;
 import io.domicile.protocol.MoveId;
+import io.domicile.server.admin.AdminService;
 import io.domicile.server.audit.AuditLog;
 import io.domicile.server.audit.Order;
 import io.domicile.server.console.ConsoleSite;
@@ -58,6 +59,7 @@ final class Gateway implements RequestExecutor {
     private final NodeMonitor monitor;
     private final NodeMetrics metrics;
     private final ConsoleSite console;
+    private final AdminService admin;
 
     @RefusesNull
     record HomeJson(String home) {}
@@ -68,6 +70,7 @@ final class Gateway implements RequestExecutor {
     Gateway(
             DomicileClient client,
             ConsoleSite console,
+            AdminService admin,
             byte[] clusterSecret,
             AuditLog auditLog,
             NodeMonitor monitor,
@@ -78,6 +81,7 @@ final class Gateway implements RequestExecutor {
         this.monitor = monitor;
         this.metrics = metrics;
         this.console = console;
+        this.admin = admin;
     }
 
     @Override
@@ -116,6 +120,9 @@ final class Gateway implements RequestExecutor {
                 console.findResource(head.getResourceName())
                         .orElseThrow(() -> new RouteException(List.of()))
                         .thenApply(Gateway::createConsoleResponse);
+            case GET_STATUS ->
+                admin.getSurveyor().surveyShards().thenApply(survey -> createJsonResponse(OK, survey.status()));
+            case ADMINISTER -> admin.executeRequest(caller, body).thenApply(result -> createJsonResponse(OK, result));
             case GET_HEALTH -> monitor.checkHealth().thenApply(Gateway::createProbeResponse);
             case GET_READINESS -> monitor.checkReadiness().thenApply(Gateway::createProbeResponse);
             case GET_METRICS ->

@@ -1,6 +1,8 @@
 package io.domicile.server.http;
 
 import io.domicile.client.DomicileClient;
+import io.domicile.protocol.Role;
+import io.domicile.server.admin.AdminService;
 import io.domicile.server.audit.AuditLog;
 import io.domicile.server.console.ConsoleSite;
 import io.domicile.server.http.HttpConnection.Drain;
@@ -24,6 +26,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.GlobalEventExecutor;
@@ -56,6 +59,7 @@ public final class HttpApi {
             RevocationFilter revocations,
             Function<EventLoop, DomicileClient> clients,
             ConsoleSite console,
+            AdminService admin,
             byte[] clusterSecret,
             AuditLog auditLog,
             NodeMonitor monitor,
@@ -63,7 +67,7 @@ public final class HttpApi {
         this.tls = tls;
         this.revocations = revocations;
         this.gatewayFactory =
-                loop -> new Gateway(clients.apply(loop), console, clusterSecret, auditLog, monitor, metrics);
+                loop -> new Gateway(clients.apply(loop), console, admin, clusterSecret, auditLog, monitor, metrics);
         this.metrics = metrics;
     }
 
@@ -111,7 +115,11 @@ public final class HttpApi {
             if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
                 Identity caller = tls.authenticatePeer(context.pipeline().get(SslHandler.class));
                 if (!revocations.admitChannel(context.channel(), caller)) {
-                    throw new HandshakeException(caller.describeRevocation());
+                    if (caller.role() == Role.NODE) {
+                        throw new HandshakeException(caller.describeRevocation());
+                    }
+                    context.pipeline().addLast(new HttpResponseEncoder(), new RevocationResponder(caller));
+                    return;
                 }
                 ExpiryTimer.closeAtExpiry(context.channel());
                 limits.handshakes().removeChannel(context.channel());

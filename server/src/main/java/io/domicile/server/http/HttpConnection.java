@@ -44,6 +44,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     static final int BODY_TIMEOUT_SECONDS = 4;
     static final int IDLE_TIMEOUT_SECONDS = 120;
     private static final int LINGER_SECONDS = 5;
+    private static final String CONSOLE_ADVICE =
+            "run 'domicile console', or restart the browser with a certificate from 'cert issue --role admin': ";
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
     private final Identity caller;
@@ -176,7 +178,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             Permission permission = head.getEndpoint().getRequiredPermission();
             if (!caller.role().hasPermission(permission)) {
                 throw new DomicileException(
-                        ErrorCode.PERMISSION_DENIED, caller.role().describeRefusal(exchange.label, permission));
+                        ErrorCode.PERMISSION_DENIED,
+                        (head.getEndpoint() == Endpoint.GET_CONSOLE ? CONSOLE_ADVICE : "")
+                                + caller.role().describeRefusal(exchange.label, permission));
             }
             exchange.body = new RequestBody(head.getEndpoint().getMaxBodyBytes(), account);
             exchange.body.checkSize(contentLength);

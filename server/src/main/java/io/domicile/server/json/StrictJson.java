@@ -56,7 +56,12 @@ public final class StrictJson {
 
     /** Like {@link #parse}, for the operator's files, which may have any size. */
     public static <T> T parseFile(Path file, Class<T> type) throws IOException {
-        return parse(FILE_MAPPER, Files.readAllBytes(file), type);
+        return parseUnbounded(Files.readAllBytes(file), type);
+    }
+
+    /** Like {@link #parse}, without a limit on the size, for the documents of operators and nodes. */
+    public static <T> T parseUnbounded(byte[] json, Class<T> type) {
+        return parse(FILE_MAPPER, json, type);
     }
 
     private static <T> T parse(ObjectMapper mapper, byte[] json, Class<T> type) {

@@ -142,7 +142,7 @@ final class ClientSessions {
         Responder observer = responder;
         if (request.getCommandCase() == Request.CommandCase.GET_SHARD_STATUS) {
             observer = createStatusResponder(responder);
-        } else if (isSampled) {
+        } else if (isSampled && request.isDataOperation()) {
             LatencyRecorder latency = request.isWrite() ? writeLatency : readLatency;
             long startNanos = System.nanoTime();
             observer = response -> {

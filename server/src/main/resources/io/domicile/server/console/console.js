@@ -1,24 +1,44 @@
+// @ts-check
 // Polls each jurisdiction separately, so an unavailable one delays no other. All strings are inserted as text nodes.
+// The nodes judge the health; this page only adds whether its own data is current.
+import {appendEntry, formatTime, renderChart, sumValues} from './charts.js';
+
 const POLL_INTERVAL_MILLIS = 1000;
-const FETCH_TIMEOUT_MILLIS = 10_000;
-const HISTORY_MILLIS = 120_000;
-// Nodes time only a sample of the requests, so one interval has too few values for a percentile.
-const LATENCY_WINDOW_MILLIS = 5000;
+const STALE_MILLIS = 3000;
+const FETCH_TIMEOUT_MILLIS = 15_000;
 const MAX_EVENT_COUNT = 50;
-const CHART = {left: 40, right: 398, top: 6, bottom: 80};
+
+/** @typedef {import('./charts.js').Entry} Entry */
+/** @typedef {{name: string, region: string, state: string, disk_full: boolean}} NodeHealth */
+/** @typedef {{serving: boolean, accepts_writes: boolean, survives_region_loss: boolean, problems: string[], nodes: NodeHealth[]}} Health */
+/** @typedef {{name: string, leader_counts: number[], nodes: any[]}} Region */
+/**
+ * @typedef {{observer: string, time_millis: number, health: Health, disks_to_retire: {node: string, disk_id: string}[],
+ *   regions: Region[], unfinished_move_count: number, moves: any[]}} Sample
+ */
 
 const formatCount = new Intl.NumberFormat('en', {maximumFractionDigits: 0}).format;
-const formatAxisValue = new Intl.NumberFormat('en', {notation: 'compact', maximumSignificantDigits: 3}).format;
-const sumValues = values => values.reduce((sum, value) => sum + value, 0);
 
+/** @param {number} durationMillis */
+const waitMillis = durationMillis => new Promise(resolve => setTimeout(resolve, durationMillis));
+
+/** @param {ParentNode} parent @param {string} selector */
+const getElement = (parent, selector) => /** @type {HTMLElement} */ (parent.querySelector(selector));
+
+/** @param {string} name @returns {Promise<{body?: any, problem?: {code: string, detail: string}}>} */
 async function fetchJson(name) {
-  const response = await fetch(name, {signal: AbortSignal.timeout(FETCH_TIMEOUT_MILLIS)});
-  if (!response.ok) {
-    throw new Error(`HTTP status ${response.status}: ${await response.text()}`);
+  try {
+    const response = await fetch(name, {signal: AbortSignal.timeout(FETCH_TIMEOUT_MILLIS)});
+    if (!response.headers.get('Content-Type')?.includes('json')) {
+      return {problem: {code: response.status === 403 ? 'permission_denied' : '', detail: await response.text()}};
+    }
+    return response.ok ? {body: await response.json()} : {problem: await response.json()};
+  } catch (error) {
+    return {problem: {code: '', detail: `This page cannot reach ${location.host} (${error}). It keeps trying.`}};
   }
-  return response.json();
 }
 
+/** @param {string} tag @param {string} className @param {...(Node|string)} children */
 function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
   element.className = className;
@@ -26,144 +46,86 @@ function createElement(tag, className, ...children) {
   return element;
 }
 
-function createShape(tag, attributes, ...children) {
-  const shape = document.createElementNS('http://www.w3.org/2000/svg', tag);
-  Object.entries(attributes).forEach(([name, value]) => shape.setAttribute(name, value));
-  shape.append(...children);
-  return shape;
-}
-
-function createTime(timeMillis) {
-  return createElement('time', '', new Date(timeMillis).toLocaleTimeString('en-GB'));
-}
-
-/** Returns the increase of a region's counters. A node that restarted or missed either sample is left out. */
-function subtractCounters(region, previousRegion) {
-  const pairs = region.nodes
-    .map(node => [node, previousRegion.nodes.find(previous => previous.name === node.name)])
-    .filter(([node, previous]) => previous && node.requests >= previous.requests);
-  const sumIncreases = getCount => sumValues(pairs.map(([node, previous]) => getCount(node) - getCount(previous)));
-  const subtractBuckets = field => (pairs[0]?.[0][field] ?? []).map((_, index) => sumIncreases(node => node[field][index]));
-  return {
-    requests: pairs.length > 0 ? sumIncreases(node => node.requests) : null,
-    elections: sumIncreases(node => node.elections_won),
-    handovers: sumIncreases(node => node.handovers_won),
-    read: subtractBuckets('read_latency_counts'),
-    write: subtractBuckets('write_latency_counts'),
-  };
-}
-
-/** Interpolates within a bucket, as histogram_quantile of Prometheus does. Returns null without observations. */
-function estimateQuantileMillis(quantile, histograms) {
-  const bounds = settings.latency_bounds_seconds;
-  let rank = quantile * sumValues(histograms.flat());
-  if (rank <= 0) {
-    return null;
+/** @param {HTMLElement} list @param {HTMLElement[]} items */
+function replaceItems(list, items) {
+  // Replacing an unchanged list would clear the user's selection.
+  if (list.textContent !== items.map(item => item.textContent).join('')) {
+    list.replaceChildren(...items);
   }
-  for (const [index, upperBound] of bounds.entries()) {
-    const count = sumValues(histograms.map(histogram => histogram[index] ?? 0));
-    if (rank <= count) {
-      const lowerBound = bounds[index - 1] ?? 0;
-      return 1000 * (lowerBound + (upperBound - lowerBound) * rank / count);
-    }
-    rank -= count;
-  }
-  return 1000 * bounds.at(-1);
 }
 
-/** Appends one point per region to `history`, and drops the points that have left the charts. */
-function appendPoints(history, sample, previous) {
-  const entry = {
-    timeMillis: sample.time_millis,
-    points: sample.regions.map((region, index) => ({increase: subtractCounters(region, previous.regions[index])})),
-  };
-  history.push(entry);
-  const recentEntries = history.filter(each => each.timeMillis > entry.timeMillis - LATENCY_WINDOW_MILLIS);
-  entry.points.forEach((point, index) => {
-    if (point.increase.requests !== null) {
-      point.rate = 1000 * point.increase.requests / (sample.time_millis - previous.time_millis);
-      for (const kind of ['read', 'write']) {
-        const histograms = recentEntries.map(each => each.points[index].increase[kind]);
-        point[`${kind}Median`] = estimateQuantileMillis(0.5, histograms);
-        point[`${kind}P99`] = estimateQuantileMillis(0.99, histograms);
-      }
-    }
-  });
-  history.splice(0, history.findIndex(each => each.timeMillis >= entry.timeMillis - HISTORY_MILLIS));
+/** @param {HTMLElement} section @param {string} severity @param {string} verdict @param {string} redundancy @param {string[]} problems */
+function renderVerdict(section, severity, verdict, redundancy, problems) {
+  Object.assign(getElement(section, '.badge'), {className: `badge ${severity}`, textContent: verdict});
+  getElement(section, '.redundancy').textContent = redundancy;
+  replaceItems(getElement(section, '.problems'), problems.map(problem => createElement('li', 'problem', problem)));
 }
 
-/** Draws one line per region and field. The lines of the first field are solid. */
-function renderChart(svg, history, ...fields) {
-  const points = history.flatMap(entry => entry.points);
-  const peak = Math.max(1, ...fields.flatMap(field => points.map(point => point[field] ?? 0)));
-  const magnitude = 10 ** Math.floor(Math.log10(peak));
-  const maximum = magnitude * [1, 2, 3, 5, 10].find(factor => factor * magnitude >= peak);
-  const latest = history.at(-1);
-  const scaleX = timeMillis => CHART.right - (CHART.right - CHART.left) * (latest.timeMillis - timeMillis) / HISTORY_MILLIS;
-  const scaleY = value => CHART.bottom - (CHART.bottom - CHART.top) * value / maximum;
-  const grid = [0, maximum / 2, maximum].flatMap(value => [
-    createShape('line', {x1: CHART.left, x2: CHART.right, y1: scaleY(value), y2: scaleY(value)}),
-    createShape('text', {x: CHART.left - 6, y: scaleY(value) + 3}, formatAxisValue(value)),
-  ]);
-  const lines = fields.flatMap(field => latest.points.map((_, regionIndex) => {
-    const values = history.map(entry => entry.points[regionIndex][field]);
-    const commands = values.map((value, index) => value == null
-      ? ''
-      : `${values[index - 1] == null ? 'M' : 'L'}${scaleX(history[index].timeMillis)} ${scaleY(value)}h0`);
-    return createShape('path', {class: `region-${regionIndex} ${field === fields[0] ? '' : 'secondary'}`, d: commands.join('')});
-  }));
-  svg.replaceChildren(...grid, ...lines);
-}
-
-function renderBadge(section, severity, text) {
-  Object.assign(section.querySelector('.badge'), {className: `badge ${severity}`, textContent: text, title: ''});
-}
-
-function renderRegions(section, sample, points) {
-  section.querySelector('.regions').replaceChildren(...sample.regions.map((region, index) => {
-    const leaders = region.leader_counts.flatMap((count, home) =>
-      count > 0 ? [createElement('span', `leaders region-${home}`, `${sample.regions[home].name}: ${count}`)] : []);
-    const rate = points?.[index].rate;
-    return createElement('tr', '',
-      createElement('td', `region-${index}`, region.name),
-      createElement('td', region.nodes.length < region.node_count ? 'error' : '', `${region.nodes.length}/${region.node_count} up`),
-      createElement('td', '', ...leaders),
-      createElement('td', 'number', rate == null ? '–' : formatCount(rate)));
-  }));
-  const leaderCount = sumValues(sample.regions.flatMap(region => region.leader_counts));
-  const leaderlessCount = sample.groups_per_home * sample.regions.length - leaderCount;
-  const downCount = sumValues(sample.regions.map(region => region.node_count - region.nodes.length));
-  // Only leaders report moves.
-  section.querySelector('.count').textContent = leaderlessCount > 0 ? 'unknown' : formatCount(sample.unfinished_move_count);
-  if (leaderlessCount > 0) {
-    renderBadge(section, 'error', `Groups without a leader: ${leaderlessCount}`);
-  } else if (downCount > 0) {
-    renderBadge(section, 'warning', `Serving; nodes down: ${downCount}`);
-  } else if (sample.regions.some(region => region.nodes.some(node => !node.caught_up))) {
-    renderBadge(section, 'warning', 'Serving; replicas are catching up');
+/** @param {HTMLElement} section @param {Sample} sample */
+function renderHealth(section, {health, disks_to_retire: disks}) {
+  const problems = [...health.problems, ...disks.map(disk =>
+    `Moves and erasures wait for a former disk. Once it is destroyed, run 'disk retire ${disk.node} ${disk.disk_id}'.`)];
+  const redundancy = health.survives_region_loss ? 'Survives the loss of a region.' : 'Would not survive the loss of a region.';
+  if (health.accepts_writes) {
+    renderVerdict(section, problems.length > 0 ? 'warning' : 'ok', 'Serving', redundancy, problems);
   } else {
-    renderBadge(section, 'ok', 'Serving; all replicas caught up');
+    renderVerdict(section, 'error', health.serving ? 'Refuses writes' : 'Refuses requests', redundancy, problems);
   }
 }
 
-function renderEvents(list, sample, previous, points) {
-  const addEvent = text => list.prepend(createElement('li', '', createTime(sample.time_millis), text));
-  sample.regions.forEach((region, index) => {
-    if (region.nodes.length !== previous.regions[index].nodes.length) {
-      addEvent(`${region.name}: ${region.nodes.length} of ${region.node_count} nodes respond`);
-    }
+/** @param {HTMLElement} section @param {{code: string, detail: string}} problem */
+function renderFailure(section, {code, detail}) {
+  section.classList.add('stale');
+  if (code === 'unavailable') {
+    renderVerdict(section, 'error', 'No node answers', '', [detail]);
+  } else {
+    renderVerdict(section, 'unknown', code === 'permission_denied' ? 'Access refused' : 'No current data',
+      'The state of the jurisdiction is unknown.', [detail]);
+  }
+}
+
+/** @param {HTMLElement} section @param {Sample} sample @param {Entry} entry */
+function renderRegions(section, sample, {points}) {
+  /** @param {Entry['points']} selected */
+  const createRates = selected => ['served', 'refused'].map(field => {
+    const rates = selected.flatMap(point => point[field] ?? []);
+    const isRefusing = field === 'refused' && sumValues(rates) > 0;
+    return createElement('td', `number ${isRefusing ? 'error' : ''}`, rates.length > 0 ? formatCount(sumValues(rates)) : '–');
   });
-  points.forEach(({increase}, index) => {
-    if (increase.elections > 0) {
-      addEvent(`${sample.regions[index].name} took over ${increase.elections} groups by election`);
+  /** @param {NodeHealth[]} nodes */
+  const createNodeCount = nodes => {
+    const upCount = nodes.filter(node => node.state === 'up').length;
+    return createElement('td', upCount < nodes.length ? 'error' : '', `${upCount}/${nodes.length}`);
+  };
+  getElement(section, '.regions').replaceChildren(
+    ...sample.regions.map((region, index) => createElement('tr', '',
+      createElement('td', `region-${index}`, region.name),
+      createNodeCount(sample.health.nodes.filter(node => node.region === region.name)),
+      createElement('td', '', ...region.leader_counts.flatMap((count, home) =>
+        count > 0 ? [createElement('span', `leaders region-${home}`, `${sample.regions[home].name}: ${count}`)] : [])),
+      ...createRates([points[index]]))),
+    createElement('tr', 'total', createElement('td', '', 'Total'), createNodeCount(sample.health.nodes), createElement('td', ''), ...createRates(points)));
+}
+
+/** @param {HTMLElement} list @param {Sample} sample @param {Sample} previous @param {Entry} entry */
+function renderEvents(list, sample, previous, {increases}) {
+  /** @param {string} text */
+  const addEvent = text => list.prepend(createElement('li', '', createElement('time', '', formatTime(sample.time_millis)), text));
+  sample.health.nodes
+    .filter(node => !previous.health.nodes.some(each => each.name === node.name && each.state === node.state))
+    .forEach(node => addEvent(`${node.name} is ${node.state.replace('_', ' ')}`));
+  increases.forEach(({elections, handovers}, index) => {
+    if (elections > 0) {
+      addEvent(`${sample.regions[index].name} took over ${elections} groups by election`);
     }
-    if (increase.handovers > 0) {
-      addEvent(`${sample.regions[index].name} received ${increase.handovers} groups by handover`);
+    if (handovers > 0) {
+      addEvent(`${sample.regions[index].name} received ${handovers} groups by handover`);
     }
   });
   [...list.children].slice(MAX_EVENT_COUNT).forEach(item => item.remove());
 }
 
+/** @param {any} holder */
 function describeHolder(holder) {
   if (holder.overwritten === false) {
     return `${holder.node} deleted but not overwritten (${holder.file_system})`;
@@ -171,64 +133,103 @@ function describeHolder(holder) {
   return `${holder.node} ${holder.retired ? 'retired' : 'erased'}`;
 }
 
-function describeProgress(move) {
-  if (move.holders) {
-    return 'Receipt: ' + move.holders.map(describeHolder).join(', ');
-  }
-  return move.waiting_for.length > 0 ? `Waiting for ${move.waiting_for.join(', ')}` : '';
+/** @param {any} move */
+function createMoveItem(move) {
+  const destination = move.destination_home ?? move.destination_jurisdiction;
+  const seconds = (Date.parse(move.finished_at) - Date.parse(move.started_at)) / 1000;
+  const obstacles = move.waiting_for.length > 0 ? `Waiting for ${move.waiting_for.join(', ')}` : '';
+  return createElement('li', '',
+    move.started_at ? createElement('time', '', new Date(move.started_at).toLocaleString('en-GB', {dateStyle: 'medium', timeStyle: 'medium'})) : '',
+    destination ? `Move to ${destination}: ` : 'Erasure: ',
+    createElement('strong', '', move.state),
+    Number.isNaN(seconds) ? '' : ` after ${seconds.toFixed(1)} s`,
+    createElement('div', 'detail', move.receipt ? `Receipt: ${move.receipt.holders.map(describeHolder).join(', ')}` : obstacles),
+    createElement('div', 'detail', createElement('code', '', move.move_id)));
 }
 
-function renderMoves(list, moves) {
-  list.replaceChildren(...moves.map(move => {
-    const action = move.destination_home ? `Move to ${move.destination_home}` : 'Erasure';
-    const seconds = (move.finished_at_millis - move.started_at_millis) / 1000;
-    return createElement('li', '',
-      move.started_at_millis > 0 ? createTime(move.started_at_millis) : '',
-      `${action}: `,
-      createElement('strong', '', move.state),
-      move.started_at_millis > 0 && move.finished_at_millis > 0 ? ` after ${seconds.toFixed(1)} s` : '',
-      createElement('div', 'detail', describeProgress(move)),
-      createElement('div', 'detail', createElement('code', '', move.move_id)));
-  }));
-}
-
+/** @param {HTMLElement} section @param {Entry[]} history @param {Sample} sample @param {Sample|null} previous */
 function renderSample(section, history, sample, previous) {
-  if (previous && sample.time_millis > previous.time_millis) {
-    appendPoints(history, sample, previous);
-    renderChart(section.querySelector('.rate'), history, 'rate');
-    renderChart(section.querySelector('.write'), history, 'writeMedian', 'writeP99');
-    renderChart(section.querySelector('.read'), history, 'readMedian', 'readP99');
-    renderEvents(section.querySelector('.events'), sample, previous, history.at(-1).points);
-  }
-  renderRegions(section, sample, history.at(-1)?.points);
-  // Replacing an unchanged list would clear the user's selection of a move id.
-  if (JSON.stringify(sample.moves) !== JSON.stringify(previous?.moves)) {
-    renderMoves(section.querySelector('.unfinished'), sample.moves.filter(move => move.finished_at_millis === 0));
-    renderMoves(section.querySelector('.finished'), sample.moves.filter(move => move.finished_at_millis > 0));
-  }
+  // Two nodes have different clocks, and a rate over a time without data would hide what happened in it.
+  const isContinuous = previous?.observer === sample.observer && !section.classList.contains('stale');
+  const entry = appendEntry(history, sample, previous, isContinuous, settings.latency_bounds_seconds);
+  section.classList.remove('stale');
+  section.classList.add('sampled');
+  renderHealth(section, sample);
+  renderRegions(section, sample, entry);
+  section.querySelectorAll('figure').forEach(figure =>
+    renderChart(figure, history, sample.regions.map(region => region.name), (figure.dataset.fields ?? '').split(' ')));
+  renderEvents(getElement(section, '.events'), sample, previous ?? sample, entry);
+  const unfinished = sample.moves.filter(move => !move.finished_at);
+  // Only leaders report moves.
+  getElement(section, '.count').textContent =
+    sample.health.serving ? `${unfinished.length} of ${formatCount(sample.unfinished_move_count)} listed` : 'unknown';
+  replaceItems(getElement(section, '.unfinished'), unfinished.map(createMoveItem));
+  replaceItems(getElement(section, '.finished'), sample.moves.filter(move => move.finished_at).map(createMoveItem));
+  section.querySelectorAll('ul').forEach(list => list.classList.toggle('scrolls', list.scrollHeight > list.clientHeight));
 }
 
+/** @param {string} name */
 async function pollJurisdiction(name) {
-  const section = document.getElementById('jurisdiction').content.firstElementChild.cloneNode(true);
-  section.querySelector('.name').textContent = name;
-  document.getElementById('jurisdictions').append(section);
+  const template = /** @type {HTMLTemplateElement} */ (getElement(document, 'template'));
+  const section = document.importNode(getElement(template.content, 'section'), true);
+  getElement(section, '.name').textContent = name;
+  getElement(document, 'main').append(section);
+  /** @type {Entry[]} */
   const history = [];
+  /** @type {Sample|null} */
   let previous = null;
+  let staleTimer = 0;
   for (;;) {
-    const interval = new Promise(resolve => setTimeout(resolve, POLL_INTERVAL_MILLIS));
-    try {
-      const sample = await fetchJson(`sample-${encodeURIComponent(name)}.json`);
-      renderSample(section, history, sample, previous);
-      section.classList.remove('stale');
+    const interval = waitMillis(POLL_INTERVAL_MILLIS);
+    const {body: sample, problem} = await fetchJson(`sample-${encodeURIComponent(name)}.json`);
+    clearTimeout(staleTimer);
+    if (problem) {
+      renderFailure(section, problem);
+    } else {
+      if (sample.time_millis !== previous?.time_millis) {
+        renderSample(section, history, sample, previous);
+      }
       previous = sample;
-    } catch (error) {
-      section.classList.add('stale');
-      renderBadge(section, 'error', 'No current data');
-      section.querySelector('.badge').title = error.message;
+      staleTimer = setTimeout(renderFailure, STALE_MILLIS, section, {code: '', detail: `No answer since ${formatTime(Date.now())}.`});
     }
     await interval;
   }
 }
 
-const settings = await fetchJson('settings.json');
+/** A move id does not name its source, so this asks every jurisdiction. @param {SubmitEvent} event */
+async function lookUpMove(event) {
+  event.preventDefault();
+  const moveId = /** @type {HTMLInputElement} */ (getElement(document, 'input')).value.trim().toLowerCase();
+  const list = getElement(document, '#lookup');
+  if (!/^[0-9a-f]{32}-\d{1,9}$/.test(moveId)) {
+    list.replaceChildren(createElement('li', '', 'A move id has 32 hexadecimal digits, a hyphen and a number.'));
+    return;
+  }
+  list.replaceChildren(createElement('li', '', 'Searching.'));
+  const errors = await Promise.any(settings.jurisdictions.map(async name => {
+    const {body: move, problem} = await fetchJson(`move-${moveId}-${encodeURIComponent(name)}.json`);
+    if (problem) {
+      throw new Error(`${name}: ${problem.detail}`);
+    }
+    list.replaceChildren(createMoveItem(move));
+  })).then(() => [], (/** @type {AggregateError} */ failure) => failure.errors);
+  if (errors.length > 0) {
+    list.replaceChildren(...errors.map(error => createElement('li', '', error.message)));
+  }
+}
+
+/** @returns {Promise<{jurisdictions: string[], latency_bounds_seconds: number[]}>} */
+async function fetchSettings() {
+  for (;;) {
+    const {body, problem} = await fetchJson('settings.json');
+    getElement(document, '#notice').textContent = problem?.detail ?? '';
+    if (body) {
+      return body;
+    }
+    await waitMillis(POLL_INTERVAL_MILLIS);
+  }
+}
+
+const settings = await fetchSettings();
 settings.jurisdictions.forEach(pollJurisdiction);
+getElement(document, 'form').addEventListener('submit', lookUpMove);

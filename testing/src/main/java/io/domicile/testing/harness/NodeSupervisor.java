@@ -2,10 +2,10 @@ package io.domicile.testing.harness;
 
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Polling;
-import io.domicile.cli.health.JurisdictionHealth;
 import io.domicile.cli.local.LocalCluster;
 import io.domicile.cli.local.LocalStatus;
 import io.domicile.client.DomicileClient;
+import io.domicile.server.admin.JurisdictionHealth;
 import io.domicile.testing.harness.RunLog.Check;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,26 +1,31 @@
 package io.domicile.testing.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.viewer.ConsoleViewer;
 import io.domicile.protocol.Role;
+import io.domicile.server.json.StrictJson;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Checks who can read the web console, and what its responses hold. */
+/** Checks who can read the web console, what its responses hold, and what a browser shows. */
 class ConsoleIT {
     private static final List<String> RESOURCES =
-            List.of("", "console.js", "console.css", "settings.json", "sample-eu.json");
+            List.of("", "console.js", "charts.js", "console.css", "settings.json", "sample-eu.json");
 
     @RegisterExtension
     private static final ClusterExtension CLUSTER = new ClusterExtension();
@@ -59,7 +64,9 @@ class ConsoleIT {
                 assertThat(fetchFromNode(name, "eu-2", "admin"))
                         .startsWith("HTTP/1.1 200")
                         .containsIgnoringCase("Content-Security-Policy: default-src 'none'");
-                assertThat(fetchFromNode(name, "eu-2", "app")).startsWith("HTTP/1.1 403");
+                assertThat(fetchFromNode(name, "eu-2", "app"))
+                        .startsWith("HTTP/1.1 403")
+                        .contains("cert issue --role admin");
                 assertThat(fetchFromNode(name, "us-1", "admin")).isEmpty();
                 assertThat(fetchResponse(nodeUrl + name, "--cacert", getCaFile()))
                         .isEmpty();
@@ -86,18 +93,101 @@ class ConsoleIT {
 
         JsonNode degraded = waitForSample(responses, moveId, "\"waiting_for\":[\"eu-3-0\"]", "[0,0,0],\"nodes\":[]");
         assertThat(degraded.at("/regions/2/nodes")).isEmpty();
-        assertThat(degraded.at("/regions/0/nodes/0/requests").asLong()).isPositive();
+        assertThat(degraded.at("/regions/0/nodes/0/served").asLong()).isPositive();
         assertThat(degraded.at("/regions/0/nodes/0/write_latency_counts")).isNotEmpty();
         CLUSTER.startAllNodes();
         JsonNode finished = waitForSample(responses, "\"state\":\"done\"");
 
-        assertThat(finished.at("/moves/0/holders").findValuesAsText("node"))
+        assertThat(finished.at("/moves/0/receipt/holders").findValuesAsText("node"))
                 .containsExactlyInAnyOrder("eu-1-0", "eu-2-0", "eu-3-0");
         assertThat(finished.at("/regions/2/leader_counts/2")).isEqualTo(finished.required("groups_per_home"));
         responses.add(fetchResponse(viewer.getUrl() + "sample-us.json"));
         responses.add(fetchFromNode("sample-eu.json", "eu-1", "admin"));
         assertThat(responses)
                 .allSatisfy(response -> assertThat(response).contains("regions").doesNotContain(marker));
+    }
+
+    @Test
+    void pageAndApiAgreeWithStatusInEveryOutage() throws IOException {
+        assumeThat(Browser.DRIVER).isExecutable();
+        try (Browser browser = new Browser()) {
+            browser.openPage(viewer.getUrl());
+            waitForVerdict(browser, "Serving", "Survives", "");
+
+            CLUSTER.runLocal("pause", "eu-1");
+            waitForVerdict(browser, "Serving", "Would not survive", "eu-1-0 unreachable");
+
+            CLUSTER.runLocal("pause", "eu-2");
+            browser.openPage(viewer.getUrl());
+            waitForVerdict(browser, "Refuses requests", "Would not survive", "eu-2-0 unreachable");
+
+            CLUSTER.runLocal("pause", "eu-3");
+            waitForText(browser, ".badge", "No node answers");
+            assertThat(browser.readText(".problems")).contains("eu-1-0", "eu-2-0", "eu-3-0");
+        }
+    }
+
+    @Test
+    void pageSurvivesFailedRequestsAndFindsFinishedMoveAtPhoneWidth() throws IOException {
+        assumeThat(Browser.DRIVER).isExecutable();
+        Curl admin = new Curl(CLUSTER, "eu-1", "admin");
+        admin.createCustomer("eu:looked-up");
+        String moveId = admin.moveCustomer("eu:looked-up", "br-1").getField("move_id");
+        try (Browser browser = new Browser()) {
+            browser.runDevToolsCommand(
+                    "Emulation.setDeviceMetricsOverride",
+                    Map.of("width", 340, "height", 700, "deviceScaleFactor", 1, "mobile", true));
+            browser.runDevToolsCommand("Network.enable", Map.of());
+            browser.runDevToolsCommand("Network.setBlockedURLs", Map.of("urls", List.of("*settings.json")));
+            browser.openPage(viewer.getUrl());
+            waitForText(browser, "#notice", "keeps trying");
+            browser.runDevToolsCommand("Network.setBlockedURLs", Map.of("urls", List.of()));
+            // The page's polls and the catalog's traffic are no operations.
+            waitForText(browser, ".total", "3/3\t\t0\t0");
+
+            browser.runScript(
+                    "document.querySelector('input').value = arguments[0]; document.forms[0].requestSubmit()", moveId);
+            waitForText(browser, "#lookup", "Move to br-1: done");
+            assertThat(browser.runScript("return document.documentElement.scrollWidth")
+                            .asInt())
+                    .isEqualTo(340);
+
+            // Requests now wait for a handler that never answers.
+            browser.runDevToolsCommand("Fetch.enable", Map.of());
+            waitForText(browser, ".problems", "No answer since");
+            assertThat(browser.readText(".badge")).isEqualTo("No current data");
+        }
+    }
+
+    /** Waits until the page, {@code status} and {@code GET /v1/status} list the same problems of eu. */
+    private static void waitForVerdict(Browser browser, String verdict, String redundancy, String problem)
+            throws IOException {
+        String statusUrl = CLUSTER.getNodeField("eu-3", "http_url") + "/v1/status";
+        waitForText(browser, ".badge", verdict);
+        waitForText(browser, ".redundancy", redundancy);
+        waitForText(browser, ".problems", problem);
+        ClusterExtension.waitUntil("the page and the API agree with status", () -> {
+            JsonNode health = parseHealth(CLUSTER.runCommand("status", "--region", "eu-3", "-o", "json")
+                    .stdout());
+            String problems = health.required("problems")
+                    .valueStream()
+                    .map(JsonNode::asText)
+                    .collect(Collectors.joining("\n"));
+            return health.required("serving").asBoolean() == verdict.equals("Serving")
+                    && problems.equals(browser.readText(".problems"))
+                    && health.equals(parseHealth(
+                            fetchWithCertificate(statusUrl, "eu-3", "admin").split("\r\n\r\n", 2)[1]));
+        });
+    }
+
+    private static JsonNode parseHealth(String status) {
+        return StrictJson.parse(status.getBytes(UTF_8), JsonNode.class).requiredAt("/jurisdictions/0");
+    }
+
+    private static void waitForText(Browser browser, String selector, String expectedText) {
+        ClusterExtension.waitUntil(
+                selector + " shows " + expectedText,
+                () -> browser.readText(selector).contains(expectedText));
     }
 
     /** Polls until a sample of eu has all {@code expectedTexts}, and adds every response to {@code responses}. */
@@ -110,8 +200,12 @@ class ConsoleIT {
     }
 
     private String fetchFromNode(String name, String region, String role) {
+        return fetchWithCertificate(nodeUrl + name, region, role);
+    }
+
+    private static String fetchWithCertificate(String url, String region, String role) {
         return fetchResponse(
-                nodeUrl + name,
+                url,
                 "--cacert",
                 getCaFile(),
                 "--cert",

@@ -1,6 +1,4 @@
-package io.domicile.cli.deploy;
-
-import static io.domicile.cli.console.CommandException.requireArgument;
+package io.domicile.server.admin;
 
 import io.domicile.protocol.Topology;
 import io.netty.util.NetUtil;
@@ -12,13 +10,13 @@ import java.util.Map;
 import java.util.regex.Pattern;
 
 /** Checks the addresses of a topology. It resolves no name, because {@code init} may run on an offline machine. */
-final class TopologyRules {
+public final class TopologyRules {
     private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9.-]{0,252}");
     private static final int MAX_PORT = 65_535;
 
     private TopologyRules() {}
 
-    static void validateAddresses(Topology topology) {
+    public static void validateAddresses(Topology topology) {
         listMembers(topology.listNodes()).forEach(TopologyRules::validateHost);
         validatePorts(topology);
         if (!isLoopbackOnly(topology)) {
@@ -26,7 +24,7 @@ final class TopologyRules {
         }
     }
 
-    static void validateDelays(Topology topology) {
+    public static void validateDelays(Topology topology) {
         for (Topology.Delay delay : topology.emulatedDelays()) {
             requireArgument(
                     topology.findRegion(delay.firstRegion()).isPresent()
@@ -38,7 +36,7 @@ final class TopologyRules {
     }
 
     /** Returns whether the topology describes a trial on one machine. */
-    static boolean isLoopbackOnly(Topology topology) {
+    public static boolean isLoopbackOnly(Topology topology) {
         return topology.listNodes().stream().allMatch(TopologyRules::isLoopback);
     }
 
@@ -100,5 +98,11 @@ final class TopologyRules {
     private static String normalizeHost(Topology.Node node) {
         String host = node.host().toLowerCase(Locale.ROOT);
         return host.equals("localhost") ? "127.0.0.1" : host;
+    }
+
+    static void requireArgument(boolean condition, String message) {
+        if (!condition) {
+            throw new IllegalArgumentException(message);
+        }
     }
 }

@@ -1,5 +1,6 @@
-package io.domicile.cli.health;
+package io.domicile.server.admin;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
@@ -133,6 +134,7 @@ public record JurisdictionHealth(
     }
 
     /** Returns what is left to repair or hand over. */
+    @JsonProperty(value = "problems", access = JsonProperty.Access.READ_ONLY)
     public List<String> listProblems() {
         List<String> problems = new ArrayList<>();
         nodes.stream().filter(node -> !node.isUp()).forEach(node -> problems.add(node.name() + " " + node.state()));

@@ -1,4 +1,4 @@
-package io.domicile.cli.operator;
+package io.domicile.server.admin;
 
 import io.domicile.client.ShardReport;
 import io.domicile.protocol.Topology;
@@ -17,7 +17,7 @@ import java.util.Map;
  * @param state {@code in_use}; {@code replaced} if its node runs with another disk; {@code unreachable} if its node
  *     does not answer; {@code retired} once every shard that answered has the operator's attestation
  */
-record Disk(String node, String diskId, String state) {
+public record DiskState(String node, String diskId, String state) {
     static final String IN_USE = "in_use";
     static final String RETIRED = "retired";
     private static final String REPLACED = "replaced";
@@ -26,7 +26,7 @@ record Disk(String node, String diskId, String state) {
     private record Key(String node, long diskId) {}
 
     /** Lists the disks that no node will use again, so that moves and erasures wait for their retirement. */
-    static List<Disk> listDisksToRetire(Topology topology, List<ShardReport> reports) {
+    public static List<DiskState> listDisksToRetire(Topology topology, List<ShardReport> reports) {
         return listDisks(topology, reports).stream()
                 .filter(disk -> disk.state.equals(REPLACED)
                         || (disk.state.equals(UNREACHABLE)
@@ -34,7 +34,7 @@ record Disk(String node, String diskId, String state) {
                 .toList();
     }
 
-    static List<Disk> listDisks(Topology topology, List<ShardReport> reports) {
+    public static List<DiskState> listDisks(Topology topology, List<ShardReport> reports) {
         Map<String, Long> currentDiskIds = new HashMap<>();
         Map<Key, Boolean> retiredByDisk = new HashMap<>();
         for (ShardReport report : reports) {
@@ -61,9 +61,9 @@ record Disk(String node, String diskId, String state) {
                     } else {
                         state = currentDiskId == key.diskId() ? IN_USE : REPLACED;
                     }
-                    return new Disk(key.node(), HexFormat.of().toHexDigits(key.diskId()), state);
+                    return new DiskState(key.node(), HexFormat.of().toHexDigits(key.diskId()), state);
                 })
-                .sorted(Comparator.comparing(Disk::node).thenComparing(Disk::diskId))
+                .sorted(Comparator.comparing(DiskState::node).thenComparing(DiskState::diskId))
                 .toList();
     }
 }

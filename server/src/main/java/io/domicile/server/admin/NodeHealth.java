@@ -1,4 +1,4 @@
-package io.domicile.cli.health;
+package io.domicile.server.admin;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.domicile.client.ShardReport;

@@ -1,0 +1,66 @@
+package io.domicile.server.admin;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.domicile.core.catalog.NodeAddress;
+import io.domicile.protocol.Topology;
+import java.util.List;
+import java.util.Map;
+
+/** The body of {@code POST /v1/admin}. Every request can be repeated safely. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "action")
+@JsonSubTypes({
+    @Type(AdminRequest.AddNode.class),
+    @Type(AdminRequest.DrainNode.class),
+    @Type(AdminRequest.RemoveNode.class),
+    @Type(AdminRequest.ReplaceRegion.class),
+    @Type(AdminRequest.RevokeUser.class),
+    @Type(AdminRequest.InspectNode.class),
+    @Type(AdminRequest.ReadMap.class),
+    @Type(AdminRequest.RetireDisk.class),
+    @Type(AdminRequest.RecordRecovery.class),
+    @Type(AdminRequest.ReadHistory.class)
+})
+public sealed interface AdminRequest {
+    /** Returns a {@link Topology}. {@code known} is the operator's, which may have newer maps of other jurisdictions. */
+    record AddNode(String region, NodeAddress address, Topology known) implements AdminRequest {}
+
+    /** Returns a {@link Topology}. */
+    record ReplaceRegion(String oldName, String newName, List<NodeAddress> addresses, Topology known)
+            implements AdminRequest {}
+
+    /** Returns a {@link NodeProgress}. */
+    record DrainNode(String node, boolean cancel) implements AdminRequest {}
+
+    /** Returns a {@link NodeProgress}. */
+    record RemoveNode(String node, boolean dead) implements AdminRequest {}
+
+    /** Returns a {@link NodeProgress}. */
+    record InspectNode(String node) implements AdminRequest {}
+
+    /** Returns a {@link Topology}. */
+    record RevokeUser(Topology.User user) implements AdminRequest {}
+
+    /** Returns a {@link Topology} with the catalog's map. */
+    record ReadMap() implements AdminRequest {}
+
+    /** Returns a {@link DiskState}. */
+    record RetireDisk(String node, long diskId) implements AdminRequest {}
+
+    /** Returns a {@link History.Entry}. */
+    record RecordRecovery(int incarnation, Map<String, Object> result) implements AdminRequest {}
+
+    /** Returns a {@link History}. */
+    record ReadHistory() implements AdminRequest {}
+
+    /** The map, and why a draining or removed node still holds data. */
+    record NodeProgress(Topology topology, List<String> waitingFor) {}
+
+    /** The retirements and recoveries that a catalog records, oldest first. */
+    record History(List<Entry> entries) {
+        /** {@code action} is {@code retire_disk} or {@code recover}, and {@code time} is in RFC 3339 format. */
+        public record Entry(
+                String jurisdiction, String action, String time, String user, Map<String, Object> details) {}
+    }
+}

@@ -1,0 +1,186 @@
+package io.domicile.server.admin;
+
+import io.domicile.client.DomicileClient;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
+import io.domicile.core.catalog.Catalog;
+import io.domicile.core.catalog.CatalogStore;
+import io.domicile.core.catalog.ClusterView;
+import io.domicile.core.catalog.MapEdits;
+import io.domicile.core.catalog.Obstacles;
+import io.domicile.protocol.Topology;
+import io.domicile.server.audit.AuditLog;
+import io.domicile.server.audit.Order;
+import io.domicile.server.json.StrictJson;
+import io.domicile.transport.Identity;
+import io.domicile.transport.TopologySource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks, audits and executes the requests of operators, each on a virtual thread. Thread-safe. */
+public final class AdminService {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminService.class);
+
+    private final String jurisdiction;
+    private final TopologySource topologySource;
+    private final AuditLog auditLog;
+    private final Catalog catalog;
+    private final Surveyor surveyor;
+    private final OperatorHistory history;
+
+    /** {@code client} has the node's certificate. */
+    public AdminService(DomicileClient client, CatalogStore store, TopologySource topologySource, AuditLog auditLog) {
+        this.topologySource = topologySource;
+        this.auditLog = auditLog;
+        jurisdiction = client.getJurisdiction();
+        catalog = new Catalog(store);
+        surveyor = new Surveyor(client, topologySource);
+        history = new OperatorHistory(client, catalog, surveyor);
+    }
+
+    public Surveyor getSurveyor() {
+        return surveyor;
+    }
+
+    /** Completes with the result that {@link AdminRequest} names, or with a {@link DomicileException}. */
+    public CompletableFuture<Object> executeRequest(Identity caller, byte[] body) {
+        return CompletableFuture.supplyAsync(
+                () -> auditAndRun(caller, StrictJson.parseUnbounded(body, AdminRequest.class)),
+                Thread::startVirtualThread);
+    }
+
+    /** Completes interrupted retirements in the background. One node of the jurisdiction calls it periodically. */
+    public void resumeRetirements() {
+        Thread.startVirtualThread(() -> {
+            try {
+                history.resumeRetirements(openSession());
+            } catch (DomicileException | CompletionException e) {
+                LOG.debug("Cannot resume retirements: {}", e.toString());
+            }
+        });
+    }
+
+    private Object auditAndRun(Identity caller, AdminRequest request) {
+        Order order = describeOrder(request);
+        if (order == null) {
+            return runRequest(caller, request);
+        }
+        AuditLog.RecordedOrder recorded = auditLog.recordOrder(caller, AuditLog.Protocol.HTTP, order)
+                .exceptionally(_ -> {
+                    throw new DomicileException(ErrorCode.UNAVAILABLE, AuditLog.FAILURE_DETAIL);
+                })
+                .join();
+        try {
+            Object result = runRequest(caller, request);
+            recorded.recordResult("accepted", null);
+            return result;
+        } catch (DomicileException e) {
+            // An earlier attempt may have reached the catalog.
+            recorded.recordResult((e.isRetryable() ? ErrorCode.OUTCOME_UNKNOWN : e.getCode()).getCodeName(), null);
+            throw e;
+        }
+    }
+
+    private Object runRequest(Identity caller, AdminRequest request) {
+        try {
+            return dispatchRequest(openSession(), caller, request);
+        } catch (CompletionException | IllegalArgumentException e) {
+            Throwable cause = e instanceof CompletionException ? e.getCause() : e;
+            if (cause instanceof IllegalArgumentException refusal) {
+                throw new DomicileException(ErrorCode.INVALID_ARGUMENT, String.valueOf(refusal.getMessage()));
+            }
+            throw cause instanceof DomicileException failure ? failure : e;
+        }
+    }
+
+    private Object dispatchRequest(CatalogSession session, Identity caller, AdminRequest request) {
+        return switch (request) {
+            case AdminRequest.AddNode add ->
+                addNodes(session, add.known(), topology -> MapEdits.addNode(topology, add.region(), add.address()));
+            case AdminRequest.ReplaceRegion replace -> {
+                ClusterView view = session.waitForLiveness();
+                yield addNodes(
+                        session,
+                        replace.known(),
+                        topology -> MapEdits.replaceRegion(
+                                topology, replace.oldName(), replace.newName(), replace.addresses(), view));
+            }
+            case AdminRequest.DrainNode drain -> {
+                session.updateMap(topology -> drain.cancel()
+                        ? MapEdits.resumeNode(topology, drain.node())
+                        : MapEdits.drainNode(topology, drain.node()));
+                yield inspectNode(session, drain.node());
+            }
+            case AdminRequest.RemoveNode remove -> {
+                ClusterView view = session.waitForLiveness();
+                yield describeNode(
+                        session.updateMap(
+                                topology -> MapEdits.removeNode(topology, remove.node(), view, remove.dead())),
+                        remove.node(),
+                        view);
+            }
+            case AdminRequest.InspectNode inspect -> inspectNode(session, inspect.node());
+            case AdminRequest.RevokeUser revoke -> revokeUser(session, revoke.user());
+            case AdminRequest.ReadMap _ -> session.readTopology();
+            case AdminRequest.RetireDisk retire -> history.retireDisk(session, caller, retire);
+            case AdminRequest.RecordRecovery recovery -> history.recordRecovery(session, caller, recovery);
+            case AdminRequest.ReadHistory _ -> history.readHistory(session);
+        };
+    }
+
+    private Topology addNodes(CatalogSession session, Topology known, Function<Topology, Topology.Jurisdiction> edit) {
+        return session.updateMap(stored -> {
+            Topology current = stored;
+            for (Topology.Jurisdiction map : known.jurisdictions()) {
+                current = map.name().equals(jurisdiction) ? current : current.withJurisdiction(map);
+            }
+            Topology.Jurisdiction edited = edit.apply(current);
+            TopologyRules.validateAddresses(current.withJurisdiction(edited));
+            return edited;
+        });
+    }
+
+    private static Topology revokeUser(CatalogSession session, Topology.User user) {
+        return session.updateMap(topology -> {
+            if (topology.findNode(user.name()).isPresent()) {
+                throw new IllegalArgumentException(user.name() + " is a node; 'node remove' revokes its certificate");
+            }
+            return MapEdits.revokeUser(topology, user);
+        });
+    }
+
+    private static AdminRequest.NodeProgress inspectNode(CatalogSession session, String name) {
+        ClusterView view = session.waitForLiveness();
+        return describeNode(session.readTopology(), name, view);
+    }
+
+    private static AdminRequest.NodeProgress describeNode(Topology topology, String name, ClusterView view) {
+        Topology.Node node = MapEdits.requireNode(topology, name);
+        return new AdminRequest.NodeProgress(
+                topology,
+                node.state() == Topology.NodeState.ACTIVE ? List.of() : Obstacles.listObstacles(topology, node, view));
+    }
+
+    private static @Nullable Order describeOrder(AdminRequest request) {
+        return switch (request) {
+            case AdminRequest.AddNode add ->
+                Order.describeNodeChange("add_node", add.address().name());
+            case AdminRequest.ReplaceRegion replace -> Order.describeNodeChange("replace_region", replace.oldName());
+            case AdminRequest.DrainNode drain ->
+                Order.describeNodeChange(drain.cancel() ? "cancel_drain" : "drain_node", drain.node());
+            case AdminRequest.RemoveNode remove -> Order.describeNodeChange("remove_node", remove.node());
+            case AdminRequest.RevokeUser revoke -> Order.describeRevocation(List.of(revoke.user()));
+            case AdminRequest.RetireDisk retire -> Order.describeRetirement(retire.node(), retire.diskId());
+            default -> null;
+        };
+    }
+
+    private CatalogSession openSession() {
+        return new CatalogSession(catalog, topologySource.getTopology(), jurisdiction);
+    }
+}
