@@ -99,6 +99,7 @@ final class OperatorCommands {
         ShardStatus.Builder status = ShardStatus.newBuilder()
                 .setDiskId(localShard.getDiskId())
                 .setStoredBytes(store.getStoredBytes())
+                .setCustomerCount(store.getCustomerCount())
                 .setDiskFull(health.isDiskFull())
                 .setRecovery(recovery.getStatus())
                 .setDamagedCustomerCount(customers.countDamagedCustomers())

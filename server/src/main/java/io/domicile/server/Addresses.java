@@ -4,6 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig.AddressOverride;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -53,5 +57,19 @@ final class Addresses {
                         region.name(), region.nodes().stream().map(replace).toList()))
                 .toList();
         return new Topology.Jurisdiction(map.name(), regions, map.version(), map.replicas(), map.revokedUsers());
+    }
+
+    /** Returns the addresses of {@code host} that this machine has, or else the first. */
+    static List<InetAddress> listLocalAddresses(String host) throws IOException {
+        InetAddress[] addresses = InetAddress.getAllByName(host);
+        List<InetAddress> localAddresses = new ArrayList<>();
+        for (InetAddress address : addresses) {
+            if (addresses.length > 1
+                    && !localAddresses.contains(address)
+                    && NetworkInterface.getByInetAddress(address) != null) {
+                localAddresses.add(address);
+            }
+        }
+        return localAddresses.isEmpty() ? List.of(addresses[0]) : localAddresses;
     }
 }

@@ -35,6 +35,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -292,6 +293,9 @@ public final class DomicileServer implements AutoCloseable {
                 metrics);
         httpApi = api;
         bindPort("http_port", setup.node.httpPort(), address -> api.bind(httpLoops, address));
+        if (setup.config.healthPort() != null) {
+            bindPort("health_port", setup.config.healthPort(), address -> api.bindHealthPort(serviceLoop, address));
+        }
         gossip.start();
         timers.startRetirements(admin, monitor);
         timers.start(
@@ -349,12 +353,14 @@ public final class DomicileServer implements AutoCloseable {
     }
 
     private void bindPort(String name, int port, Function<InetSocketAddress, ChannelFuture> binder) throws IOException {
-        ChannelFuture binding =
-                binder.apply(new InetSocketAddress(setup.node.host(), port)).awaitUninterruptibly();
-        if (!binding.isSuccess()) {
-            throw new IOException(
-                    "cannot listen on " + setup.node.host() + ":" + port + " (" + name + "): " + binding.cause(),
-                    binding.cause());
+        for (InetAddress address : Addresses.listLocalAddresses(setup.node.host())) {
+            ChannelFuture binding =
+                    binder.apply(new InetSocketAddress(address, port)).awaitUninterruptibly();
+            if (!binding.isSuccess()) {
+                throw new IOException(
+                        "cannot listen on " + setup.node.host() + ":" + port + " (" + name + "): " + binding.cause(),
+                        binding.cause());
+            }
         }
     }
 

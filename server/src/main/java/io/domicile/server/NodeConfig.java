@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param dialOverrides where to connect to other nodes, by node name, if that differs from the topology
  * @param deadNodeDelaySeconds how long a node must be silent before its replicas are rebuilt elsewhere; null for 300
  * @param auditDirectory null for {@code audit} in the data directory
+ * @param healthPort serves the health endpoints without TLS; null for no such port
  */
 public record NodeConfig(
         int formatVersion,
@@ -43,7 +44,8 @@ public record NodeConfig(
         @Nullable AddressOverride listen,
         @Nullable Map<String, AddressOverride> dialOverrides,
         @Nullable Integer deadNodeDelaySeconds,
-        @Nullable Path auditDirectory) {
+        @Nullable Path auditDirectory,
+        @Nullable Integer healthPort) {
     private static final int MIN_SECRET_BYTES = 16;
     public static final int FORMAT_VERSION = 1;
     public static final List<String> LOG_LEVELS = List.of("error", "warn", "info", "debug", "trace");
@@ -76,6 +78,7 @@ public record NodeConfig(
         if (!LOG_LEVELS.contains(logLevel)) {
             throw new IllegalArgumentException("log_level must be one of " + LOG_LEVELS + ", not '" + logLevel + "'");
         }
+        AddressOverride.validatePort("health_port", healthPort);
         if (memoryMib < MIN_MEMORY_MIB) {
             throw new IllegalArgumentException("memory_mib must be at least " + MIN_MEMORY_MIB + ", not " + memoryMib);
         }
@@ -122,7 +125,8 @@ public record NodeConfig(
                 listen,
                 dialOverrides,
                 deadNodeDelaySeconds,
-                auditDirectory == null ? null : file.resolveSibling(auditDirectory));
+                auditDirectory == null ? null : file.resolveSibling(auditDirectory),
+                healthPort);
     }
 
     /** Reads the key of the customers' digests. */

@@ -159,6 +159,7 @@ final class RunningCluster {
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 

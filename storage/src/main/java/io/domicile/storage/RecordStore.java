@@ -239,6 +239,9 @@ public interface RecordStore extends AutoCloseable {
 
     CacheCounts getCacheCounts();
 
+    /** Returns the number of customers with a header. */
+    long getCustomerCount();
+
     /** Returns the size of the changes that await a checkpoint. */
     long getDirtyBytes();
 

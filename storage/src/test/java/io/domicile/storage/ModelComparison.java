@@ -256,6 +256,7 @@ final class ModelComparison {
         Digest last = DIGESTS.get(random.nextInt(firstIndex, DIGESTS.size()));
         int limit = 1 + random.nextInt(DIGESTS.size());
         assertThat(store.listCustomers(first, last, limit)).isEqualTo(model.listCustomers(first, last, limit));
+        assertThat(store.getCustomerCount()).isEqualTo(model.getCustomerCount());
         assertThat(store.listCustomersWithUnfinishedMoves()).isEqualTo(model.listCustomersWithUnfinishedMoves());
     }
 

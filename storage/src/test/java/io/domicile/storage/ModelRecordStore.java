@@ -86,6 +86,11 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public long getCustomerCount() {
+        return customers.size();
+    }
+
+    @Override
     public CacheCounts getCacheCounts() {
         return new CacheCounts(0, 0, 0);
     }

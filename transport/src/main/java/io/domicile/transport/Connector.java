@@ -7,30 +7,20 @@ import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.protocol.wire.Hello;
 import io.domicile.protocol.wire.MapOffer;
 import io.domicile.protocol.wire.Welcome;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.netty.util.NetUtil;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
-import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -39,14 +29,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in the promise of the handshake.
 public final class Connector {
     /** Bounds the TCP connect, so that a lost SYN is not retried with the kernel's growing backoff. */
-    private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
-    /** Longer, because a process that has just started handles many TLS handshakes with cold code. */
+    /** Long, because a process that has just started handles many TLS handshakes with cold code. */
     private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
-
-    /** A host name lookup blocks, so it must not run on an event loop. */
-    private static final Executor RESOLVER =
-            Executors.newCachedThreadPool(new DefaultThreadFactory("domicile-resolver", true));
 
     private final TlsContexts tls;
 
@@ -226,40 +211,19 @@ public final class Connector {
                     HANDSHAKE_TIMEOUT_MILLIS,
                     TimeUnit.MILLISECONDS);
             promise.addListener(done -> timeout.cancel(false));
-            boolean isLiteral = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
-            CompletableFuture.supplyAsync(() -> new InetSocketAddress(host, port), isLiteral ? loop : RESOLVER)
-                    .thenAcceptAsync(this::connect, loop)
-                    .exceptionally(error -> {
-                        promise.tryFailure(error.getCause());
-                        return null;
-                    });
+            Dialer.dialHost(loop, host, port, this::initChannel).addListener(dialing -> {
+                if (!dialing.isSuccess()) {
+                    promise.tryFailure(dialing.cause());
+                }
+            });
             return promise;
         }
 
-        private void connect(InetSocketAddress address) {
-            if (address.isUnresolved()) {
-                promise.tryFailure(new UnknownHostException(address.getHostString()));
-                return;
-            }
-            ChannelFuture connecting = new Bootstrap()
-                    .group(loop)
-                    .channel(EventLoops.getSocketChannelType(loop))
-                    .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                    .handler(new ChannelInitializer<>() {
-                        @Override
-                        protected void initChannel(Channel channel) {
-                            Connection.initChannel(channel, tls.getClientContext(), Handshake.this);
-                        }
-                    })
-                    .connect(address);
-            connecting.addListener(connected -> {
-                if (!connected.isSuccess()) {
-                    promise.tryFailure(connected.cause());
-                }
-            });
+        private void initChannel(Channel channel) {
+            Connection.initChannel(channel, tls.getClientContext(), this);
             promise.addListener(done -> {
                 if (!done.isSuccess()) {
-                    connecting.channel().close();
+                    channel.close();
                 }
             });
         }

@@ -2,26 +2,15 @@ package io.domicile.transport;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
-import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.security.spec.InvalidKeySpecException;
-import java.security.spec.PKCS8EncodedKeySpec;
-import java.util.Base64;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
-/** The PEM files of a node or user, and the identity that the certificate states. The key is in PKCS#8. */
+/** The PEM files of a node or user, and the identity that the certificate states.  */
 public record Credentials(Path caFile, Path certificateFile, Path keyFile, Identity identity) {
-    private static final Pattern KEY_BLOCK =
-            Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----");
 
     /**
      * Reads the identity from {@code certificateFile}.
@@ -35,19 +24,6 @@ public record Credentials(Path caFile, Path certificateFile, Path keyFile, Ident
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(certificateFile + ": " + e.getMessage(), e);
         }
-    }
-
-    /**
-     * Returns the key of {@code keyFile}. Netty's own parser would load Bouncy Castle if it is on the class path, which
-     * delays the first request by 0.3 s.
-     */
-    PrivateKey readPrivateKey(String algorithm) throws IOException, GeneralSecurityException {
-        Matcher block = KEY_BLOCK.matcher(Files.readString(keyFile, StandardCharsets.ISO_8859_1));
-        if (!block.find()) {
-            throw new InvalidKeySpecException("the file does not hold an unencrypted PKCS#8 key");
-        }
-        return KeyFactory.getInstance(algorithm)
-                .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(block.group(1))));
     }
 
     /**

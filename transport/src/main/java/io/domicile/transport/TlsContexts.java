@@ -1,7 +1,6 @@
 package io.domicile.transport;
 
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -17,7 +16,6 @@ import java.security.cert.X509Certificate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
@@ -36,7 +34,7 @@ public final class TlsContexts {
         try {
             List<X509Certificate> chain = Credentials.readCertificates(credentials.certificateFile());
             PrivateKey key =
-                    credentials.readPrivateKey(chain.get(0).getPublicKey().getAlgorithm());
+                    KeyFiles.readPrivateKey(credentials.keyFile(), chain.get(0).getPublicKey());
             SslContext serverContext = buildContext(
                     authorities, SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE));
             // The connector checks the node name in the subject instead of a host name.
@@ -44,8 +42,11 @@ public final class TlsContexts {
                     authorities,
                     SslContextBuilder.forClient().keyManager(key, chain).endpointIdentificationAlgorithm(null));
             material = new Material(authorities, serverContext, clientContext);
-        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
-            throw reportUnusableKey(credentials, e);
+        } catch (IOException | IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "cannot use certificate " + credentials.certificateFile() + " with key " + credentials.keyFile()
+                            + ": " + e,
+                    e);
         }
     }
 
@@ -64,30 +65,6 @@ public final class TlsContexts {
         return new TlsContexts(credentials, foreignFiles);
     }
 
-    /** Returns a context for the JDK's HTTP client, which trusts only the authority of the own jurisdiction. */
-    public static SSLContext createJdkClientContext(Credentials credentials) {
-        List<X509Certificate> chain = Credentials.readCertificates(credentials.certificateFile());
-        try {
-            SslContextBuilder builder = SslContextBuilder.forClient()
-                    .sslProvider(SslProvider.JDK)
-                    .keyManager(
-                            credentials.readPrivateKey(
-                                    chain.get(0).getPublicKey().getAlgorithm()),
-                            chain)
-                    .trustManager(Credentials.readCertificates(credentials.caFile()));
-            return ((JdkSslContext) builder.build()).context();
-        } catch (IOException | GeneralSecurityException e) {
-            throw reportUnusableKey(credentials, e);
-        }
-    }
-
-    private static IllegalArgumentException reportUnusableKey(Credentials credentials, Exception cause) {
-        return new IllegalArgumentException(
-                "cannot use certificate " + credentials.certificateFile() + " with key " + credentials.keyFile() + ": "
-                        + cause,
-                cause);
-    }
-
     /** Uses the certificate and authorities of {@code renewed} for new connections. Open ones are unaffected. */
     public void replaceCertificates(TlsContexts renewed) {
         if (!renewed.identity.equals(identity)) {
@@ -104,7 +81,7 @@ public final class TlsContexts {
         return material.serverContext();
     }
 
-    SslContext getClientContext() {
+    public SslContext getClientContext() {
         return material.clientContext();
     }
 

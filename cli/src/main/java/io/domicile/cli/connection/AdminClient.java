@@ -11,13 +11,10 @@ import io.domicile.server.admin.ClusterStatus;
 import io.domicile.server.json.ProblemJson;
 import io.domicile.server.json.StrictJson;
 import io.domicile.transport.Credentials;
+import io.domicile.transport.EventLoops;
 import io.domicile.transport.TlsContexts;
-import io.netty.util.NetUtil;
+import io.netty.channel.EventLoopGroup;
 import java.net.HttpURLConnection;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -36,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls the admin API of one jurisdiction, on whichever node answers. Thread-safe. */
 public final class AdminClient implements AutoCloseable {
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
-    private static final Duration READ_TIMEOUT = Duration.ofSeconds(6);
+
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(60);
     /** A read that takes longer is also sent to the next node. */
     private static final Duration HEDGE_DELAY = Duration.ofMillis(500);
@@ -46,23 +42,19 @@ public final class AdminClient implements AutoCloseable {
 
     private final String jurisdiction;
     private final Supplier<Topology> topologySource;
-    private final HttpClient http;
+    private final TlsContexts tls;
+    private final EventLoopGroup loops = EventLoops.createGroup("admin", 1);
     private volatile String preferredNode = "";
 
     private record Answer(
             Topology.Node node,
-            @Nullable HttpResponse<byte[]> response,
+            HttpCall.@Nullable Result response,
             @Nullable Throwable error) {}
 
     AdminClient(String jurisdiction, Supplier<Topology> topologySource, CredentialFiles files) {
         this.jurisdiction = jurisdiction;
         this.topologySource = topologySource;
-        http = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .proxy(HttpClient.Builder.NO_PROXY)
-                .connectTimeout(CONNECT_TIMEOUT)
-                .sslContext(TlsContexts.createJdkClientContext(Credentials.load(files.ca(), files.cert(), files.key())))
-                .build();
+        tls = TlsContexts.createLocal(Credentials.load(files.ca(), files.cert(), files.key()));
     }
 
     /** Prefers the answer of a node that finds the jurisdiction serving, since another node may only be cut off. */
@@ -74,24 +66,25 @@ public final class AdminClient implements AutoCloseable {
 
     /** Returns the first body that {@code isFinal} accepts, or else the first that any node has sent. */
     public byte[] fetchResource(String path, Predicate<byte[]> isFinal) {
-        return sendRequest(path, HttpRequest.newBuilder().timeout(READ_TIMEOUT), HEDGE_DELAY, isFinal);
+        return sendRequest(path, new byte[0], READ_TIMEOUT, HEDGE_DELAY, isFinal);
     }
 
     public <T> T executeRequest(AdminRequest request, Class<T> resultType) {
-        HttpRequest.Builder post = HttpRequest.newBuilder()
-                .timeout(CHANGE_TIMEOUT)
-                .POST(HttpRequest.BodyPublishers.ofByteArray(StrictJson.encode(request)));
-        return StrictJson.parseUnbounded(sendRequest("/v1/admin", post, CHANGE_TIMEOUT, _ -> true), resultType);
+
+        return StrictJson.parseUnbounded(
+                sendRequest("/v1/admin", StrictJson.encode(request), CHANGE_TIMEOUT, CHANGE_TIMEOUT, _ -> true),
+                resultType);
     }
 
     @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The thread is a daemon.
     public void close() {
-        http.shutdownNow();
+        loops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The queue receives every result and error.
     private byte[] sendRequest(
-            String path, HttpRequest.Builder request, Duration hedgeDelay, Predicate<byte[]> isFinal) {
+            String path, byte[] body, Duration timeout, Duration hedgeDelay, Predicate<byte[]> isFinal) {
         Iterator<Topology.Node> nodes = listCandidates().iterator();
         BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
         List<String> errors = new ArrayList<>();
@@ -99,8 +92,8 @@ public final class AdminClient implements AutoCloseable {
         for (int pendingCount = 0; nodes.hasNext() || pendingCount > 0; ) {
             if (nodes.hasNext()) {
                 Topology.Node node = nodes.next();
-                URI uri = URI.create("https://" + NetUtil.toSocketAddressString(node.host(), node.httpPort()) + path);
-                http.sendAsync(request.uri(uri).build(), HttpResponse.BodyHandlers.ofByteArray())
+                HttpCall.sendRequest(loops.next(), tls, node, path, body)
+                        .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
                         .whenComplete((response, error) -> answers.add(new Answer(node, response, error)));
                 pendingCount++;
             }
@@ -112,10 +105,10 @@ public final class AdminClient implements AutoCloseable {
                 continue;
             }
             pendingCount--;
-            HttpResponse<byte[]> response = answer.response();
+            HttpCall.Result response = answer.response();
             if (response == null) {
                 errors.add(answer.node().name() + " (" + describeError(requireNonNull(answer.error())) + ")");
-            } else if (response.statusCode() != HttpURLConnection.HTTP_OK) {
+            } else if (response.status() != HttpURLConnection.HTTP_OK) {
                 ProblemJson problem = StrictJson.parse(response.body(), ProblemJson.class);
                 throw new CommandException(problem.code(), problem.detail());
             } else if (isFinal.test(response.body())) {
@@ -165,10 +158,11 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    /** The JDK reports a refused connection without a message. */
+    /** TLS errors state their reason only in the innermost cause. */
     private static String describeError(Throwable error) {
-        Throwable cause = error instanceof CompletionException ? requireNonNull(error.getCause()) : error;
-        return requireNonNullElse(cause.getMessage(), "no connection");
+        return error.getCause() != null
+                ? describeError(error.getCause())
+                : requireNonNullElse(error.getMessage(), error.getClass().getSimpleName());
     }
 
     private static ClusterStatus parseStatus(byte[] body) {

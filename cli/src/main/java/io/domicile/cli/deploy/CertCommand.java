@@ -21,6 +21,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,7 +30,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code cert} commands. */
-@Command(name = "cert", description = "Issue, renew and revoke certificates.")
+@Command(name = "cert", description = "Issue, renew and revoke certificates, and replace authorities.")
 public final class CertCommand {
     private static final int MAX_VALIDITY_DAYS = 3650;
 
@@ -118,7 +120,8 @@ public final class CertCommand {
                 ? authority.issueNodeCredential(region, options.name, listHosts(directory, options), validity)
                 : authority.issueUserCredential(region, options.role, options.name, validity);
         Files.createDirectories(options.outputDirectory);
-        files.write(authority, credential);
+        new IssuedUsers(directory).addUser(region, options.name);
+        files.write(directory.readTrustedAuthorities(location.jurisdiction().name()), credential);
 
         String expiresAt = credential.certificate().getNotAfter().toInstant().toString();
         console.printResult(
@@ -147,16 +150,41 @@ public final class CertCommand {
                 () -> table + "\n\nCopy each file to where it is used. A running node reloads its certificate.");
     }
 
+    @Command(name = "add-authority", description = "Issue from another authority, and trust it beside the present one.")
+    void addAuthority(
+            @Mixin DirectoryOption options,
+            @Parameters(index = "0", paramLabel = "JURISDICTION", description = "Its jurisdiction.")
+                    String jurisdiction,
+            @Parameters(index = "1", paramLabel = "CERT", description = "Its certificate, self-signed or intermediate.")
+                    Path certFile,
+            @Parameters(index = "2", paramLabel = "KEY", description = "Its ECDSA key.") Path keyFile)
+            throws IOException {
+        printTrustFiles(openRotation(options, jurisdiction).addAuthority(certFile, keyFile), " Then run 'cert renew'.");
+    }
+
+    @Command(name = "drop-authorities", description = "Stop trusting all authorities but the newest.")
+    void dropAuthorities(
+            @Mixin DirectoryOption options,
+            @Parameters(paramLabel = "JURISDICTION", description = "Their jurisdiction.") String jurisdiction)
+            throws IOException {
+        printTrustFiles(openRotation(options, jurisdiction).dropEarlierAuthorities(), "");
+    }
+
     @Command(name = "revoke", description = "Refuse all certificates of one user, for good.")
     void revokeUser(
             @Parameters(index = "0", paramLabel = "REGION", description = "The certificate's region (L).")
                     String region,
             @Parameters(index = "1", paramLabel = "NAME", description = "The certificate's name (CN).") String name,
+            @Option(names = "--unlisted", description = "The certificate was not issued from this --dir.")
+                    boolean isUnlisted,
             @Mixin ConnectionOptions connection)
             throws IOException {
         requireValidName(name);
         try (Router router = connection.connect(Role.ADMIN)) {
             String jurisdiction = router.getJurisdictionOfRegion(region);
+            if (!isUnlisted && router.getTopology().findNode(name).isEmpty()) {
+                requireIssued(connection, region, name);
+            }
             Topology updated = router.getAdminClient(jurisdiction)
                     .executeRequest(new AdminRequest.RevokeUser(new Topology.User(region, name)), Topology.class);
             connection.saveTopology(updated);
@@ -183,6 +211,39 @@ public final class CertCommand {
             }
         }
         console.printResult(new Revocations(revocations), () -> table);
+    }
+
+    private static AuthorityRotation openRotation(DirectoryOption options, String jurisdiction) {
+        ClusterDirectory directory = ClusterDirectory.open(options.root);
+        requireArgument(
+                directory.topology().findJurisdiction(jurisdiction).isPresent(),
+                "the topology has no jurisdiction '" + jurisdiction + "'");
+        return new AuthorityRotation(directory, jurisdiction);
+    }
+
+    private void printTrustFiles(List<Path> files, String nextStep) {
+        console.printResult(
+                Map.of("files", files),
+                () -> files.stream().map(file -> file + "\n").collect(Collectors.joining())
+                        + "\nCopy each file to its node, and ca.pem to every application of the jurisdiction."
+                        + nextStep);
+    }
+
+    private void requireIssued(ConnectionOptions connection, String region, String name) throws IOException {
+        IssuedUsers users = connection
+                .findDirectory()
+                .map(root -> new IssuedUsers(ClusterDirectory.open(root)))
+                .filter(IssuedUsers::hasList)
+                .orElse(null);
+        if (users == null) {
+            console.printProgress(
+                    "warning: there is no list of issued certificates to check the name against; it must equal the certificate's CN");
+        } else {
+            requireArgument(
+                    users.containsUser(region, name),
+                    "%s lists no certificate for user %s of region %s; check the spelling, or add --unlisted"
+                            .formatted(users.getFile(), name, region));
+        }
     }
 
     private static void requireValidName(String name) {

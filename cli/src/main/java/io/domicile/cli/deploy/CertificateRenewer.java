@@ -71,7 +71,9 @@ record CertificateRenewer(ClusterDirectory directory) {
                                 .isEmpty(),
                 "node " + identity.name() + " has been removed");
         try {
-            return directory.readAuthority(identity.jurisdiction()).renewCertificate(certificate, validity);
+            return directory
+                    .readAuthority(identity.jurisdiction())
+                    .renewCertificate(certificate, directory.readTrustedAuthorities(identity.jurisdiction()), validity);
         } catch (GeneralSecurityException e) {
             throw new CommandException(CommandException.INVALID_ARGUMENT, foreignDetail, e);
         }

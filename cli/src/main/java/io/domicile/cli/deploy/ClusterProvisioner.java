@@ -113,6 +113,7 @@ public final class ClusterProvisioner {
 
     private void writeFiles(ProgressThrottle progress) throws IOException {
         Topology topology = directory.topology();
+        new IssuedUsers(directory).createList();
         byte[] clusterSecret = new byte[SECRET_BYTES];
         RANDOM.nextBytes(clusterSecret);
         writeSecret(directory.getSecretFile(), HexFormat.of().formatHex(clusterSecret) + "\n");
@@ -140,10 +141,14 @@ public final class ClusterProvisioner {
         Files.createDirectories(directory.getCredentialDirectory(region));
         for (Role role : roles) {
             String userName = role.getRoleName() + "-" + region;
+            new IssuedUsers(directory).addUser(region, userName);
             directory
                     .getCredentialFiles(region, role)
                     .write(
-                            authority,
+                            directory.readTrustedAuthorities(directory
+                                    .locateRegion(region)
+                                    .jurisdiction()
+                                    .name()),
                             authority.issueUserCredential(
                                     region, role, userName, CertificateAuthority.DEFAULT_VALIDITY));
         }
@@ -159,9 +164,7 @@ public final class ClusterProvisioner {
             String name = jurisdiction.name();
             if (!name.equals(location.jurisdiction().name())) {
                 Path file = Path.of("ca-" + name + ".pem");
-                PemFiles.writeCertificate(
-                        nodeDirectory.resolve(file),
-                        PemFiles.readCertificate(directory.getAuthorityCertificateFile(name)));
+                PemFiles.writeCertificates(nodeDirectory.resolve(file), directory.readTrustedAuthorities(name));
                 foreignCaFiles.put(name, file);
             }
         }
@@ -182,12 +185,13 @@ public final class ClusterProvisioner {
                 null,
                 null,
                 null,
+                null,
                 null);
         config.write(directory.getConfigFile(node));
         config = NodeConfig.read(directory.getConfigFile(node));
         new CredentialFiles(config.caFile(), config.certFile(), config.keyFile())
                 .write(
-                        authority,
+                        directory.readTrustedAuthorities(location.jurisdiction().name()),
                         authority.issueNodeCredential(
                                 location.getRegion().name(),
                                 node.name(),

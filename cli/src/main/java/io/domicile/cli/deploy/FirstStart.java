@@ -58,7 +58,10 @@ public final class FirstStart {
             DataDirectory.clearIfUnused(config.dataDirectory(), createStamp(topology, node));
             DataDirectory.format(config.dataDirectory(), createStamp(topology, node));
         }
-        Files.delete(markerFile);
+        // A marker that stays is harmless: an empty disk then needs an option, as after a new deployment.
+        if (Files.isWritable(markerFile.toAbsolutePath().resolveSibling("."))) {
+            Files.delete(markerFile);
+        }
     }
 
     void createMarker() throws IOException {

@@ -13,6 +13,7 @@ import io.domicile.core.catalog.NodeAddress;
 import io.domicile.protocol.Topology;
 import io.domicile.server.admin.TopologyRules;
 import io.domicile.server.json.InvalidJsonException;
+import io.domicile.server.json.RefusesNull;
 import io.domicile.server.json.StrictJson;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param shardCount event loops per node
  * @param maxNodesPerRegion the size to which a region is planned to grow; it determines the default partition count
  */
+@RefusesNull
 public record TopologyFile(
         @Nullable Integer formatVersion,
         @Nullable String name,

@@ -7,10 +7,12 @@ import io.domicile.client.ClientBuilder;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.server.pki.CertificateAuthority;
+import io.domicile.transport.Credentials;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.List;
 
 /**
@@ -18,7 +20,8 @@ import java.util.List;
  *
  * <pre>
  * cluster.json                  the topology as of the last change of nodes; written last, so it marks a complete directory
- * authorities/JURISDICTION/     ca.pem, ca.key
+ * authorities/JURISDICTION/     ca.pem (all authorities, newest first), ca.key, and after a change trusted.pem
+ * users.txt                     the region and name of each user who was issued a certificate
  * authorities/cluster.secret    copied to every new node
  * credentials/REGION/           ca.pem, and ROLE.pem and ROLE.key for each role of users
  * nodes/NODE/                   node.json and every file that it names
@@ -114,6 +117,16 @@ public record ClusterDirectory(Path root, Topology topology) {
 
     public CertificateAuthority readAuthority(String jurisdiction) throws IOException {
         return CertificateAuthority.read(getAuthorityCertificateFile(jurisdiction), getAuthorityKeyFile(jurisdiction));
+    }
+
+    /** Returns the authorities that connections trust. Receipts can also need earlier ones. */
+    public List<X509Certificate> readTrustedAuthorities(String jurisdiction) {
+        Path file = getTrustedAuthoritiesFile(jurisdiction);
+        return Credentials.readCertificates(Files.exists(file) ? file : getAuthorityCertificateFile(jurisdiction));
+    }
+
+    public Path getTrustedAuthoritiesFile(String jurisdiction) {
+        return getAuthorityDirectory(jurisdiction).resolve("trusted.pem");
     }
 
     public Path getAuthorityDirectory(String jurisdiction) {

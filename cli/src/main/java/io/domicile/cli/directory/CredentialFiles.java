@@ -2,11 +2,11 @@ package io.domicile.cli.directory;
 
 import io.domicile.client.ClientBuilder;
 import io.domicile.client.DomicileClient;
-import io.domicile.server.pki.CertificateAuthority;
 import io.domicile.server.pki.Credential;
 import io.domicile.server.pki.PemFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.List;
 
 /** The PEM files of one end of a mutual TLS connection. */
@@ -21,8 +21,8 @@ public record CredentialFiles(Path ca, Path cert, Path key) {
         return DomicileClient.builder().setEndpoints(endpoints).setCredentials(ca, cert, key);
     }
 
-    public void write(CertificateAuthority authority, Credential credential) throws IOException {
-        PemFiles.writeCertificate(ca, authority.getCertificate());
+    public void write(List<X509Certificate> authorities, Credential credential) throws IOException {
+        PemFiles.writeCertificates(ca, authorities);
         credential.write(cert, key);
     }
 }

@@ -57,7 +57,10 @@ public final class NodeCommand {
     }
 
     static final class AddOptions {
-        @Parameters(paramLabel = "NODE", description = "An unused name that starts with 'REGION-' or 'JURISDICTION-'.")
+        @Parameters(
+                paramLabel = "NODE",
+                description =
+                        "An unused name that starts with 'REGION-' or 'JURISDICTION-', or differs from a node's only in its number.")
         String name;
 
         @Option(names = "--region", required = true, paramLabel = "REGION", description = "The node's region.")

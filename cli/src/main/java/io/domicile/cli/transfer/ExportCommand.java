@@ -43,7 +43,7 @@ public final class ExportCommand implements Callable<Integer> {
     @Option(
             names = "--customers-from",
             paramLabel = "FILE",
-            description = "Read the customer ids from a file, one per line; - for stdin.")
+            description = "Read the customer ids from a file, one per line, plain or as a JSON string; - for stdin.")
     private @Nullable Path customersFile;
 
     @Option(
@@ -71,7 +71,8 @@ public final class ExportCommand implements Callable<Integer> {
                 customerIds.isEmpty() != (customersFile == null), "give either customer ids or --customers-from");
         requireArgument(
                 customerIds.stream().noneMatch(id -> id.isBlank() || id.contains("\n") || id.endsWith("\r")),
-                "a customer id is blank or has a line break; give each id as an argument of its own");
+                "a customer id is blank or has a line break; give each id as an argument of its own, and one with"
+                        + " a line break as a JSON string");
         requireArgument(checkpointFile == null || outputFile != null, "--checkpoint needs --file");
         try (ExportFile file = outputFile == null ? null : new ExportFile(outputFile, checkpointFile);
                 InputStream stream = openCustomerIds();

@@ -85,7 +85,8 @@ final class Exporter {
             }
             if (line.bytes() != null) {
                 // In the order of the lines, which the concurrent requests do not keep.
-                router.selectJurisdiction(Router.getIssuer(new String(line.bytes(), StandardCharsets.UTF_8)));
+                router.selectJurisdiction(
+                        Router.getIssuer(new String(line.bytes(), StandardCharsets.UTF_8).replace("\"", "")));
             }
             customers.add(new PendingCustomer(
                     line.number(), CompletableFuture.supplyAsync(() -> fetchFirstPage(line), executor)));
@@ -139,7 +140,10 @@ final class Exporter {
         if (bytes == null) {
             throw new CommandException(CommandException.TOO_LARGE, "the line is too long for a customer id");
         }
-        String customerId = new String(bytes, StandardCharsets.UTF_8);
+        CommandException.requireArgument(ByteString.copyFrom(bytes).isValidUtf8(), LineReader.ENCODING_ADVICE);
+        // No id starts with a quote, since it starts with its issuer.
+        String customerId =
+                bytes[0] == '"' ? StrictJson.parse(bytes, String.class) : new String(bytes, StandardCharsets.UTF_8);
         return router.route(customerId, client -> {
             ScanPage page = client.scan(customerId, FIRST_QUERY);
             String home = page.trace().homeRegion();

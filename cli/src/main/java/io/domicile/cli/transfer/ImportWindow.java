@@ -2,14 +2,17 @@ package io.domicile.cli.transfer;
 
 import static io.domicile.cli.console.CommandException.requireArgument;
 
+import com.google.protobuf.ByteString;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Problems;
 import io.domicile.client.Contents;
 import io.domicile.client.DomicileException;
 import io.domicile.client.Operation;
 import io.domicile.protocol.Limits;
+import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.StrictJson;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashMap;
@@ -111,7 +114,7 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         if (bytes == null) {
             throw new CommandException(CommandException.TOO_LARGE, "the line exceeds " + MAX_LINE_BYTES + " bytes");
         }
-        RecordLine fields = StrictJson.parse(bytes, RecordLine.class);
+        RecordLine fields = parseFields(bytes);
         Target target = new Target(fields.customer(), fields.home());
         String key = fields.key();
         if (key == null) {
@@ -124,6 +127,20 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         Contents value = decodeValue(fields);
         requireSize("value", value, Limits.MAX_VALUE_BYTES);
         return new Entry(target, line.number(), key, Operation.put(key, value), value.size());
+    }
+
+    private static RecordLine parseFields(byte[] bytes) {
+        try {
+            return StrictJson.parse(bytes, RecordLine.class);
+        } catch (InvalidJsonException e) {
+            requireArgument(
+                    new String(bytes, StandardCharsets.ISO_8859_1)
+                            .stripLeading()
+                            .startsWith("{"),
+                    "the line is not exactly one JSON object; 'import' reads JSON Lines, not CSV or a JSON array");
+            requireArgument(ByteString.copyFrom(bytes).isValidUtf8(), LineReader.ENCODING_ADVICE);
+            throw e;
+        }
     }
 
     private static Contents decodeValue(RecordLine fields) {

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * CRLF and a missing final newline. Nothing is decoded, so one line of invalid UTF-8 does not affect the others.
  */
 final class LineReader {
+    static final String ENCODING_ADVICE =
+            "the line is not valid UTF-8; convert a file from Windows with: iconv -f WINDOWS-1252 -t UTF-8";
+
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
     private static final int BUFFER_BYTES = 64 << 10;
 

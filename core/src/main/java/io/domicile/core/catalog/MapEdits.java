@@ -166,21 +166,40 @@ public final class MapEdits {
      */
     private static void requireOwnName(Topology topology, Jurisdiction map, String name) {
         boolean owned = topology.jurisdictions().stream()
-                .flatMap(MapEdits::streamPrefixes)
+                .flatMap(each -> streamPrefixes(topology, each))
                 .filter(name::startsWith)
                 .max(Comparator.comparingInt(String::length))
-                .filter(longest -> streamPrefixes(map).anyMatch(longest::equals))
+                .filter(longest -> streamPrefixes(topology, map).anyMatch(longest::equals))
                 .isPresent();
         require(
                 owned,
                 "name '" + name + "' could also be chosen outside jurisdiction " + map.name()
-                        + "; start it with one of " + streamPrefixes(map).toList()
+                        + "; start it with one of "
+                        + streamPrefixes(topology, map).toList()
                         + ", and not with the name of a foreign jurisdiction or region");
     }
 
-    private static Stream<String> streamPrefixes(Jurisdiction map) {
+    /** Includes each node's name without its number, so that {@code iad-db02} can follow {@code iad-db01}. */
+    private static Stream<String> streamPrefixes(Topology topology, Jurisdiction map) {
+        Set<String> foreignPrefixes = topology.jurisdictions().stream()
+                .filter(other -> !other.name().equals(map.name()))
+                .flatMap(other -> Stream.concat(streamRegionPrefixes(other), streamNodePrefixes(other)))
+                .collect(Collectors.toSet());
+        return Stream.concat(
+                        streamRegionPrefixes(map),
+                        streamNodePrefixes(map).filter(prefix -> !foreignPrefixes.contains(prefix)))
+                .distinct();
+    }
+
+    private static Stream<String> streamRegionPrefixes(Jurisdiction map) {
         return Stream.concat(Stream.of(map.name()), map.regions().stream().map(Region::name))
                 .map(name -> name + "-");
+    }
+
+    private static Stream<String> streamNodePrefixes(Jurisdiction map) {
+        return map.regions().stream()
+                .flatMap(region -> region.nodes().stream())
+                .map(node -> node.name().replaceFirst("(?<=.)[0-9]+$", ""));
     }
 
     private static void requireUsableAddress(Topology topology, NodeAddress address) {

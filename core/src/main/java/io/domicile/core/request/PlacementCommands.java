@@ -26,10 +26,13 @@ import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.StoredRecord;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the commands that create a customer or change its placement. Each edits {@code change} only on success. */
 final class PlacementCommands {
+    private static final Pattern OUTER_WHITESPACE = Pattern.compile("\\A\\s|\\s\\z", Pattern.UNICODE_CHARACTER_CLASS);
+
     private final LocalShard localShard;
     private final LocalClock clock;
     private final Counters counters;
@@ -87,6 +90,10 @@ final class PlacementCommands {
     Response.Builder create(OwnedCustomer customer, CreateCustomer command, Change.Builder change) {
         if (customer.getAppliedHeader().getSequence() != 0) {
             return Failures.create(FailureCode.FAILURE_CODE_CUSTOMER_EXISTS, "the customer id is already in use");
+        }
+        String name = command.getCustomerId().substring(command.getCustomerId().indexOf(':') + 1);
+        if (OUTER_WHITESPACE.matcher(name).find()) {
+            return Failures.createInvalid("the name in a new customer id must not start or end with whitespace");
         }
         Placement.Builder placement = Placement.newBuilder()
                 .setResidence(Residence.RESIDENCE_RESIDENT)

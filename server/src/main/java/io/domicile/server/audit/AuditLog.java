@@ -92,9 +92,17 @@ public final class AuditLog implements AutoCloseable {
             createDirectory();
         } catch (IOException e) {
             if (!SpaceErrors.isOutOfSpace(e)) {
-                throw e;
+                throw new IOException(describeUnwritable() + " (" + e + ")", e);
             }
         }
+        if (Files.exists(directory) && !Files.isWritable(directory)) {
+            throw new IOException(describeUnwritable());
+        }
+    }
+
+    private String describeUnwritable() {
+        return "audit_directory " + directory
+                + " is not writable; give it to the node's user, and under systemd put it below /var/log/domicile or add it to ReadWritePaths";
     }
 
     /** The future fails if the order is not durable. The caller must then refuse it. */

@@ -1,6 +1,8 @@
 package io.domicile.server.http;
 
 import io.domicile.client.DomicileClient;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
 import io.domicile.protocol.Role;
 import io.domicile.server.admin.AdminService;
 import io.domicile.server.audit.AuditLog;
@@ -32,6 +34,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +76,28 @@ public final class HttpApi {
 
     /** Listens on {@code address} until {@code group} shuts down. */
     public ChannelFuture bind(EventLoopGroup group, InetSocketAddress address) {
+        return bindListener(group, address, this::acceptChannel);
+    }
+
+    /** Serves only {@code /healthz} and {@code /readyz}, without TLS, for probes that have no certificate. */
+    public ChannelFuture bindHealthPort(EventLoop loop, InetSocketAddress address) {
+        Gateway gateway = gatewayFactory.apply(loop);
+        RequestExecutor probes = (caller, head, body) -> {
+            if (head.getEndpoint() != Endpoint.GET_HEALTH && head.getEndpoint() != Endpoint.GET_READINESS) {
+                throw new DomicileException(
+                        ErrorCode.PERMISSION_DENIED, "health_port serves only /healthz and /readyz");
+            }
+            return gateway.executeRequest(caller, head, body);
+        };
+        Identity anonymous = new Identity("", "", "", Role.MONITOR, "anonymous");
+        PortLimits probeLimits = PortLimits.createForProcess("health_port");
+        return bindListener(loop, address, channel -> {
+            connections.add(channel);
+            new HttpConnection(channel, anonymous, probes, probeLimits, metrics).addToPipeline(channel.pipeline());
+        });
+    }
+
+    private ChannelFuture bindListener(EventLoopGroup group, InetSocketAddress address, Consumer<Channel> acceptor) {
         ChannelFuture binding = new ServerBootstrap()
                 .group(group)
                 .channel(EpollServerSocketChannel.class)
@@ -81,7 +106,7 @@ public final class HttpApi {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        acceptChannel(channel);
+                        acceptor.accept(channel);
                     }
                 })
                 .bind(address);

@@ -8,6 +8,7 @@ import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -16,10 +17,16 @@ import io.prometheus.metrics.model.snapshots.Unit;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryUsage;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
@@ -81,6 +88,17 @@ public final class NodeMetrics {
      */
     public NodeMetrics(int regionIndex) {
         this.regionIndex = regionIndex;
+        createGauge("domicile_version", "Always 1, with the release as a label")
+                .labelNames("version")
+                .register(registry)
+                .labelValues(Objects.toString(NodeMetrics.class.getPackage().getImplementationVersion(), "unknown"))
+                .set(1);
+        GaugeWithCallback.builder()
+                .name("domicile_memory_bytes")
+                .help("Memory of the process")
+                .labelNames("kind")
+                .callback(NodeMetrics::measureMemory)
+                .register(registry);
     }
 
     /** Returns the inclusive upper bounds, in seconds, of the latency buckets. One more bucket is unbounded. */
@@ -184,6 +202,9 @@ public final class NodeMetrics {
         Gauge damaged = createGauge("domicile_damaged_customers", "Customers whose records the shard has yet to repair")
                 .labelNames("shard")
                 .register(current);
+        Gauge customers = createGauge("domicile_customers", "Customers and tombstones in the shard's replicas")
+                .labelNames("shard")
+                .register(current);
         Counter events = Counter.builder()
                 .name("domicile_shard_events_total")
                 .help("Events since the process started")
@@ -204,6 +225,7 @@ public final class NodeMetrics {
                 status.getGroupsList()
                         .forEach(group ->
                                 groups.labelValues(shard, classifyGroup(group)).inc());
+                customers.labelValues(shard).set((double) status.getCustomerCount());
                 moves.labelValues(shard).set(status.getMovingCustomerCount());
                 damaged.labelValues(shard).set(status.getDamagedCustomerCount());
                 status.getCountersMap()
@@ -212,6 +234,19 @@ public final class NodeMetrics {
             });
         }
         return current.scrape();
+    }
+
+    private static void measureMemory(GaugeWithCallback.Callback callback) {
+        MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
+        callback.call((double) heap.getUsed(), "heap_used");
+        callback.call((double) heap.getCommitted(), "heap_committed");
+        callback.call((double) heap.getMax(), "heap_max");
+        try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"), StandardCharsets.ISO_8859_1)) {
+            lines.filter(line -> line.startsWith("VmRSS:"))
+                    .forEach(line -> callback.call(1024 * Double.parseDouble(line.replaceAll("\\D", "")), "resident"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private String classifyGroup(GroupStatus group) {

@@ -1,6 +1,7 @@
 package io.domicile.server.pki;
 
 import io.domicile.protocol.Role;
+import io.domicile.transport.TlsContexts;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import org.bouncycastle.asn1.x500.RDN;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -28,6 +30,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
@@ -115,14 +118,18 @@ public final class CertificateAuthority {
     /**
      * Returns a certificate with the subject, key and host names of {@code certificate}, and a new validity period.
      *
-     * @throws GeneralSecurityException if this authority did not issue {@code certificate}
+     * @throws GeneralSecurityException if none of {@code issuers} issued {@code certificate}
      */
-    public X509Certificate renewCertificate(X509Certificate certificate, Duration validity)
+    public X509Certificate renewCertificate(
+            X509Certificate certificate, List<X509Certificate> issuers, Duration validity)
             throws GeneralSecurityException, IOException {
-        certificate.verify(getCertificate().getPublicKey());
+        if (issuers.stream().noneMatch(issuer -> TlsContexts.isSignedBy(certificate, issuer))) {
+            throw new GeneralSecurityException("the certificate has another issuer");
+        }
         X509CertificateHolder original = new JcaX509CertificateHolder(certificate);
-        X509v3CertificateBuilder builder =
-                createBuilder(original.getIssuer(), original.getSubject(), certificate.getPublicKey(), validity);
+        X509v3CertificateBuilder builder = createBuilder(
+                        getSubject(getCertificate()), original.getSubject(), certificate.getPublicKey(), validity)
+                .addExtension(Extension.authorityKeyIdentifier, false, createKeyIdentifier());
         for (ASN1ObjectIdentifier identifier : original.getExtensions().getExtensionOIDs()) {
             if (!builder.hasExtension(identifier)) {
                 builder.addExtension(original.getExtension(identifier));
@@ -166,10 +173,7 @@ public final class CertificateAuthority {
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-                    .addExtension(
-                            Extension.authorityKeyIdentifier,
-                            false,
-                            new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(authority.getPublicKey()));
+                    .addExtension(Extension.authorityKeyIdentifier, false, createKeyIdentifier());
             if (!hosts.isEmpty()) {
                 GeneralName[] names = hosts.stream()
                         .map(host -> new GeneralName(
@@ -181,6 +185,16 @@ public final class CertificateAuthority {
         } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
             throw new IllegalStateException("cannot issue a certificate for " + name, e);
         }
+    }
+
+    /** The issuer of an intermediate authority may have derived its identifier in any way. */
+    private AuthorityKeyIdentifier createKeyIdentifier() throws GeneralSecurityException {
+        SubjectKeyIdentifier identifier =
+                SubjectKeyIdentifier.fromExtensions(new JcaX509CertificateHolder(getCertificate()).getExtensions());
+        return identifier != null
+                ? new AuthorityKeyIdentifier(identifier.getKeyIdentifier())
+                : new JcaX509ExtensionUtils()
+                        .createAuthorityKeyIdentifier(getCertificate().getPublicKey());
     }
 
     private static X500Name getSubject(X509Certificate certificate) {

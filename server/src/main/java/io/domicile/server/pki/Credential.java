@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.domicile.core.host.Signer;
 import io.domicile.protocol.wire.CertificateState;
 import io.domicile.protocol.wire.Signed;
+import io.domicile.transport.KeyFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -18,7 +19,9 @@ public record Credential(X509Certificate certificate, PrivateKey key) implements
 
     /** Reads both files, and checks that the key is an ECDSA key that belongs to the certificate. */
     public static Credential read(Path certFile, Path keyFile) throws IOException {
-        Credential credential = new Credential(PemFiles.readCertificate(certFile), PemFiles.readPrivateKey(keyFile));
+        X509Certificate certificate = PemFiles.readCertificate(certFile);
+        Credential credential =
+                new Credential(certificate, KeyFiles.readPrivateKey(keyFile, certificate.getPublicKey()));
         if (!credential.key.getAlgorithm().startsWith("EC")
                 || !hasValidSignature(credential.sign(ByteString.EMPTY), credential.certificate)) {
             throw new IOException(keyFile + " is not the ECDSA key of certificate " + certFile);

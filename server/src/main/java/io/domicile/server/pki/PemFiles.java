@@ -2,9 +2,7 @@ package io.domicile.server.pki;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.StringReader;
 import java.io.StringWriter;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -14,15 +12,14 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
-import org.bouncycastle.openssl.PEMParser;
+import java.util.ArrayList;
+import java.util.List;
 import org.bouncycastle.openssl.jcajce.JcaMiscPEMGenerator;
-import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.util.io.pem.PemObjectGenerator;
 import org.bouncycastle.util.io.pem.PemWriter;
 
-/** Reads and writes certificates and PKCS#8 keys in PEM format. Writes are atomic. */
+/** Reads certificates, and writes them and PKCS#8 keys, in PEM format. Writes are atomic. */
 public final class PemFiles {
     private PemFiles() {}
 
@@ -34,22 +31,21 @@ public final class PemFiles {
         }
     }
 
-    public static PrivateKey readPrivateKey(Path file) throws IOException {
-        try (PEMParser parser = new PEMParser(new StringReader(Files.readString(file, StandardCharsets.ISO_8859_1)))) {
-            if (parser.readObject() instanceof PrivateKeyInfo key) {
-                return new JcaPEMKeyConverter().getPrivateKey(key);
-            }
-            throw new IOException(file + " does not hold an unencrypted PKCS#8 key");
-        }
+    public static void writeCertificate(Path file, X509Certificate certificate) throws IOException {
+        writeCertificates(file, List.of(certificate));
     }
 
-    public static void writeCertificate(Path file, X509Certificate certificate) throws IOException {
-        writePem(file, new JcaMiscPEMGenerator(certificate), "rw-r--r--");
+    public static void writeCertificates(Path file, List<X509Certificate> certificates) throws IOException {
+        List<PemObjectGenerator> objects = new ArrayList<>();
+        for (X509Certificate certificate : certificates) {
+            objects.add(new JcaMiscPEMGenerator(certificate));
+        }
+        writePem(file, objects, "rw-r--r--");
     }
 
     /** Writes a file that only its owner can read. */
     public static void writePrivateKey(Path file, PrivateKey key) throws IOException {
-        writePem(file, new JcaPKCS8Generator(key, null), "rw-------");
+        writePem(file, List.of(new JcaPKCS8Generator(key, null)), "rw-------");
     }
 
     /** Decodes DER or PEM. */
@@ -58,10 +54,12 @@ public final class PemFiles {
                 CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(encoded));
     }
 
-    private static void writePem(Path file, PemObjectGenerator object, String permissions) throws IOException {
+    private static void writePem(Path file, List<PemObjectGenerator> objects, String permissions) throws IOException {
         StringWriter text = new StringWriter();
         try (PemWriter writer = new PemWriter(text)) {
-            writer.writeObject(object);
+            for (PemObjectGenerator object : objects) {
+                writer.writeObject(object);
+            }
         }
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
         Files.deleteIfExists(temporaryFile);

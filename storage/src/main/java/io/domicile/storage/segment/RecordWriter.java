@@ -105,7 +105,7 @@ final class RecordWriter {
                 return false;
             }
             if (customer.isPresent()) {
-                customer.setPresent(false);
+                headerCache.removeHeader(customer);
                 unfinishedMoves.remove(customer.getDigest());
                 replacePending(buffer.createChanges(customer, 0, true));
             }
@@ -113,6 +113,10 @@ final class RecordWriter {
             buffer.queueErasure(customer);
             return true;
         });
+    }
+
+    long getCustomerCount() {
+        return headerCache.getCustomerCount();
     }
 
     List<Digest> listCustomersWithUnfinishedMoves() {

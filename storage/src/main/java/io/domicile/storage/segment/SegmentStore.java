@@ -183,6 +183,11 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public long getCustomerCount() {
+        return writer.getCustomerCount();
+    }
+
+    @Override
     public CacheCounts getCacheCounts() {
         return reader.getCacheCounts();
     }

@@ -156,6 +156,7 @@ final class ProxiedCluster implements AutoCloseable {
                 listen,
                 config.dialOverrides(),
                 DEAD_NODE_DELAY_SECONDS,
-                config.auditDirectory());
+                config.auditDirectory(),
+                null);
     }
 }

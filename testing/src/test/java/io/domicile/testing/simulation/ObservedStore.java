@@ -88,6 +88,11 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
+    public long getCustomerCount() {
+        return delegate.getCustomerCount();
+    }
+
+    @Override
     public CacheCounts getCacheCounts() {
         return delegate.getCacheCounts();
     }

@@ -29,6 +29,8 @@ public final class HeaderCache {
 
     private final long capacity;
 
+    private long customerCount;
+
     public HeaderCache(SegmentStoreSettings settings) {
         capacity = settings.cacheBytes() / CACHE_BYTES_PER_PLACEMENT;
     }
@@ -49,9 +51,21 @@ public final class HeaderCache {
         return target;
     }
 
+    public long getCustomerCount() {
+        return customerCount;
+    }
+
+    public void removeHeader(Customer customer) {
+        customer.setPresent(false);
+        customerCount--;
+    }
+
     /** Sets the customer's header. It is not evicted while the customer has unsaved changes. */
     public void putHeader(Customer customer, HeaderView header) {
-        customer.setPresent(true);
+        if (!customer.isPresent()) {
+            customer.setPresent(true);
+            customerCount++;
+        }
         customer.generation = header.getGeneration();
         customer.sequence = header.getSequence();
         customer.version = header.getVersion();
