@@ -49,6 +49,12 @@
           </artifactSet>
           <filters>
             <filter>
+              <artifact>io.domicile:domicile-client-core</artifact>
+              <excludes>
+                <exclude>io/domicile/client/OperatorCalls.class</exclude>
+              </excludes>
+            </filter>
+            <filter>
               <artifact>*:*</artifact>
               <!-- These name the original packages, or would duplicate the application's resources. -->
               <excludes>

@@ -300,8 +300,7 @@ public final class DomicileClient implements AutoCloseable {
         return getShardReports(ShardStatusQuery.getDefaultInstance());
     }
 
-    /** Like {@link #getShardReports()}, for Domicile's own tools. */
-    public CompletableFuture<List<ShardReport>> getShardReports(ShardStatusQuery query) {
+    CompletableFuture<List<ShardReport>> getShardReports(ShardStatusQuery query) {
         return sendToAllShards(Request.newBuilder().setGetShardStatus(query).build());
     }
 
@@ -316,23 +315,17 @@ public final class DomicileClient implements AutoCloseable {
                 .build());
     }
 
-    /**
-     * Sends one step of {@code region recover}, <b>which can lose acknowledged writes</b>, to every shard. For
-     * Domicile's own tools; needs role admin.
-     */
-    public CompletableFuture<List<ShardReport>> forceRebuild(ForcedRebuild order) {
+    CompletableFuture<List<ShardReport>> forceRebuild(ForcedRebuild order) {
         return sendToAllShards(Request.newBuilder().setForceRebuild(order).build());
     }
 
-    /** Runs a transaction on this jurisdiction's catalog. For Domicile's own nodes and tools; needs role admin. */
-    public CompletableFuture<io.domicile.protocol.wire.TransactionResult> transactOnCatalog(Transaction transaction) {
+    CompletableFuture<io.domicile.protocol.wire.TransactionResult> transactOnCatalog(Transaction transaction) {
         return sender.sendRequest(
                 () -> encodeCatalogRequest(Request.newBuilder().setTransaction(transaction)),
                 (response, trace) -> response.toMessage().getTransaction());
     }
 
-    /** Reads one page of this jurisdiction's catalog. For Domicile's own nodes and tools; needs role admin. */
-    public CompletableFuture<ScanResult> scanCatalog(Scan scan) {
+    CompletableFuture<ScanResult> scanCatalog(Scan scan) {
         return sender.sendRequest(
                 () -> encodeCatalogRequest(Request.newBuilder().setScan(scan)),
                 (response, trace) -> response.toMessage().getScan());

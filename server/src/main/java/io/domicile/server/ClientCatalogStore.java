@@ -1,6 +1,7 @@
 package io.domicile.server;
 
 import io.domicile.client.DomicileClient;
+import io.domicile.client.OperatorCalls;
 import io.domicile.core.catalog.CatalogStore;
 import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.ScanResult;
@@ -12,11 +13,11 @@ import java.util.concurrent.CompletableFuture;
 public record ClientCatalogStore(DomicileClient client) implements CatalogStore {
     @Override
     public CompletableFuture<TransactionResult> execute(Transaction transaction) {
-        return client.transactOnCatalog(transaction);
+        return OperatorCalls.transactOnCatalog(client, transaction);
     }
 
     @Override
     public CompletableFuture<ScanResult> scan(Scan scan) {
-        return client.scanCatalog(scan);
+        return OperatorCalls.scanCatalog(client, scan);
     }
 }

@@ -4,6 +4,7 @@ import io.domicile.bench.BenchCluster;
 import io.domicile.bench.check.CheckedRequest;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.Move;
+import io.domicile.client.OperatorCalls;
 import io.domicile.client.Placement;
 import io.domicile.client.ShardReport;
 import io.domicile.protocol.Role;
@@ -76,8 +77,8 @@ final class ClientPool implements ClusterClients, AutoCloseable {
         DomicileClient client = adminClients.get(region);
         // A client learns of a removal only from a redirect, and would report the removed node as unreachable.
         client.updateTopology(topology);
-        return client.getShardReports(
-                ShardStatusQuery.newBuilder().setOmitsMoves(true).build());
+        return OperatorCalls.getShardReports(
+                client, ShardStatusQuery.newBuilder().setOmitsMoves(true).build());
     }
 
     @Override

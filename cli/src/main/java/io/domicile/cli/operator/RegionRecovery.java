@@ -8,6 +8,7 @@ import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Polling;
 import io.domicile.cli.console.ProgressThrottle;
 import io.domicile.client.DomicileClient;
+import io.domicile.client.OperatorCalls;
 import io.domicile.client.ShardReport;
 import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Digest;
@@ -198,7 +199,7 @@ final class RegionRecovery {
                     ? "recovering: " + String.join("; ", health.listProblems())
                     : "waiting for an answer from jurisdiction " + String.join(", ", awaited));
             if (order != null) {
-                requireAllNodes(client.forceRebuild(order).join());
+                requireAllNodes(OperatorCalls.forceRebuild(client, order).join());
             }
             Polling.sleep(POLL_INTERVAL);
             answers = client.asBlocking().getShardReports();

@@ -1,0 +1,32 @@
+package io.domicile.client;
+
+import io.domicile.protocol.wire.ForcedRebuild;
+import io.domicile.protocol.wire.Scan;
+import io.domicile.protocol.wire.ScanResult;
+import io.domicile.protocol.wire.ShardStatusQuery;
+import io.domicile.protocol.wire.Transaction;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The calls that only Domicile's own nodes and tools make. They need role admin, and {@code domicile-client} omits them. */
+public final class OperatorCalls {
+    private OperatorCalls() {}
+
+    public static CompletableFuture<List<ShardReport>> getShardReports(DomicileClient client, ShardStatusQuery query) {
+        return client.getShardReports(query);
+    }
+
+    /** Sends one step of {@code region recover}, <b>which can lose acknowledged writes</b>, to every shard. */
+    public static CompletableFuture<List<ShardReport>> forceRebuild(DomicileClient client, ForcedRebuild order) {
+        return client.forceRebuild(order);
+    }
+
+    public static CompletableFuture<io.domicile.protocol.wire.TransactionResult> transactOnCatalog(
+            DomicileClient client, Transaction transaction) {
+        return client.transactOnCatalog(transaction);
+    }
+
+    public static CompletableFuture<ScanResult> scanCatalog(DomicileClient client, Scan scan) {
+        return client.scanCatalog(scan);
+    }
+}
