@@ -1,14 +1,21 @@
 package io.domicile.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.domicile.client.BlockingClient;
+import io.domicile.core.catalog.Catalog;
 import io.domicile.protocol.wire.Holder;
+import io.domicile.server.admin.AdminRequest;
+import io.domicile.server.json.StrictJson;
 import io.domicile.storage.directory.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Starts whole nodes on disks that their jurisdiction has given up. */
@@ -32,6 +39,33 @@ class DiskIdentityTest extends ClusterFixture {
         nodes.startNode(NODE);
         nodes.pollUntil("eu-app@" + NODE, "/readyz", response -> response.statusCode() == 200);
         assertThat(DataDirectory.readDiskId(dataDirectory).orElseThrow()).isNotEqualTo(diskId);
+    }
+
+    @Test
+    void nodesCompleteRetirementThatOnlyTheCatalogRecords() throws IOException, InterruptedException {
+        nodes.startJurisdictions("eu");
+        long diskId = DataDirectory.readDiskId(cluster.getFile(NODE)).orElseThrow();
+        String request = new String(StrictJson.encode(new AdminRequest.RetireDisk(NODE, diskId)), UTF_8);
+        assertThat(nodes.sendRequest("eu-app", "POST", "/v1/admin", request).statusCode())
+                .isEqualTo(403);
+        assertThat(nodes.sendRequest("eu-admin", "POST", "/v1/admin", request).body())
+                .contains("the disk is not destroyed");
+        nodes.stopNode(NODE);
+        Files.move(cluster.getFile(NODE), cluster.getFile("destroyed"));
+        nodes.startNode(NODE);
+        nodes.pollUntil("eu-admin", "/v1/status", response -> response.body().contains("\"replaced\""));
+        AdminRequest.History.Entry entry = new AdminRequest.History.Entry(
+                "eu",
+                "retire_disk",
+                Instant.EPOCH.toString(),
+                "alice",
+                Map.of("node", NODE, "disk_id", "%016x".formatted(diskId)));
+
+        new Catalog(new ClientCatalogStore(nodes.openClient("eu-admin")))
+                .addToHistory("interrupted", ByteString.copyFrom(StrictJson.encode(entry)))
+                .join();
+
+        nodes.pollUntil("eu-admin", "/v1/status", response -> response.body().contains("\"disks_to_retire\":[]"));
     }
 
     private void retireDisk(long diskId) throws InterruptedException {

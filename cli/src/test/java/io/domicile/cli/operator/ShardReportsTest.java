@@ -137,6 +137,7 @@ class ShardReportsTest {
                 createReport(2, createStatus(0, 1, 2)));
 
         assertThat(health.listProblems()).containsExactly("n1 has a full disk");
+        assertThat(health.survivesRegionLoss()).isFalse();
     }
 
     @Test

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
  *
  * @param serving every group of customers has a leader that a majority of the regions follows
  * @param acceptsWrites it serves, and every partition has a reachable replica with free space in two regions
- * @param survivesRegionLoss it serves, and every group has a caught-up replica in each region
+ * @param survivesRegionLoss it serves, and every group has a caught-up replica with free space in each region
  * @param catalogAvailable the catalog's groups have leaders; only changes of membership need them
  * @param needsRecovery a group has lost state in two regions, or its {@code region recover} has not finished
  * @param awaitedJurisdictions those whose answer an unfinished {@code region recover} needs
@@ -107,8 +107,10 @@ public record JurisdictionHealth(
         return new JurisdictionHealth(
                 jurisdiction,
                 serving,
-                serving && hasSpaceForQuorums(topology, reports),
-                serving && countCaughtUpReplicas(topology, members) == (long) groupCount * Topology.REGION_COUNT,
+                serving && hasSpaceInRegions(topology, reports, MAJORITY),
+                serving
+                        && hasSpaceInRegions(topology, reports, Topology.REGION_COUNT)
+                        && countCaughtUpReplicas(topology, members) == (long) groupCount * Topology.REGION_COUNT,
                 catalogAvailable,
                 !(serving && catalogAvailable) && RecoveryProcedure.isNeeded(listAnswers(topology, reports)),
                 reports.stream()
@@ -187,7 +189,7 @@ public record JurisdictionHealth(
                 .toList();
     }
 
-    private static boolean hasSpaceForQuorums(Topology topology, List<ShardReport> reports) {
+    private static boolean hasSpaceInRegions(Topology topology, List<ShardReport> reports, int regionCount) {
         Map<Integer, Set<Integer>> regionsByPartition = new HashMap<>();
         for (RecoveryProcedure.Report answer : listAnswers(topology, reports)) {
             if (!answer.status().getDiskFull()) {
@@ -200,7 +202,7 @@ public record JurisdictionHealth(
         }
         return IntStream.range(0, topology.partitionCount())
                 .allMatch(partition ->
-                        regionsByPartition.getOrDefault(partition, Set.of()).size() >= MAJORITY);
+                        regionsByPartition.getOrDefault(partition, Set.of()).size() >= regionCount);
     }
 
     /** Counts the two replicas that a region has during a move as one. */

@@ -139,12 +139,14 @@ public final class HttpApi {
         public void userEventTriggered(ChannelHandlerContext context, Object event) throws HandshakeException {
             if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
                 Identity caller = tls.authenticatePeer(context.pipeline().get(SslHandler.class));
-                if (!revocations.admitChannel(context.channel(), caller)) {
-                    if (caller.role() == Role.NODE) {
-                        throw new HandshakeException(caller.describeRevocation());
-                    }
-                    context.pipeline().addLast(new HttpResponseEncoder(), new RevocationResponder(caller));
+                if (caller.role() != Role.NODE && revocations.isRevoked(caller)) {
+                    context.pipeline()
+                            .addBefore(context.name(), null, new HttpResponseEncoder())
+                            .addBefore(context.name(), null, new RevocationResponder(caller));
                     return;
+                }
+                if (!revocations.admitChannel(context.channel(), caller)) {
+                    throw new HandshakeException(caller.describeRevocation());
                 }
                 ExpiryTimer.closeAtExpiry(context.channel());
                 limits.handshakes().removeChannel(context.channel());

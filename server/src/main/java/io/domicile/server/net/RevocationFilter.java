@@ -22,11 +22,15 @@ public final class RevocationFilter {
         // Added before the check, so that a concurrent revocation is seen here or in closeRevoked.
         peersByChannel.put(channel, peer);
         channel.closeFuture().addListener(closed -> peersByChannel.remove(channel));
-        if (peer.isRevoked(source.getTopology())) {
+        if (isRevoked(peer)) {
             channel.close();
             return false;
         }
         return true;
+    }
+
+    public boolean isRevoked(Identity peer) {
+        return peer.isRevoked(source.getTopology());
     }
 
     /** Must be called after each change of the source's topology. */

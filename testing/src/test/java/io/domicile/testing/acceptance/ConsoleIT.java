@@ -12,6 +12,7 @@ import io.domicile.protocol.Role;
 import io.domicile.server.json.StrictJson;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Checks who can read the web console, what its responses hold, and what a browser shows. */
 class ConsoleIT {
@@ -156,6 +158,26 @@ class ConsoleIT {
             browser.runDevToolsCommand("Fetch.enable", Map.of());
             waitForText(browser, ".problems", "No answer since");
             assertThat(browser.readText(".badge")).isEqualTo("No current data");
+        }
+    }
+
+    @Test
+    void pageTellsRevocationFromOutage(@TempDir Path copy) throws IOException {
+        assumeThat(Browser.DRIVER).isExecutable();
+        Path credentials = copy.resolve("credentials/eu-1");
+        CLUSTER.runCommand("cert", "issue", "--role=admin", "--region=eu-1", "--name=admin", "--out=" + credentials)
+                .requireSuccess();
+        ClusterDirectory directory = new ClusterDirectory(copy, router.getTopology());
+        try (Router revokedRouter = Router.connectDirectory(directory, "eu-1", Role.ADMIN, UnaryOperator.identity());
+                ConsoleViewer revokedViewer = new ConsoleViewer(revokedRouter, 0);
+                Browser browser = new Browser()) {
+            browser.openPage(revokedViewer.getUrl());
+            waitForText(browser, ".badge", "Serving");
+
+            CLUSTER.runCommand("cert", "revoke", "eu-1", "admin").requireSuccess();
+
+            waitForText(browser, ".badge", "Access refused");
+            assertThat(browser.readText(".problems")).contains("was revoked", "cert issue");
         }
     }
 

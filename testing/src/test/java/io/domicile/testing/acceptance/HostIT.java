@@ -119,6 +119,18 @@ class HostIT {
     }
 
     @Test
+    void restoreRefusesIntactCustomer() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("export.jsonl"), "{\"customer\":\"us:1\",\"key\":\"k\",\"value\":\"v\"}");
+        runCommand("customer", "create", "us:1").requireSuccess();
+
+        assertThat(runCommand("customer", "restore", "us:1", file.toString()).stderr())
+                .contains("not known to be damaged");
+        assertThat(runCommand("customer", "restore", "us:2", file.toString()).stderr())
+                .contains("no line of the customer");
+    }
+
+    @Test
     void rotatesToIntermediateAuthorityWithoutRestart() {
         String receipt = directory.resolve("receipt.json").toString();
         runCommand("customer", "create", "us:before").requireSuccess();

@@ -137,16 +137,21 @@ class RepairIT {
         Curl europe = new Curl(CLUSTER, "eu-1", "admin");
         Marker departed = new Marker(3, Marker.Field.VALUE);
         Marker erased = new Marker(4, Marker.Field.VALUE);
-        for (String name : List.of("left", "receipt", "audited", "stayed")) {
+        for (String name : List.of("left", "receipt", "audited", "witnessed", "stayed")) {
             brazil.createCustomer("br:" + name);
         }
         brazil.putRecord("br:left", "balance", departed.getText());
         brazil.putRecord("br:receipt", "balance", erased.getText());
         brazil.putRecord("br:audited", "balance", erased.getText());
+        brazil.putRecord("br:witnessed", "balance", erased.getText());
         brazil.putRecord("br:stayed", "balance", "kept");
         europe.createCustomer("eu:arrived");
         regions.forEach(region -> CLUSTER.runLocal("kill", region));
         for (String region : regions) {
+            // Earlier tests of the shared cluster have erased customers too.
+            DataFiles.replaceDirectory(
+                    Files.createDirectories(backup.resolve("empty")),
+                    getDataDirectory(region).resolve("audit"));
             DataFiles.replaceDirectory(getDataDirectory(region), Files.createDirectory(backup.resolve(region)));
         }
         CLUSTER.startAllNodes();
@@ -159,6 +164,7 @@ class RepairIT {
             DataFiles.replaceDirectory(
                     getDataDirectory(region).resolve("audit"), Files.createDirectory(auditLogs.resolve(region)));
         }
+        eraseCustomer("br:witnessed");
         Path receipt = Files.writeString(backup.resolve("receipt.json"), eraseCustomer("br:receipt"));
         regions.forEach(region -> CLUSTER.runLocal("kill", region));
         for (String region : regions) {
@@ -182,12 +188,17 @@ class RepairIT {
                 .stdout());
 
         assertThat(result.required("repeated_erasures").asInt()).isEqualTo(2);
+        assertThat(result.required("reerased_customers").asInt()).isEqualTo(3);
+        assertThat(CLUSTER.runCommand("history", "--region", "br-2")
+                        .requireSuccess()
+                        .stdout())
+                .containsSubsequence("admin-br-1", "recover", arrival);
         assertThat(result.required("lost_customers")).map(JsonNode::asText).containsExactly(arrival);
         assertThat(brazil.getRecord("br:stayed", "balance")).isEqualTo("kept");
         assertThat(brazil.sendRequest("GET", "br:left/records/balance").getField("code"))
                 .isEqualTo("wrong_jurisdiction");
         assertThat(europe.getRecord("br:left", "balance")).isEqualTo("spent");
-        for (String customer : List.of("br:receipt", "br:audited", "eu:arrived")) {
+        for (String customer : List.of("br:receipt", "br:audited", "br:witnessed", "eu:arrived")) {
             assertThat(brazil.sendRequest("GET", customer + "/records/balance").getField("code"))
                     .isEqualTo("customer_not_found");
         }
