@@ -6,29 +6,30 @@ import io.netty.util.concurrent.Future;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Spreads calls over the I/O threads, and owns their lifetime. Thread-safe. */
 final class CallDispatcher implements AutoCloseable {
     private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
-    private final List<IoWorker> workers;
+    private final IoWorker[] workers;
     private final @Nullable EventLoopGroup ownedGroup;
     private final AtomicBoolean isClosed = new AtomicBoolean();
 
     /** Creates a dispatcher that shuts down {@code ownedGroup}, if any, when it is closed. */
     CallDispatcher(List<IoWorker> workers, @Nullable EventLoopGroup ownedGroup) {
-        this.workers = List.copyOf(workers);
+        this.workers = workers.toArray(IoWorker[]::new);
         this.ownedGroup = ownedGroup;
     }
 
     /** Starts {@code call}. Calls with equal {@code routingIndex} share a thread, its caches and its connections. */
     void dispatchCall(int routingIndex, Call call) {
-        workers.get(routingIndex % workers.size()).submitCall(call);
+        workers[routingIndex % workers.length].submitCall(call);
     }
 
     boolean isIoThread() {
-        return workers.stream().anyMatch(IoWorker::isCurrentThread);
+        return Stream.of(workers).anyMatch(IoWorker::isCurrentThread);
     }
 
     @Override
@@ -38,7 +39,7 @@ final class CallDispatcher implements AutoCloseable {
             return;
         }
         List<? extends Future<?>> closing =
-                workers.stream().map(IoWorker::close).toList();
+                Stream.of(workers).map(IoWorker::close).toList();
         if (!isIoThread()) {
             closing.forEach(future -> future.awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
         }

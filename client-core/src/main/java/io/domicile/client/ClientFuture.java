@@ -9,7 +9,7 @@ import java.util.concurrent.TimeoutException;
  * A future for which the client's I/O threads cannot wait, nor for its dependent stages. A waiting I/O thread would
  * neither complete its calls nor time them out.
  */
-final class ClientFuture<T> extends CompletableFuture<T> {
+class ClientFuture<T> extends CompletableFuture<T> {
     private final CallDispatcher dispatcher;
 
     ClientFuture(CallDispatcher dispatcher) {

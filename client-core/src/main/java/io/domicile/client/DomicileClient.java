@@ -183,9 +183,22 @@ public final class DomicileClient implements AutoCloseable {
     }
 
     public CompletableFuture<ScanPage> scan(String customerId, ScanQuery query, RequestOptions options) {
-        return sender.sendRequest(
-                () -> encoder.encodeScan(customerId, query, options),
-                (response, trace) -> decoder.decodeScan(query, response, trace));
+        return sender.createFuture(
+                (response, trace) -> decoder.decodeScan(query, response, trace),
+                listener -> scan(customerId, query, options, listener));
+    }
+
+    /** Reads one page, and passes it to {@code listener} without a copy. */
+    public void scan(String customerId, ScanQuery query, RequestOptions options, ResultListener listener) {
+        ListenerCall call = ListenerCall.acquireCall();
+        Slice request;
+        try {
+            request = encoder.encodeScan(customerId, query, options, call);
+        } catch (DomicileException e) {
+            listener.handleError(e);
+            return;
+        }
+        sender.sendCall(call, request, listener);
     }
 
     /** Applies all operations atomically, or none. */
@@ -196,6 +209,20 @@ public final class DomicileClient implements AutoCloseable {
     public CompletableFuture<TransactionResult> transact(
             String customerId, List<Operation> operations, RequestOptions options) {
         return sendTransaction(customerId, () -> operations, options, transactionDecoder);
+    }
+
+    /** Applies all operations atomically, or none, and passes the result to {@code listener} without a copy. */
+    public void transact(
+            String customerId, List<Operation> operations, RequestOptions options, ResultListener listener) {
+        ListenerCall call = ListenerCall.acquireCall();
+        Slice request;
+        try {
+            request = encoder.encodeTransaction(customerId, operations, options, call);
+        } catch (DomicileException e) {
+            listener.handleError(e);
+            return;
+        }
+        sender.sendCall(call, request, listener);
     }
 
     /** Makes another region of this jurisdiction the customer's home. No data is copied. */
@@ -346,8 +373,8 @@ public final class DomicileClient implements AutoCloseable {
             Supplier<List<Operation>> operations,
             RequestOptions options,
             BiFunction<ResponseView, RequestTrace, T> resultFactory) {
-        return sender.sendRequest(
-                () -> encoder.encodeTransaction(customerId, operations.get(), options), resultFactory);
+        return sender.createFuture(
+                resultFactory, listener -> transact(customerId, operations.get(), options, listener));
     }
 
     private Slice encodeCatalogRequest(Request.Builder command) {

@@ -16,9 +16,10 @@ import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.Transaction;
 import java.util.List;
+import java.util.RandomAccess;
 
 /**
- * Encodes the fields of a customer's request that all its attempts share, each request into an array of its own. Every
+ * Encodes the fields of a customer's request that all its attempts share. Every
  * method throws {@link DomicileException} for a malformed customer id. Thread-safe.
  */
 final class RequestEncoder {
@@ -32,6 +33,11 @@ final class RequestEncoder {
     @SuppressWarnings("ThreadLocalUsage") // Each client has its own secret.
     private final ThreadLocal<Digester> digester;
 
+    /** Provides the empty writer into which a request is encoded. */
+    interface WriterSource {
+        ProtoWriter getWriter(int minCapacityBytes);
+    }
+
     RequestEncoder(List<String> jurisdictions, String jurisdiction, byte[] clusterSecret) {
         encodedJurisdiction = ByteString.copyFromUtf8(jurisdiction);
         issuers = jurisdictions.toArray(String[]::new);
@@ -39,10 +45,13 @@ final class RequestEncoder {
         digester = ThreadLocal.withInitial(() -> new Digester(clusterSecret));
     }
 
-    Slice encodeTransaction(String customerId, List<Operation> operations, RequestOptions options) {
+    Slice encodeTransaction(
+            String customerId, List<Operation> transaction, RequestOptions options, WriterSource writers) {
+        // An index needs no allocation, unlike an iterator.
+        List<Operation> operations = transaction instanceof RandomAccess ? transaction : List.copyOf(transaction);
         long byteCount = 0;
-        for (Operation operation : operations) {
-            int size = operation.getEncodedBytes();
+        for (int index = 0; index < operations.size(); index++) {
+            int size = operations.get(index).getEncodedBytes();
             byteCount += CodedOutputStream.computeUInt32Size(Transaction.OPERATIONS_FIELD_NUMBER, size) + (long) size;
         }
         // The validation of the encoded request names the exact limit for any transaction that is not this large.
@@ -54,18 +63,19 @@ final class RequestEncoder {
                             + Limits.MAX_OPERATIONS + " operations, " + Limits.MAX_TRANSACTION_BYTES + " bytes, and "
                             + Limits.MAX_VALUE_BYTES + " bytes per value");
         }
-        ProtoWriter writer = beginRequest(customerId, options, (int) byteCount);
+        ProtoWriter writer = beginRequest(customerId, options, (int) byteCount, writers);
         writer.writeLengthPrefix(Request.TRANSACTION_FIELD_NUMBER, (int) byteCount);
-        for (Operation operation : operations) {
+        for (int index = 0; index < operations.size(); index++) {
+            Operation operation = operations.get(index);
             writer.writeLengthPrefix(Transaction.OPERATIONS_FIELD_NUMBER, operation.getEncodedBytes());
             operation.writeFields(writer);
         }
         return writer.getSlice();
     }
 
-    Slice encodeScan(String customerId, ScanQuery query, RequestOptions options) {
+    Slice encodeScan(String customerId, ScanQuery query, RequestOptions options, WriterSource writers) {
         ProtoWriter writer = beginRequest(
-                customerId, options, query.prefix().size() + query.afterKey().size());
+                customerId, options, query.prefix().size() + query.afterKey().size(), writers);
         int scanOffset = writer.beginMessage(Request.SCAN_FIELD_NUMBER);
         writer.writeBytes(Scan.PREFIX_FIELD_NUMBER, query.prefix().toByteString());
         writer.writeVarint(Scan.LIMIT_FIELD_NUMBER, Integer.toUnsignedLong(query.limit()));
@@ -98,8 +108,13 @@ final class RequestEncoder {
                         && fields.getStartMove().getDestinationJurisdiction().isEmpty());
         // A digest names no issuer. As the issuer, this jurisdiction answers customer_not_found if it has no record.
         ProtoWriter writer = acceptsDigest && Digest.isHex(customerId)
-                ? beginRequest(Digest.parseHex(customerId), encodedJurisdiction, options, fields.getSerializedSize())
-                : beginRequest(customerId, options, fields.getSerializedSize());
+                ? beginRequest(
+                        Digest.parseHex(customerId),
+                        encodedJurisdiction,
+                        options,
+                        fields.getSerializedSize(),
+                        ProtoWriter::new)
+                : beginRequest(customerId, options, fields.getSerializedSize(), ProtoWriter::new);
         writer.writeFields(fields);
         return writer.getSlice();
     }
@@ -114,19 +129,21 @@ final class RequestEncoder {
         return encodeCommand(customerId, Request.newBuilder().setRestoreRecords(restore), RequestOptions.DEFAULT);
     }
 
-    private ProtoWriter beginRequest(String customerId, RequestOptions options, int commandBytes) {
+    private ProtoWriter beginRequest(
+            String customerId, RequestOptions options, int commandBytes, WriterSource writers) {
         Contents.requireWellFormed(customerId);
         Failure failure = Requests.validateCustomerId(customerId);
         if (failure != null) {
             throw new DomicileException(failure, RequestTrace.NOT_SENT);
         }
-        return beginRequest(digester.get().computeDigest(customerId), getIssuer(customerId), options, commandBytes);
+        return beginRequest(
+                digester.get().computeDigest(customerId), getIssuer(customerId), options, commandBytes, writers);
     }
 
     private static ProtoWriter beginRequest(
-            Digest digest, ByteString issuer, RequestOptions options, int commandBytes) {
+            Digest digest, ByteString issuer, RequestOptions options, int commandBytes, WriterSource writers) {
         ByteString idempotencyKey = options.idempotencyKey().toByteString();
-        ProtoWriter writer = new ProtoWriter(OVERHEAD_BYTES + issuer.size() + idempotencyKey.size() + commandBytes);
+        ProtoWriter writer = writers.getWriter(OVERHEAD_BYTES + issuer.size() + idempotencyKey.size() + commandBytes);
         writer.writeFixed64(Request.DIGEST_HIGH_FIELD_NUMBER, digest.high());
         writer.writeFixed64(Request.DIGEST_LOW_FIELD_NUMBER, digest.low());
         writer.writeBytes(Request.ISSUER_FIELD_NUMBER, issuer);

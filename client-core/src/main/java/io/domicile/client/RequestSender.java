@@ -1,16 +1,16 @@
 package io.domicile.client;
 
-import io.domicile.client.internal.Call;
 import io.domicile.client.internal.ResponseView;
 import io.domicile.client.internal.ShardAddress;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Sends requests to customers and shards, and turns their responses into futures. Thread-safe. */
 final class RequestSender {
@@ -27,51 +27,55 @@ final class RequestSender {
     /** Sends a customer request. If {@code requestEncoder} refuses an argument, the future fails. */
     <T> CompletableFuture<T> sendRequest(
             Supplier<Slice> requestEncoder, BiFunction<ResponseView, RequestTrace, T> resultFactory) {
-        Slice request;
+        return createFuture(
+                resultFactory, listener -> sendCall(ListenerCall.acquireCall(), requestEncoder.get(), listener));
+    }
+
+    /** Returns the future of the request that {@code sender} sends. If that refuses an argument, the future fails. */
+    <T> CompletableFuture<T> createFuture(
+            BiFunction<ResponseView, RequestTrace, T> resultFactory, Consumer<ResultListener> sender) {
+        ResultFuture<T> future = new ResultFuture<>(dispatcher, resultFactory);
         try {
-            request = requestEncoder.get();
+            sender.accept(future);
         } catch (DomicileException e) {
-            return CompletableFuture.failedFuture(e);
+            future.handleError(e);
         }
-        FutureCall<T> call = new FutureCall<>(request, null, resultFactory);
-        dispatcher.dispatchCall(topology.getPartition(call.getDigest()), call);
-        return call.future;
+        return future;
+    }
+
+    void sendCall(ListenerCall call, Slice request, ResultListener listener) {
+        call.prepareCall(request, null, decoder, Objects.requireNonNull(listener, "listener"));
+        dispatcher.dispatchCall(call.getPartition(topology), call);
     }
 
     CompletableFuture<Response> sendToShard(ShardAddress target, Request request) {
-        FutureCall<Response> call = new FutureCall<>(
-                new Slice().wrap(request.toByteArray()), target, (response, trace) -> response.toMessage());
-        dispatcher.dispatchCall(target.shardIndex(), call);
-        return call.future;
+        return createFuture((response, trace) -> response.toMessage(), listener -> {
+            ListenerCall call = ListenerCall.acquireCall();
+            call.prepareCall(new Slice().wrap(request.toByteArray()), target, decoder, listener);
+            dispatcher.dispatchCall(target.shardIndex(), call);
+        });
     }
 
-    private final class FutureCall<T> extends Call {
-        private final CompletableFuture<T> future = new ClientFuture<>(dispatcher);
+    private static final class ResultFuture<T> extends ClientFuture<T> implements ResultListener {
         private final BiFunction<ResponseView, RequestTrace, T> resultFactory;
 
-        FutureCall(
-                Slice request, @Nullable ShardAddress target, BiFunction<ResponseView, RequestTrace, T> resultFactory) {
-            super(request, target);
+        ResultFuture(CallDispatcher dispatcher, BiFunction<ResponseView, RequestTrace, T> resultFactory) {
+            super(dispatcher);
             this.resultFactory = resultFactory;
         }
 
         @Override
-        protected int prefetchReceiver() {
-            return future.getNumberOfDependents();
+        public void handleResult(ResultView result) {
+            try {
+                complete(resultFactory.apply(((ReceivedResult) result).response(), result.getTrace()));
+            } catch (RuntimeException e) {
+                completeExceptionally(e);
+            }
         }
 
         @Override
-        protected void complete(ResponseView response) {
-            try {
-                RequestTrace trace = decoder.decodeTrace(this, response);
-                if (response.hasFailure()) {
-                    future.completeExceptionally(new DomicileException(response.getFailure(), trace));
-                } else {
-                    future.complete(resultFactory.apply(response, trace));
-                }
-            } catch (RuntimeException e) {
-                future.completeExceptionally(e);
-            }
+        public void handleError(DomicileException error) {
+            completeExceptionally(error);
         }
     }
 }

@@ -1,19 +1,21 @@
 package io.domicile.client;
 
+import com.google.protobuf.ByteString;
 import io.domicile.client.internal.Call;
+import io.domicile.client.internal.RecordTable;
 import io.domicile.client.internal.ResponseView;
 import io.domicile.client.internal.SharedTopology;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
-import io.domicile.protocol.codec.RecordView;
-import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.MoveStatus;
 import io.domicile.protocol.wire.PlacementResult;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Converts wire responses to the API's types, and region indexes to names. */
 final class ResultDecoder {
@@ -25,6 +27,12 @@ final class ResultDecoder {
     private final String jurisdiction;
     private final int jurisdictionIndex;
 
+    /** Immutable, so threads may race to replace it. */
+    private DirectTraces directTraces;
+
+    /** The traces of requests with one attempt and no probe, by serving region and then by home. */
+    private record DirectTraces(Topology topology, List<RequestTrace> traces) {}
+
     ResultDecoder(SharedTopology topology, String jurisdiction) {
         this.topology = topology;
         this.jurisdiction = jurisdiction;
@@ -32,9 +40,17 @@ final class ResultDecoder {
                 .map(Topology.Jurisdiction::name)
                 .toList()
                 .indexOf(jurisdiction);
+        directTraces = createDirectTraces();
+    }
+
+    String getJurisdiction() {
+        return jurisdiction;
     }
 
     RequestTrace decodeTrace(Call call, ResponseView response) {
+        if (call.getAttemptCount() == 1 && call.getProbeCount() == 0 && response.getResident()) {
+            return getDirectTrace(call.getServedRegion(), response.getHome());
+        }
         List<Integer> redirects = call.getRedirectRegions();
         return new RequestTrace(
                 call.getServedRegion() == Call.NONE ? null : getRegionName(call.getServedRegion()),
@@ -47,11 +63,11 @@ final class ResultDecoder {
     }
 
     GetResult decodeGet(ResponseView response, RequestTrace trace) {
-        RecordView result = response.readNextRecord();
-        if (result.getVersion() == 0) {
+        RecordTable records = response.getRecords();
+        if (records.getVersion(0) == 0) {
             throw new DomicileException(RECORD_NOT_FOUND, trace);
         }
-        return new GetResult(copyContents(result.getValue()), result.getVersion(), jurisdiction, trace);
+        return new GetResult(copyContents(records.getValue(0)), records.getVersion(0), jurisdiction, trace);
     }
 
     WriteResult decodeWrite(ResponseView response, RequestTrace trace) {
@@ -59,20 +75,20 @@ final class ResultDecoder {
     }
 
     TransactionResult decodeTransaction(ResponseView response, RequestTrace trace) {
-        OperationResult[] results = new OperationResult[response.getRecordCount()];
+        RecordTable records = response.getRecords();
+        OperationResult[] results = new OperationResult[records.getCount()];
         for (int index = 0; index < results.length; index++) {
-            RecordView result = response.readNextRecord();
-            results[index] = new OperationResult(result.getVersion(), copyContents(result.getValue()));
+            results[index] = new OperationResult(records.getVersion(index), copyContents(records.getValue(index)));
         }
         return new TransactionResult(response.getVersion(), List.of(results), jurisdiction, trace);
     }
 
     ScanPage decodeScan(ScanQuery query, ResponseView response, RequestTrace trace) {
-        List<ScanPage.Entry> records = new ArrayList<>(response.getRecordCount());
-        while (records.size() < response.getRecordCount()) {
-            RecordView record = response.readNextRecord();
+        RecordTable table = response.getRecords();
+        List<ScanPage.Entry> records = new ArrayList<>(table.getCount());
+        for (int index = 0; index < table.getCount(); index++) {
             records.add(new ScanPage.Entry(
-                    copyContents(record.getKey()), record.getVersion(), copyContents(record.getValue())));
+                    copyContents(table.getKey(index)), table.getVersion(index), copyContents(table.getValue(index))));
         }
         Optional<ScanQuery> nextQuery = response.getHasMore()
                 ? Optional.of(query.withAfterKey(records.get(records.size() - 1).key()))
@@ -106,8 +122,31 @@ final class ResultDecoder {
                 status.getFinishedAtMillis());
     }
 
-    private static Contents copyContents(Slice bytes) {
-        return bytes.isEmpty() ? Contents.EMPTY : Contents.wrap(bytes.toByteString());
+    private static Contents copyContents(ByteBuffer bytes) {
+        return bytes.hasRemaining() ? Contents.wrap(ByteString.copyFrom(bytes)) : Contents.EMPTY;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The instance changes with the maps, and equals would compare every node.
+    private RequestTrace getDirectTrace(int servedRegion, int home) {
+        DirectTraces current = directTraces;
+        if (current.topology() != topology.getTopology()) {
+            current = createDirectTraces();
+            directTraces = current;
+        }
+        return current.traces().get(servedRegion * Topology.REGION_COUNT + home);
+    }
+
+    private DirectTraces createDirectTraces() {
+        return new DirectTraces(
+                topology.getTopology(),
+                IntStream.range(0, Topology.REGION_COUNT * Topology.REGION_COUNT)
+                        .mapToObj(index -> new RequestTrace(
+                                getRegionName(index / Topology.REGION_COUNT),
+                                getRegionName(index % Topology.REGION_COUNT),
+                                1,
+                                0,
+                                List.of()))
+                        .toList());
     }
 
     private String getRegionName(int regionIndex) {

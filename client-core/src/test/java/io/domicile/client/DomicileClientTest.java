@@ -11,7 +11,9 @@ import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ShardStatus;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +57,51 @@ class DomicileClientTest {
             assertThat(result.value().decodeUtf8()).isEqualTo("key/" + index);
             assertThat(result.jurisdiction()).isEqualTo("eu");
         }
+    }
+
+    @Test
+    void passesEachResultToItsListenerWhileCallsAreReused() {
+        List<CompletableFuture<Void>> chains = new ArrayList<>();
+        for (int index = 0; index < 20; index++) {
+            chains.add(new CompletableFuture<>());
+            sendChainedRequest(index, 200, chains.get(index));
+        }
+
+        chains.forEach(CompletableFuture::join);
+    }
+
+    /** Each listener sends the next request, with other sizes. The last one throws, which must not affect the client. */
+    private void sendChainedRequest(int chain, int remainingCount, CompletableFuture<Void> completion) {
+        List<String> keys = IntStream.rangeClosed(0, remainingCount % 40)
+                .mapToObj(index -> chain + "k".repeat(remainingCount % 70) + index)
+                .toList();
+        client.transact(
+                "eu:" + (chain + remainingCount),
+                keys.stream().map(Operation::get).toList(),
+                RequestOptions.DEFAULT,
+                new ResultListener() {
+                    @Override
+                    public void handleResult(ResultView result) {
+                        List<String> values = IntStream.range(0, result.getRecordCount())
+                                .mapToObj(index -> StandardCharsets.UTF_8
+                                        .decode(result.getValue(index))
+                                        .toString())
+                                .toList();
+                        if (!values.equals(keys) || result.getTrace().attemptCount() != 1) {
+                            completion.completeExceptionally(new AssertionError(values + " in " + result.getTrace()));
+                        } else if (remainingCount > 0) {
+                            sendChainedRequest(chain, remainingCount - 1, completion);
+                        } else {
+                            completion.complete(null);
+                            throw new IllegalStateException();
+                        }
+                    }
+
+                    @Override
+                    public void handleError(DomicileException error) {
+                        completion.completeExceptionally(error);
+                    }
+                });
     }
 
     @Test

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Digester;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
@@ -37,7 +38,7 @@ class RequestEncoderTest {
             }
             RequestOptions options = drawOptions();
 
-            assertThat(encoder.encodeTransaction(CUSTOMER_ID, operations, options)
+            assertThat(encoder.encodeTransaction(CUSTOMER_ID, operations, options, ProtoWriter::new)
                             .toByteArray())
                     .isEqualTo(createRequest(options)
                             .setTransaction(expected)
@@ -63,7 +64,8 @@ class RequestEncoderTest {
                     .setAfterKey(query.afterKey().toByteString());
             RequestOptions options = drawOptions();
 
-            assertThat(encoder.encodeScan(CUSTOMER_ID, query, options).toByteArray())
+            assertThat(encoder.encodeScan(CUSTOMER_ID, query, options, ProtoWriter::new)
+                            .toByteArray())
                     .isEqualTo(createRequest(options).setScan(expected).build().toByteArray());
         }
     }
@@ -76,7 +78,8 @@ class RequestEncoderTest {
                 Collections.nCopies(1_000, put),
                 Collections.nCopies(RequestView.MAX_DECODED_OPERATIONS + 1, Operation.get("key")))) {
             assertThatExceptionOfType(DomicileException.class)
-                    .isThrownBy(() -> encoder.encodeTransaction(CUSTOMER_ID, operations, RequestOptions.DEFAULT))
+                    .isThrownBy(() -> encoder.encodeTransaction(
+                            CUSTOMER_ID, operations, RequestOptions.DEFAULT, ProtoWriter::new))
                     .matches(error -> error.getCode() == ErrorCode.TOO_LARGE);
         }
     }

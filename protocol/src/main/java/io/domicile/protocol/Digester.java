@@ -1,7 +1,9 @@
 package io.domicile.protocol;
 
 import com.google.protobuf.ByteString;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import javax.crypto.Mac;
@@ -13,6 +15,7 @@ public final class Digester {
     public static final String CATALOG_SUFFIX = ":$catalog";
 
     private static final String ALGORITHM = "HmacSHA256";
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     /** No UTF-8 text contains this byte. */
     private static final byte KEY_SEPARATOR = (byte) 0xFF;
@@ -33,8 +36,8 @@ public final class Digester {
                 && customerId.indexOf(':') == customerId.length() - CATALOG_SUFFIX.length()) {
             return Digest.MAX;
         }
-        ByteBuffer hash = ByteBuffer.wrap(mac.doFinal(customerId.getBytes(StandardCharsets.UTF_8)));
-        return new Digest(hash.getLong(), hash.getLong());
+        byte[] hash = mac.doFinal(customerId.getBytes(StandardCharsets.UTF_8));
+        return new Digest((long) LONGS.get(hash, 0), (long) LONGS.get(hash, Long.BYTES));
     }
 
     /** Returns a digest of one customer's idempotency key, which is equal for both spellings of the key. */

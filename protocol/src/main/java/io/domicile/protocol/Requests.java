@@ -61,7 +61,10 @@ public final class Requests {
 
     /** Returns why a customer id is malformed, or null. The caller checks that the issuer exists. */
     public static @Nullable Failure validateCustomerId(String customerId) {
-        int byteCount = customerId.getBytes(StandardCharsets.UTF_8).length;
+        // A UTF-16 unit takes at most three bytes, so a short id need not be encoded.
+        int byteCount = customerId.length() <= Limits.MAX_CUSTOMER_ID_BYTES / 3
+                ? customerId.length()
+                : customerId.getBytes(StandardCharsets.UTF_8).length;
         if (byteCount > Limits.MAX_CUSTOMER_ID_BYTES) {
             return reportTooLarge("customer id", byteCount, Limits.MAX_CUSTOMER_ID_BYTES);
         }

@@ -1,8 +1,8 @@
 package io.domicile.bench.check;
 
 import io.domicile.client.DomicileClient;
-import io.domicile.client.RequestTrace;
-import java.util.concurrent.CompletableFuture;
+import io.domicile.client.ResultListener;
+import io.domicile.client.ResultView;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,22 +12,13 @@ import org.jspecify.annotations.Nullable;
  * and {@link #reject}. Several threads share a customer's model, so the caller holds the monitor of the {@link Customer}
  * for these calls, for {@link #noteUnknownOutcome} and for the constructor.
  */
-public interface CheckedRequest<T> {
+public interface CheckedRequest {
     boolean isWrite();
 
-    CompletableFuture<T> sendAttempt(DomicileClient client);
-
-    /** Loads what {@link #checkResult} needs into the CPU cache. The result has no meaning. */
-    default long prefetchSnapshot() {
-        return 0;
-    }
-
-    RequestTrace getTrace(T result);
-
-    String getJurisdiction(T result);
+    void sendAttempt(DomicileClient client, ResultListener listener);
 
     @Nullable
-    Violation checkResult(T result);
+    Violation checkResult(ResultView result);
 
     default @Nullable Violation checkFailedCondition(int operationIndex) {
         return new Violation(Violation.Kind.WRONG_CONDITION, "a read failed with condition_failed");

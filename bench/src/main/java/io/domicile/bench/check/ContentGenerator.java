@@ -2,13 +2,14 @@ package io.domicile.bench.check;
 
 import io.domicile.bench.workload.Cohort;
 import io.domicile.bench.workload.Distribution;
-import io.domicile.client.Contents;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Derives all contents of a run from its seed, so that a check needs no stored copy.
@@ -37,6 +38,7 @@ public final class ContentGenerator {
 
     private final long seed;
     private final byte[] runId = new byte[RUN_ID_BYTES];
+    private final Map<Cohort, RecordKeys[]> recordKeys = new ConcurrentHashMap<>();
 
     public ContentGenerator(long seed) {
         this.seed = mixBits(seed);
@@ -91,14 +93,14 @@ public final class ContentGenerator {
     }
 
     /** Returns the write id for which {@link #createValue} gives exactly {@code value}, or {@link #INVALID}. */
-    public int parseWriteId(int customerIndex, int slot, Contents value, Distribution sizes) {
-        ByteBuffer bytes = value.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+    int parseWriteId(int customerIndex, long markerDigits, int slot, ByteBuffer value, Distribution sizes) {
+        ByteBuffer bytes = value.order(ByteOrder.LITTLE_ENDIAN);
         int start = bytes.position();
         int length = bytes.remaining();
-        if (length < Cohort.MIN_VALUE_BYTES || !readMarker(bytes, customerIndex)) {
+        if (length < Cohort.MIN_VALUE_BYTES || !hasMarker(bytes, start, markerDigits)) {
             return INVALID;
         }
-        int writeId = bytes.getInt();
+        int writeId = bytes.getInt(start + MARKER_BYTES);
         long bits = deriveBits(customerIndex, slot, writeId);
         long difference = length ^ sizes.sampleValue(bits);
         int offset = Cohort.MIN_VALUE_BYTES;
@@ -111,10 +113,15 @@ public final class ContentGenerator {
         return difference == 0 && writeId >= 0 ? writeId : INVALID;
     }
 
-    /** Reads {@link #MARKER_BYTES} from {@code bytes}, and returns whether they are the customer's marker. */
-    boolean readMarker(ByteBuffer bytes, int customerIndex) {
-        bytes.order(ByteOrder.LITTLE_ENDIAN);
-        return bytes.getInt() == (int) INTS.get(runId, 0) && bytes.getLong() == encodeDigits(customerIndex);
+    /** Returns whether the little-endian {@code bytes} have the marker with {@code markerDigits} at {@code offset}. */
+    boolean hasMarker(ByteBuffer bytes, int offset, long markerDigits) {
+        return bytes.getInt(offset) == (int) INTS.get(runId, 0) && bytes.getLong(offset + RUN_ID_BYTES) == markerDigits;
+    }
+
+    /** Returns the keys of each kind of record, which all customers of {@code cohort} share. */
+    RecordKeys[] getRecordKeys(Cohort cohort) {
+        return recordKeys.computeIfAbsent(
+                cohort, _ -> cohort.records().stream().map(RecordKeys::new).toArray(RecordKeys[]::new));
     }
 
     private void writeMarker(byte[] target, int customerIndex) {
@@ -123,7 +130,7 @@ public final class ContentGenerator {
     }
 
     /** Returns the 8 digits of a marker, with the first one in the lowest byte. */
-    private static long encodeDigits(int customerIndex) {
+    static long encodeDigits(int customerIndex) {
         long remainder = appendCheckDigits(customerIndex);
         long digits = 0;
         for (int count = 0; count < Long.BYTES; count++) {

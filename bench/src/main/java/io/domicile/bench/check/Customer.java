@@ -1,15 +1,16 @@
 package io.domicile.bench.check;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.domicile.bench.check.Violation.Kind;
 import io.domicile.bench.workload.Cohort;
 import io.domicile.bench.workload.Distribution;
 import io.domicile.client.Contents;
 import io.domicile.client.Operation;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,15 +22,22 @@ public final class Customer {
 
     private static final int LEDGER_SLOT = -1;
     private static final int SHAPE_SLOT = -3;
-    private static final int SHARED_READ_COUNT = 64;
+    private static final int MAX_BALANCE_DIGITS = 18;
+    /** A ledger key has the prefix, 8 hexadecimal digits, a slash and the marker. */
+    private static final int KEY_MARKER_OFFSET = LEDGER_PREFIX.length() + Long.BYTES + 1;
 
-    /** By the name of the record kind. */
-    private static final Map<String, Operation[]> SHARED_READS = new ConcurrentHashMap<>();
+    /** The 7 bytes of the prefix and then the second slash, in little-endian order. */
+    private static final long KEY_FIXED_BYTES = ByteBuffer.wrap(
+                    (LEDGER_PREFIX + "/").getBytes(StandardCharsets.US_ASCII))
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .getLong();
 
     private final ContentGenerator contents;
     private final int index;
     private final Cohort cohort;
     private final int issuer;
+    private final long markerDigits;
+    private final RecordKeys[] kinds;
     private final String id;
     private final Residence residence;
 
@@ -45,6 +53,8 @@ public final class Customer {
         this.cohort = cohort;
         this.residence = residence;
         issuer = residence.getJurisdiction();
+        markerDigits = ContentGenerator.encodeDigits(index);
+        kinds = contents.getRecordKeys(cohort);
         id = issuerName + ":" + contents.createMarker(index);
         firstSlots = new int[cohort.records().size() + 1];
         for (int kind = 0; kind < cohort.records().size(); kind++) {
@@ -123,25 +133,12 @@ public final class Customer {
 
     public String formatRecordKey(int slot) {
         int kind = findKind(slot);
-        return cohort.records().get(kind).name() + "/" + (slot - firstSlots[kind]);
+        return kinds[kind].getKey(slot - firstSlots[kind]);
     }
 
-    /** Returns the get of a record. Like an application's constants, those of the first records of a kind are shared. */
     Operation getReadOperation(int slot) {
         int kind = findKind(slot);
-        int number = slot - firstSlots[kind];
-        if (number >= SHARED_READ_COUNT) {
-            return Operation.get(formatRecordKey(slot));
-        }
-        Operation[] reads =
-                SHARED_READS.computeIfAbsent(cohort.records().get(kind).name(), _ -> new Operation[SHARED_READ_COUNT]);
-        // An operation has only final fields, so threads may race to set an element.
-        Operation read = reads[number];
-        if (read == null) {
-            read = Operation.get(formatRecordKey(slot));
-            reads[number] = read;
-        }
-        return read;
+        return kinds[kind].getRead(slot - firstSlots[kind]);
     }
 
     public String formatLedgerKey(int sequence) {
@@ -161,45 +158,60 @@ public final class Customer {
         return contents.createValue(index, LEDGER_SLOT, sequence, getLedgerSizes());
     }
 
+    /** Wraps a created value without a copy. */
+    public static Contents wrapValue(byte[] value) {
+        return Contents.wrap(UnsafeByteOperations.unsafeWrap(value));
+    }
+
     /** Checks a read of a mutable record. {@code version} is 0 if the record is absent. */
-    public @Nullable Violation checkRecord(RecordHistory.Snapshot snapshot, int slot, long version, Contents value) {
+    public @Nullable Violation checkRecord(RecordHistory.Snapshot snapshot, int slot, long version, ByteBuffer value) {
         if (version == 0) {
             return histories[slot].checkAbsent(snapshot);
         }
-        int writeId = contents.parseWriteId(index, slot, value, getRecordSizes(slot));
+        int writeId = contents.parseWriteId(index, markerDigits, slot, value, getRecordSizes(slot));
         return writeId == ContentGenerator.INVALID
                 ? new Violation(Kind.CORRUPT_VALUE, "version " + version + " has a value that was never written there")
                 : histories[slot].checkPresent(snapshot, writeId, version);
     }
 
     /** Returns the sequence number of a ledger entry, or {@link ContentGenerator#INVALID} for a wrong key or value. */
-    public int parseLedgerEntry(Contents key, Contents value) {
-        int sequence = contents.parseWriteId(index, LEDGER_SLOT, value, getLedgerSizes());
-        return isLedgerKey(key.asReadOnlyByteBuffer(), sequence) ? sequence : ContentGenerator.INVALID;
+    public int parseLedgerEntry(ByteBuffer key, ByteBuffer value) {
+        int sequence = contents.parseWriteId(index, markerDigits, LEDGER_SLOT, value, getLedgerSizes());
+        return isLedgerKey(key.order(ByteOrder.LITTLE_ENDIAN), sequence) ? sequence : ContentGenerator.INVALID;
     }
 
     /** Returns whether {@code key} has the bytes of {@link #formatLedgerKey}, without creating that string. */
     private boolean isLedgerKey(ByteBuffer key, int sequence) {
-        if (key.remaining() != LEDGER_PREFIX.length() + 2 * Integer.BYTES + 1 + ContentGenerator.MARKER_BYTES) {
-            return false;
-        }
-        int difference = 0;
-        for (int position = 0; position < LEDGER_PREFIX.length(); position++) {
-            difference |= key.get() ^ LEDGER_PREFIX.charAt(position);
-        }
-        for (int shift = Integer.SIZE - 4; shift >= 0; shift -= 4) {
-            difference |= key.get() ^ HexFormat.of().toLowHexDigit(sequence >>> shift);
-        }
-        return difference == 0 && key.get() == '/' && contents.readMarker(key, index);
+        int start = key.position();
+        return key.remaining() == KEY_MARKER_OFFSET + ContentGenerator.MARKER_BYTES
+                && ((key.getLong(start) & (-1L >>> Byte.SIZE))
+                                | ((long) key.get(start + KEY_MARKER_OFFSET - 1) << (Long.SIZE - Byte.SIZE)))
+                        == KEY_FIXED_BYTES
+                && key.getLong(start + LEDGER_PREFIX.length()) == encodeHexDigits(sequence)
+                && contents.hasMarker(key, start + KEY_MARKER_OFFSET, markerDigits);
+    }
+
+    /** Returns the 8 lowercase hexadecimal digits of {@code number}, with the first one in the lowest byte. */
+    private static long encodeHexDigits(int number) {
+        long digits = Long.reverseBytes(Long.expand(number, 0x0F0F_0F0F_0F0F_0F0FL));
+        long letterFlags = ((digits + 0x0606_0606_0606_0606L) >>> 4) & 0x0101_0101_0101_0101L;
+        return digits + 0x3030_3030_3030_3030L + letterFlags * ('a' - '9' - 1);
     }
 
     /** Returns the balance in {@code value}, or -1 if it is not a non-negative decimal integer. */
-    public static long parseBalance(Contents value) {
-        try {
-            return Math.max(-1, value.parseLong());
-        } catch (NumberFormatException exception) {
+    public static long parseBalance(ByteBuffer value) {
+        if (!value.hasRemaining() || value.remaining() > MAX_BALANCE_DIGITS) {
             return -1;
         }
+        long balance = 0;
+        for (int offset = value.position(); offset < value.limit(); offset++) {
+            int digit = value.get(offset) - '0';
+            if (digit < 0 || digit > 9) {
+                return -1;
+            }
+            balance = 10 * balance + digit;
+        }
+        return balance;
     }
 
     private int findKind(int slot) {
@@ -212,7 +224,7 @@ public final class Customer {
     }
 
     private Distribution getRecordSizes(int slot) {
-        return cohort.records().get(findKind(slot)).bytes();
+        return kinds[findKind(slot)].getSizes();
     }
 
     private Distribution getLedgerSizes() {

@@ -4,6 +4,7 @@ import io.domicile.bench.check.Violation.Kind;
 import io.domicile.bench.workload.Cohort;
 import io.domicile.client.Contents;
 import io.domicile.client.ScanPage;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,7 +27,9 @@ public final class FinalStateCheck {
     }
 
     public void checkEntry(ScanPage.Entry entry) {
-        violations.addResult(customer.getIndex(), checkRecord(entry.key(), entry.version(), entry.value()));
+        violations.addResult(
+                customer.getIndex(),
+                checkRecord(entry.key(), entry.version(), entry.value().asReadOnlyByteBuffer()));
     }
 
     /** Checks the records that the scan lacked, and the balance against the ledger. */
@@ -40,7 +43,7 @@ public final class FinalStateCheck {
         }
     }
 
-    private @Nullable Violation checkRecord(Contents encodedKey, long version, Contents value) {
+    private @Nullable Violation checkRecord(Contents encodedKey, long version, ByteBuffer value) {
         String key = encodedKey.decodeUtf8();
         Integer slot = unseenSlots.remove(key);
         if (slot != null) {
@@ -50,7 +53,9 @@ public final class FinalStateCheck {
             balance = Customer.parseBalance(value);
             return customer.getAccount().checkBalance(customer.getAccount().takeSnapshot(), version, balance);
         }
-        int sequence = customer.hasLedger() ? customer.parseLedgerEntry(encodedKey, value) : ContentGenerator.INVALID;
+        int sequence = customer.hasLedger()
+                ? customer.parseLedgerEntry(encodedKey.asReadOnlyByteBuffer(), value)
+                : ContentGenerator.INVALID;
         if (sequence == ContentGenerator.INVALID || ledgerEntries.get(sequence)) {
             return new Violation(Kind.CORRUPT_VALUE, "the record of version " + version + " is unknown or repeated");
         }

@@ -1,17 +1,18 @@
 package io.domicile.bench.check;
 
 import io.domicile.bench.workload.Cohort;
-import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.Operation;
-import io.domicile.client.OperationResult;
-import io.domicile.client.TransactionResult;
-import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
+import io.domicile.client.RequestOptions;
+import io.domicile.client.ResultListener;
+import io.domicile.client.ResultView;
+import java.nio.ByteBuffer;
+import java.util.AbstractList;
+import java.util.RandomAccess;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one or more records of a customer at one point in time. */
-public final class GetRequest implements CheckedTransaction {
+public final class GetRequest implements CheckedRequest {
     /** Selects the balance instead of a mutable record. */
     public static final int BALANCE_SLOT = -1;
 
@@ -41,38 +42,37 @@ public final class GetRequest implements CheckedTransaction {
     }
 
     @Override
-    public CompletableFuture<TransactionResult> sendAttempt(DomicileClient client) {
-        Operation[] operations = new Operation[slots.length];
-        for (int index = 0; index < slots.length; index++) {
-            operations[index] = slots[index] == BALANCE_SLOT ? GET_BALANCE : customer.getReadOperation(slots[index]);
-        }
-        return client.transact(customer.getId(), Arrays.asList(operations));
+    public void sendAttempt(DomicileClient client, ResultListener listener) {
+        client.transact(customer.getId(), new Reads(), RequestOptions.DEFAULT, listener);
     }
 
     @Override
-    public long prefetchSnapshot() {
-        return (long) slots.length
-                + recordSnapshots.length
-                + (accountSnapshot == null ? recordSnapshots[0].version() : accountSnapshot.version());
-    }
-
-    @Override
-    public @Nullable Violation checkResult(TransactionResult result) {
-        if (result.results().size() != slots.length) {
+    public @Nullable Violation checkResult(ResultView result) {
+        if (result.getRecordCount() != slots.length) {
             return new Violation(
                     Violation.Kind.CORRUPT_VALUE,
-                    "a get of " + slots.length + " records has "
-                            + result.results().size() + " results");
+                    "a get of " + slots.length + " records has " + result.getRecordCount() + " results");
         }
         Violation violation = null;
         for (int index = 0; index < slots.length && violation == null; index++) {
-            OperationResult record = result.results().get(index);
-            Contents value = record.value();
+            long version = result.getRecordVersion(index);
+            ByteBuffer value = result.getValue(index);
             violation = slots[index] == BALANCE_SLOT && accountSnapshot != null
-                    ? customer.getAccount()
-                            .checkBalance(accountSnapshot, record.version(), Customer.parseBalance(value))
-                    : customer.checkRecord(recordSnapshots[index], slots[index], record.version(), value);
+                    ? customer.getAccount().checkBalance(accountSnapshot, version, Customer.parseBalance(value))
+                    : customer.checkRecord(recordSnapshots[index], slots[index], version, value);
         }
         return violation;
+    }
+
+    private final class Reads extends AbstractList<Operation> implements RandomAccess {
+        @Override
+        public Operation get(int index) {
+            return slots[index] == BALANCE_SLOT ? GET_BALANCE : customer.getReadOperation(slots[index]);
+        }
+
+        @Override
+        public int size() {
+            return slots.length;
+        }
     }
 }

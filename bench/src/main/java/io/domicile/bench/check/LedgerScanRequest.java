@@ -2,15 +2,16 @@ package io.domicile.bench.check;
 
 import io.domicile.bench.check.Violation.Kind;
 import io.domicile.client.DomicileClient;
-import io.domicile.client.RequestTrace;
-import io.domicile.client.ScanPage;
+import io.domicile.client.RequestOptions;
+import io.domicile.client.ResultListener;
+import io.domicile.client.ResultView;
 import io.domicile.client.ScanQuery;
 import io.domicile.protocol.Limits;
-import java.util.concurrent.CompletableFuture;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the newest ledger entries of a customer. */
-public final class LedgerScanRequest implements CheckedRequest<ScanPage> {
+public final class LedgerScanRequest implements CheckedRequest {
     private static final ScanQuery NEWEST_FIRST =
             ScanQuery.ofPrefix(Customer.LEDGER_PREFIX).withReverse(true);
 
@@ -30,33 +31,24 @@ public final class LedgerScanRequest implements CheckedRequest<ScanPage> {
     }
 
     @Override
-    public CompletableFuture<ScanPage> sendAttempt(DomicileClient client) {
-        return client.scan(customer.getId(), NEWEST_FIRST.withLimit(limit));
+    public void sendAttempt(DomicileClient client, ResultListener listener) {
+        client.scan(customer.getId(), NEWEST_FIRST.withLimit(limit), RequestOptions.DEFAULT, listener);
     }
 
     @Override
-    public RequestTrace getTrace(ScanPage page) {
-        return page.trace();
-    }
-
-    @Override
-    public String getJurisdiction(ScanPage page) {
-        return page.jurisdiction();
-    }
-
-    @Override
-    public @Nullable Violation checkResult(ScanPage page) {
-        int[] sequences = new int[page.records().size()];
+    public @Nullable Violation checkResult(ResultView page) {
+        int[] sequences = new int[page.getRecordCount()];
         long byteCount = 0;
         for (int index = 0; index < sequences.length; index++) {
-            ScanPage.Entry entry = page.records().get(index);
-            byteCount += entry.key().size() + entry.value().size();
-            sequences[index] = customer.parseLedgerEntry(entry.key(), entry.value());
+            ByteBuffer key = page.getKey(index);
+            ByteBuffer value = page.getValue(index);
+            byteCount += key.remaining() + value.remaining();
+            sequences[index] = customer.parseLedgerEntry(key, value);
             if (sequences[index] == ContentGenerator.INVALID) {
                 return new Violation(Kind.CORRUPT_VALUE, "a scan returned a ledger entry that was never written");
             }
         }
-        boolean isComplete = page.nextQuery().isEmpty();
+        boolean isComplete = !page.hasMore();
         boolean isShort = sequences.length < limit && !isComplete && byteCount < Limits.SCAN_PAGE_BYTES;
         return isShort || sequences.length > limit
                 ? new Violation(Kind.WRONG_SCAN, "a scan with limit " + limit + " has " + sequences.length + " entries")

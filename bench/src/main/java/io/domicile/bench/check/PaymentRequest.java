@@ -6,13 +6,13 @@ import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.Operation;
 import io.domicile.client.RequestOptions;
-import io.domicile.client.TransactionResult;
+import io.domicile.client.ResultListener;
+import io.domicile.client.ResultView;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Changes a balance under a minimum of 0 and inserts a ledger entry. Every attempt has the same idempotency key. */
-public final class PaymentRequest implements CheckedTransaction {
+public final class PaymentRequest implements CheckedRequest {
     private final Customer customer;
     private final Account account;
     private final Account.Snapshot snapshot;
@@ -32,22 +32,21 @@ public final class PaymentRequest implements CheckedTransaction {
     }
 
     @Override
-    public CompletableFuture<TransactionResult> sendAttempt(DomicileClient client) {
-        Contents entry = Contents.copyOf(customer.createLedgerValue(sequence));
-        return client.transact(
+    public void sendAttempt(DomicileClient client, ResultListener listener) {
+        Contents entry = Customer.wrapValue(customer.createLedgerValue(sequence));
+        client.transact(
                 customer.getId(),
                 List.of(
                         Operation.add(Cohort.BALANCE, account.getAmount(sequence), 0),
                         Operation.put(customer.formatLedgerKey(sequence), entry).withCondition(Condition.IF_ABSENT)),
-                RequestOptions.withIdempotencyKey(customer.formatIdempotencyKey('P', sequence)));
+                RequestOptions.withIdempotencyKey(customer.formatIdempotencyKey('P', sequence)),
+                listener);
     }
 
     @Override
-    public @Nullable Violation checkResult(TransactionResult result) {
-        long balance = result.results().isEmpty()
-                ? -1
-                : Customer.parseBalance(result.results().getFirst().value());
-        return account.acknowledgePayment(snapshot, sequence, result.version(), balance);
+    public @Nullable Violation checkResult(ResultView result) {
+        long balance = result.getRecordCount() == 0 ? -1 : Customer.parseBalance(result.getValue(0));
+        return account.acknowledgePayment(snapshot, sequence, result.getVersion(), balance);
     }
 
     @Override

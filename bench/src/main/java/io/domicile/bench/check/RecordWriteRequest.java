@@ -1,19 +1,19 @@
 package io.domicile.bench.check;
 
 import io.domicile.client.Condition;
-import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.Operation;
-import io.domicile.client.TransactionResult;
+import io.domicile.client.RequestOptions;
+import io.domicile.client.ResultListener;
+import io.domicile.client.ResultView;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Puts or deletes one record. It has no idempotency key, so the attempt after an unknown outcome is a new write, with
  * its own value.
  */
-public final class RecordWriteRequest implements CheckedTransaction {
+public final class RecordWriteRequest implements CheckedRequest {
     private final Customer customer;
     private final int slot;
     private final boolean isConditional;
@@ -36,21 +36,21 @@ public final class RecordWriteRequest implements CheckedTransaction {
     }
 
     @Override
-    public CompletableFuture<TransactionResult> sendAttempt(DomicileClient client) {
+    public void sendAttempt(DomicileClient client, ResultListener listener) {
         String key = customer.formatRecordKey(slot);
         Operation operation = write.isDelete()
                 ? Operation.delete(key)
-                : Operation.put(key, Contents.copyOf(customer.createRecordValue(slot, write.getId())));
+                : Operation.put(key, Customer.wrapValue(customer.createRecordValue(slot, write.getId())));
         if (isConditional) {
             operation = operation.withCondition(
                     write.isIfAbsent() ? Condition.IF_ABSENT : Condition.ifVersion(write.getIfVersion()));
         }
-        return client.transact(customer.getId(), List.of(operation));
+        client.transact(customer.getId(), List.of(operation), RequestOptions.DEFAULT, listener);
     }
 
     @Override
-    public @Nullable Violation checkResult(TransactionResult result) {
-        return history.acknowledgeWrite(snapshot, write, result.version());
+    public @Nullable Violation checkResult(ResultView result) {
+        return history.acknowledgeWrite(snapshot, write, result.getVersion());
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.domicile.client.DomicileClient;
 import io.domicile.client.Move;
 import io.domicile.client.OperatorCalls;
 import io.domicile.client.Placement;
+import io.domicile.client.ResultListener;
 import io.domicile.client.ShardReport;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
@@ -53,8 +54,8 @@ final class ClientPool implements ClusterClients, AutoCloseable {
     }
 
     @Override
-    public <T> CompletableFuture<T> sendAttempt(int region, CheckedRequest<T> request) {
-        return request.sendAttempt(getAppClient(region));
+    public void sendAttempt(int region, CheckedRequest request, ResultListener listener) {
+        request.sendAttempt(getAppClient(region), listener);
     }
 
     @Override

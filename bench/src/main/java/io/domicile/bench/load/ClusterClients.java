@@ -3,6 +3,7 @@ package io.domicile.bench.load;
 import io.domicile.bench.check.CheckedRequest;
 import io.domicile.client.Move;
 import io.domicile.client.Placement;
+import io.domicile.client.ResultListener;
 import io.domicile.client.ShardReport;
 import io.domicile.protocol.Topology;
 import java.util.List;
@@ -10,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The requests of the measurement, each sent by a client in {@code region}. Any thread may call it. */
 interface ClusterClients {
-    <T> CompletableFuture<T> sendAttempt(int region, CheckedRequest<T> request);
+    void sendAttempt(int region, CheckedRequest request, ResultListener listener);
 
     CompletableFuture<Placement> rehomeCustomer(int region, String customerId, String home);
 

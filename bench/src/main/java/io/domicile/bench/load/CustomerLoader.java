@@ -4,7 +4,6 @@ import io.domicile.bench.check.Account;
 import io.domicile.bench.check.Customer;
 import io.domicile.bench.check.RecordHistory;
 import io.domicile.bench.workload.Cohort;
-import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
@@ -81,7 +80,7 @@ final class CustomerLoader {
         if (batch.size() == Limits.MAX_OPERATIONS || batchBytes >= MAX_BATCH_VALUE_BYTES) {
             sendBatch();
         }
-        batch.add(Operation.put(key, Contents.copyOf(value)));
+        batch.add(Operation.put(key, Customer.wrapValue(value)));
         batchBytes += value.length;
     }
 

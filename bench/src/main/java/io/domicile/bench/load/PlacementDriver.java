@@ -158,9 +158,11 @@ final class PlacementDriver {
             }
             runner.startRequest(
                     payment,
-                    customer,
-                    context.workload().streams().size(),
-                    RequestRunner.getHomeRegion(customer),
+                    new Arrival(
+                            nowNanos,
+                            context.workload().streams().size(),
+                            customer,
+                            RequestRunner.getHomeRegion(customer)),
                     nowNanos,
                     latencyNanos -> handlePayment(latencyNanos, isLast));
         }

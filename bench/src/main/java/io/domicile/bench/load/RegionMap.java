@@ -22,11 +22,29 @@ final class RegionMap {
     private final Map<String, Integer> regionIndexes = new HashMap<>();
     private final long[][] roundTripNanos;
 
-    /** The regions that are not live: from a fault until they lead their groups again. Replaced on each change. */
-    private volatile BitSet downRegions = new BitSet();
+    private volatile Routes routes;
 
-    /** Those of them that have a stopped node. Replaced on each change. */
-    private volatile BitSet stoppedRegions = new BitSet();
+    /** Tables by region, for one set of regions that are down. With branches instead, a fault would discard compiled code. */
+    private final class Routes {
+        private final int[] liveRegions = new int[regionNames.size()];
+        private final long[] replicationNanos = new long[regionNames.size()];
+
+        /** The region that counts as the server, by the home and then by the region that served. */
+        private final int[][] servers = new int[regionNames.size()][regionNames.size()];
+
+        Routes(BitSet downRegions, BitSet stoppedRegions) {
+            for (int region = 0; region < liveRegions.length; region++) {
+                int peer = findNearestPeer(region, downRegions);
+                liveRegions[region] = downRegions.get(region) ? peer : region;
+                // Just after a quorum has returned there is no live peer, so a running one counts.
+                replicationNanos[region] =
+                        roundTripNanos[region][peer != region ? peer : findNearestPeer(region, stoppedRegions)];
+                for (int served = 0; served < liveRegions.length; served++) {
+                    servers[region][served] = downRegions.get(region) ? served : region;
+                }
+            }
+        }
+    }
 
     RegionMap(Topology topology) {
         jurisdictionNames = topology.jurisdictions().stream()
@@ -44,6 +62,7 @@ final class RegionMap {
                         .mapToLong(to -> TimeUnit.MILLISECONDS.toNanos(topology.getEmulatedRoundTripMillis(from, to)))
                         .toArray())
                 .toArray(long[][]::new);
+        routes = new Routes(new BitSet(), new BitSet());
     }
 
     static int getRegion(int jurisdiction, int home) {
@@ -68,7 +87,7 @@ final class RegionMap {
 
     /** Returns the region in which the clients of {@code region} run: itself, or the nearest live one. */
     int findLiveRegion(int region) {
-        return downRegions.get(region) ? findNearestPeer(region, downRegions) : region;
+        return routes.liveRegions[region];
     }
 
     int findLiveRegion(int jurisdiction, int home) {
@@ -80,8 +99,9 @@ final class RegionMap {
      * The route in {@code trace} is the product's cost. It counts only to name the stand-in of a home that is not live.
      */
     long computeFloorNanos(int clientRegion, int homeRegion, RequestTrace trace, boolean isWrite) {
-        int server = downRegions.get(homeRegion) ? findServedRegion(trace, findLiveRegion(homeRegion)) : homeRegion;
-        return roundTripNanos[clientRegion][server] + (isWrite ? roundTripNanos[server][findReplica(server)] : 0);
+        Routes current = routes;
+        int server = current.servers[homeRegion][findServedRegion(trace, current.liveRegions[homeRegion])];
+        return roundTripNanos[clientRegion][server] + (isWrite ? current.replicationNanos[server] : 0);
     }
 
     /** Returns the round trip of a refusal to a request that entered abroad. */
@@ -89,10 +109,9 @@ final class RegionMap {
         return roundTripNanos[clientRegion][findServedRegion(trace, clientRegion)];
     }
 
-    /** {@code stopped} is a subset of {@code down}. */
+    /** A region is {@code down} from a fault until it leads its groups again. {@code stopped} are those with a stopped node. */
     void setDownRegions(Collection<Integer> down, Collection<Integer> stopped) {
-        stoppedRegions = createBitSet(stopped);
-        downRegions = createBitSet(down);
+        routes = new Routes(createBitSet(down), createBitSet(stopped));
     }
 
     private static BitSet createBitSet(Collection<Integer> regions) {
@@ -104,12 +123,6 @@ final class RegionMap {
     private int findServedRegion(RequestTrace trace, int defaultRegion) {
         @Nullable String servedRegion = trace.servedRegion();
         return servedRegion == null ? defaultRegion : findRegion(servedRegion);
-    }
-
-    /** Returns the nearest live peer. Just after a quorum has returned there is none, so a running one counts. */
-    private int findReplica(int region) {
-        int peer = findNearestPeer(region, downRegions);
-        return peer != region ? peer : findNearestPeer(region, stoppedRegions);
     }
 
     /** Returns {@code region} itself if both other regions of its jurisdiction are in {@code excludedRegions}. */

@@ -4,11 +4,15 @@ import io.domicile.bench.check.CheckedRequest;
 import io.domicile.bench.check.Customer;
 import io.domicile.bench.check.Residence;
 import io.domicile.bench.check.Violation;
+import io.domicile.bench.report.RequestPath;
 import io.domicile.bench.report.RequestStatistics;
 import io.domicile.bench.report.WindowRecorder;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.RequestTrace;
+import io.domicile.client.ResultListener;
+import io.domicile.client.ResultView;
+import java.util.ArrayDeque;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -34,6 +38,12 @@ final class RequestRunner {
     private final int[] outstandingCounts;
     private int totalOutstandingCount;
 
+    /** The one that finished last is still in the CPU cache. */
+    private final ArrayDeque<Execution> freeExecutions = new ArrayDeque<>();
+
+    private final long readLimitNanos;
+    private final long writeLimitNanos;
+
     /** The outstanding requests by stream and home region: reads at index 0, and writes at index 1. */
     private final int[][][] outstandingCells;
 
@@ -44,6 +54,8 @@ final class RequestRunner {
         this.maxOutstandingPerJurisdiction = maxOutstandingPerJurisdiction;
         regions = context.regions();
         faults = context.faults();
+        readLimitNanos = RunClock.toNanos(context.workload().limits().readP99Millis() / 1e3);
+        writeLimitNanos = RunClock.toNanos(context.workload().limits().writeP99Millis() / 1e3);
         outstandingCells = new int[context.workload().streams().size() + 1]
                 [regions.getRegionNames().size()][2];
         outstandingCounts = new int[regions.getJurisdictionNames().size()];
@@ -88,14 +100,9 @@ final class RequestRunner {
     }
 
     /** Starts a request from {@code entryRegion}. {@code onFinished} receives its latency in nanoseconds. */
-    <T> void startRequest(
-            CheckedRequest<T> request,
-            Customer customer,
-            int stream,
-            int entryRegion,
-            long scheduledNanos,
-            LongConsumer onFinished) {
-        Execution<T> execution = new Execution<>(request, customer, stream, entryRegion, scheduledNanos, onFinished);
+    void startRequest(CheckedRequest request, Arrival arrival, long nowNanos, LongConsumer onFinished) {
+        Execution execution = freeExecutions.isEmpty() ? new Execution() : freeExecutions.pop();
+        execution.beginRequest(request, arrival, nowNanos, onFinished);
         execution.addOutstanding(1);
         execution.sendAttempt();
     }
@@ -106,15 +113,19 @@ final class RequestRunner {
                 customer.getResidence().getHome());
     }
 
-    private final class Execution<T> implements TaskQueue.ResponseHandler<T> {
-        private final CheckedRequest<T> request;
-        private final Customer customer;
-        private final Residence residence;
-        private final int stream;
-        private final int homeRegion;
-        private final long scheduledNanos;
-        private final LongConsumer onFinished;
-        private final int changeStamp;
+    /** One request at a time. The client's thread checks a result, and the worker's does everything else. */
+    @SuppressWarnings("NullAway.Init") // beginRequest sets the fields.
+    private final class Execution implements ResultListener, Runnable {
+        private CheckedRequest request;
+        private Customer customer;
+        private Residence residence;
+        private boolean isWrite;
+        private boolean isSentLate;
+        private int stream;
+        private int homeRegion;
+        private long scheduledNanos;
+        private LongConsumer onFinished;
+        private int changeStamp;
         private int clientRegion;
         private long servingMask;
 
@@ -125,29 +136,34 @@ final class RequestRunner {
         private int retryCount;
         private int hopCount;
 
-        Execution(
-                CheckedRequest<T> request,
-                Customer customer,
-                int stream,
-                int entryRegion,
-                long scheduledNanos,
-                LongConsumer onFinished) {
+        // The outcome of the last attempt.
+        private long outcomeNanos;
+        private @Nullable DomicileException failure;
+        private RequestTrace resultTrace;
+        private int resultJurisdiction;
+
+        void beginRequest(CheckedRequest request, Arrival arrival, long nowNanos, LongConsumer onFinished) {
             this.request = request;
-            this.customer = customer;
-            this.stream = stream;
-            this.scheduledNanos = scheduledNanos;
+            customer = arrival.customer();
+            stream = arrival.stream();
+            scheduledNanos = arrival.scheduledNanos();
+            isWrite = request.isWrite();
+            isSentLate = nowNanos - scheduledNanos > RequestPath.MAX_LAG_NANOS;
+            refusalNanos = 0;
+            retryCount = 0;
+            hopCount = 0;
             this.onFinished = onFinished;
             residence = customer.getResidence();
             // In this order, a home that is outdated comes with a stamp that is outdated too.
             changeStamp = residence.getChangeStamp();
             homeRegion = getHomeRegion(customer);
-            clientRegion = entryRegion;
+            clientRegion = arrival.entryRegion();
             jurisdictionMask = 1L << residence.getJurisdiction();
         }
 
         void addOutstanding(int delta) {
             outstandingCounts[RegionMap.getJurisdiction(homeRegion)] += delta;
-            outstandingCells[stream][homeRegion][request.isWrite() ? 1 : 0] += delta;
+            outstandingCells[stream][homeRegion][isWrite ? 1 : 0] += delta;
             totalOutstandingCount += delta;
         }
 
@@ -155,30 +171,48 @@ final class RequestRunner {
             clientRegion = regions.findLiveRegion(clientRegion);
             servingMask = residence.getServingMask();
             jurisdictionMask |= 1L << RegionMap.getJurisdiction(clientRegion);
-            tasks.awaitResponse(context.clients().sendAttempt(clientRegion, request), this);
+            context.clients().sendAttempt(clientRegion, request, this);
         }
 
         @Override
-        public long prefetchObjects(int depth) {
-            return depth == 0
-                    ? scheduledNanos + hopCount
-                    : request.prefetchSnapshot() + customer.prefetchFields() + residence.getChangeStamp();
-        }
-
-        @Override
-        public void handleResult(T result, long receivedNanos) {
-            synchronized (customer) {
-                addResult(request.checkResult(result));
+        public void handleResult(ResultView result) {
+            outcomeNanos = context.clock().getNanos();
+            try {
+                synchronized (customer) {
+                    addResult(request.checkResult(result));
+                }
+                failure = null;
+                resultTrace = result.getTrace();
+                resultJurisdiction = regions.getJurisdictionNames().indexOf(result.getJurisdiction());
+                tasks.addResponse(this);
+            } catch (RuntimeException e) {
+                // The client would only log it.
+                tasks.addResponse(() -> {
+                    throw e;
+                });
             }
-            int jurisdiction = regions.getJurisdictionNames().indexOf(request.getJurisdiction(result));
-            if (request.isWrite()) {
-                checkAcknowledgement(jurisdiction, receivedNanos);
-            }
-            finishServed(jurisdiction, request.getTrace(result), receivedNanos);
         }
 
         @Override
-        public void handleError(DomicileException error, long receivedNanos) {
+        public void handleError(DomicileException error) {
+            outcomeNanos = context.clock().getNanos();
+            failure = error;
+            tasks.addResponse(this);
+        }
+
+        @Override
+        public void run() {
+            if (failure != null) {
+                handleFailure(failure, outcomeNanos);
+                return;
+            }
+            if (isWrite) {
+                checkAcknowledgement(resultJurisdiction, outcomeNanos);
+            }
+            finishServed(resultJurisdiction, resultTrace, outcomeNanos);
+        }
+
+        private void handleFailure(DomicileException error, long receivedNanos) {
             ErrorCode code = error.getCode();
             if (code == ErrorCode.CONDITION_FAILED) {
                 synchronized (customer) {
@@ -257,17 +291,39 @@ final class RequestRunner {
             }
             long latencyNanos = receivedNanos - scheduledNanos;
             RequestStatistics statistics = getStatistics(receivedNanos);
-            statistics.recordAnswer(request.isWrite(), latencyNanos, isGoodput(receivedNanos));
+            statistics.recordAnswer(isWrite, latencyNanos, isGoodput(receivedNanos));
             if (overlapsQuorumLoss(receivedNanos)) {
                 if (!isGoodput(receivedNanos)) {
                     statistics.countExemption();
                 }
             } else if (!residence.hasChangedSince(changeStamp)
                     && !faults.regionLosses().overlapsSpan(jurisdictionMask, scheduledNanos, receivedNanos)) {
-                long floorNanos = regions.computeFloorNanos(clientRegion, homeRegion, trace, request.isWrite());
-                statistics.recordExcess(request.isWrite(), latencyNanos - refusalNanos - floorNanos);
+                long floorNanos = regions.computeFloorNanos(clientRegion, homeRegion, trace, isWrite);
+                long excessNanos = latencyNanos - refusalNanos - floorNanos;
+                statistics.recordExcess(isWrite, excessNanos);
+                statistics.countPath(
+                        isWrite, classifyPath(trace), excessNanos > (isWrite ? writeLimitNanos : readLimitNanos));
             }
             finishRequest(statistics, receivedNanos);
+        }
+
+        private RequestPath classifyPath(RequestTrace trace) {
+            if (hopCount > 0) {
+                return RequestPath.ABROAD;
+            }
+            if (!trace.redirectRegions().isEmpty()) {
+                return RequestPath.REDIRECTED;
+            }
+            if (retryCount + trace.attemptCount() > 1) {
+                return RequestPath.RETRIED;
+            }
+            if (trace.probeCount() > 0) {
+                return RequestPath.PROBED;
+            }
+            if (isSentLate) {
+                return RequestPath.SENT_LATE;
+            }
+            return clientRegion == homeRegion ? RequestPath.LOCAL : RequestPath.REMOTE;
         }
 
         private void finishRejected(long receivedNanos) {
@@ -282,7 +338,7 @@ final class RequestRunner {
             if (overlapsQuorumLoss(receivedNanos)) {
                 statistics.countExemption();
             } else {
-                statistics.recordMiss(request.isWrite(), REQUEST_TIMEOUT_NANOS);
+                statistics.recordMiss(isWrite, REQUEST_TIMEOUT_NANOS);
             }
             finishRequest(statistics, receivedNanos);
         }
@@ -290,13 +346,14 @@ final class RequestRunner {
         private void finishRequest(RequestStatistics statistics, long receivedNanos) {
             long waitNanos =
                     faults.possibleQuorumLosses().findLongestGapNanos(jurisdictionMask, scheduledNanos, receivedNanos);
-            if (request.isWrite()) {
+            if (isWrite) {
                 statistics.recordWriteWait(residence.hasMovedSince(changeStamp), waitNanos);
             } else {
                 statistics.recordReadWait(waitNanos);
             }
             addOutstanding(-1);
             onFinished.accept(receivedNanos - scheduledNanos);
+            freeExecutions.push(this);
         }
 
         private boolean isLate(long receivedNanos) {

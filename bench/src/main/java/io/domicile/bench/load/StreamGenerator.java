@@ -23,8 +23,11 @@ final class StreamGenerator {
     private final int streamIndex;
     private final RequestStream stream;
     private final Population.Slice slice;
+    private final Customer[] customers;
+    private final OperationMix[] operations;
     private final RequestRunner runner;
     private final RandomGenerator random;
+    private final RegionMap regions;
     private final int jurisdictionCount;
     private final WeightedSampler operationSampler;
     private final WeightedSampler entrySampler;
@@ -39,7 +42,10 @@ final class StreamGenerator {
         this.runner = runner;
         this.random = random;
         stream = context.workload().streams().get(streamIndex);
-        jurisdictionCount = context.regions().getJurisdictionNames().size();
+        regions = context.regions();
+        jurisdictionCount = regions.getJurisdictionNames().size();
+        customers = slice.customers().toArray(Customer[]::new);
+        operations = stream.operations().toArray(OperationMix[]::new);
         operationSampler = WeightedSampler.create(stream.operations(), OperationMix::weight);
         entrySampler = new WeightedSampler(
                 stream.entry().home(),
@@ -73,7 +79,7 @@ final class StreamGenerator {
     }
 
     Customer getCustomer(int index) {
-        return slice.customers().get(index);
+        return customers[index];
     }
 
     /** Returns the index of an operation of the stream. */
@@ -85,14 +91,14 @@ final class StreamGenerator {
     void startRequest(Arrival arrival, int operationIndex, int[] slots, long nowNanos, LongConsumer onFinished) {
         Customer customer = arrival.customer();
         long scheduledNanos = arrival.scheduledNanos();
-        OperationMix operation = stream.operations().get(operationIndex);
+        OperationMix operation = operations[operationIndex];
         runner.countOffer(customer, streamIndex, scheduledNanos);
         if (!runner.hasCapacity(customer) || nowNanos - scheduledNanos >= RequestRunner.REQUEST_TIMEOUT_NANOS) {
             boolean isRead = operation.type() == OperationType.GET || operation.type() == OperationType.SCAN_LEDGER;
             runner.dropRequest(customer, streamIndex, !isRead, scheduledNanos, nowNanos);
             return;
         }
-        CheckedRequest<?> request;
+        CheckedRequest request;
         synchronized (customer) {
             request = switch (operation.type()) {
                 case GET -> new GetRequest(customer, slots);
@@ -103,11 +109,11 @@ final class StreamGenerator {
                 case CONDITIONAL_DELETE -> new RecordWriteRequest(customer, slots[0], true, true);
             };
         }
-        runner.startRequest(request, customer, streamIndex, arrival.entryRegion(), scheduledNanos, onFinished);
+        runner.startRequest(request, arrival, nowNanos, onFinished);
     }
 
     int[] sampleSlots(Customer customer, int operationIndex) {
-        OperationMix operation = stream.operations().get(operationIndex);
+        OperationMix operation = operations[operationIndex];
         int[] slots = switch (operation.type()) {
             case GET -> new int[operation.count()];
             case PUT, CONDITIONAL_PUT, CONDITIONAL_DELETE -> new int[1];
@@ -126,7 +132,7 @@ final class StreamGenerator {
 
     int sampleEntryRegion(Residence residence) {
         int jurisdiction = residence.getJurisdiction();
-        return switch (entrySampler.sampleIndex(random.nextDouble())) {
+        int region = switch (entrySampler.sampleIndex(random.nextDouble())) {
             case 0 -> RegionMap.getRegion(jurisdiction, residence.getHome());
             case 1 ->
                 RegionMap.getRegion(jurisdiction, sampleOther(random, residence.getHome(), Topology.REGION_COUNT));
@@ -134,5 +140,6 @@ final class StreamGenerator {
                 RegionMap.getRegion(
                         sampleOther(random, jurisdiction, jurisdictionCount), random.nextInt(Topology.REGION_COUNT));
         };
+        return regions.findLiveRegion(region);
     }
 }

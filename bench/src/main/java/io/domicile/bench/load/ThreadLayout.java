@@ -1,6 +1,7 @@
 package io.domicile.bench.load;
 
 import io.domicile.bench.check.Customer;
+import io.domicile.bench.workload.RequestStream;
 import io.domicile.bench.workload.Workload;
 import java.util.Arrays;
 import java.util.Collections;
@@ -15,8 +16,11 @@ import java.util.stream.IntStream;
  * @param regionThreads for each region, the index of its thread within a pool
  */
 record ThreadLayout(int poolCount, int threadsPerPool, List<Integer> regionThreads) {
-    /** About half of what a thread can drive, because it also sends for a lost region, and works off an outage's backlog. */
-    private static final int RATE_PER_THREAD = 80_000;
+    /** A quarter of what a thread can drive, so it works off a delay quickly. More threads would each pay for a cycle. */
+    private static final int RATE_PER_THREAD = Integer.getInteger("rpt", 60_000);
+
+    /** With the requests of a lost region. Each further client adds a socket to every cycle of a shard. */
+    private static final int MAX_RATE_PER_CLIENT = 170_000;
 
     private static final int MIN_CONCURRENCY_PER_THREAD = 64;
 
@@ -34,14 +38,22 @@ record ThreadLayout(int poolCount, int threadsPerPool, List<Integer> regionThrea
         }
         int[] customerCounts = new int[regionCount];
         customers.forEach(customer -> customerCounts[RequestRunner.getHomeRegion(customer)]++);
-        int threadCount = Math.clamp(
-                Arrays.stream(customerCounts).filter(count -> count > 0).count(), 1, coreCount);
+        double rate = workload.rate()
+                / generatorCount
+                * workload.streams().stream()
+                        .mapToDouble(RequestStream::getPeakRateFactor)
+                        .max()
+                        .orElseThrow();
         double largestShare = Arrays.stream(customerCounts).max().orElseThrow() / Math.max(1.0, customers.size());
-        long poolCount = (long) Math.ceil(workload.rate() / generatorCount * largestShare / RATE_PER_THREAD);
-        return new ThreadLayout(
-                Math.clamp(poolCount, 1, coreCount / threadCount),
-                threadCount,
-                assignRegions(customerCounts, threadCount));
+        double clientRate = rate * Math.min(1, largestShare * (workload.faults().isEmpty() ? 1 : 2));
+        int poolCount = Math.clamp((long) Math.ceil(clientRate / MAX_RATE_PER_CLIENT), 1, coreCount);
+        long usedRegionCount =
+                Arrays.stream(customerCounts).filter(count -> count > 0).count();
+        int threadCount = Math.clamp(
+                Math.min(usedRegionCount, (long) Math.ceil(rate / poolCount / RATE_PER_THREAD)),
+                1,
+                coreCount / poolCount);
+        return new ThreadLayout(poolCount, threadCount, assignRegions(customerCounts, threadCount));
     }
 
     /** Gives the regions, from the largest on, to the thread that has the fewest customers so far. */

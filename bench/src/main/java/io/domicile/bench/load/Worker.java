@@ -30,8 +30,11 @@ final class Worker {
     /** Requests are dropped once those of this many seconds are outstanding in one jurisdiction. */
     private static final double MAX_BACKLOG_SECONDS = 2.5;
 
-    /** Arrivals are drawn this early, so that one for another worker is there when it is due. */
-    private static final long LOOKAHEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    /** Arrivals are drawn this early, so that one for another worker is there when it is due, even if this one is delayed. */
+    private static final long LOOKAHEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    /** Those of about a millisecond are drawn together. It is a power of two. */
+    private static final long DRAW_INTERVAL_NANOS = 1 << 20;
 
     /** Lets a worker of an open loop handle responses while it is behind its schedule. */
     private static final int MAX_BATCHES_PER_CYCLE = 16;
@@ -207,7 +210,7 @@ final class Worker {
     }
 
     private void drawArrivals(long nowNanos) {
-        ArrivalProcess.pollArrivals(arrivals, nowNanos + LOOKAHEAD_NANOS);
+        ArrivalProcess.pollArrivals(arrivals, (nowNanos + LOOKAHEAD_NANOS) & -DRAW_INTERVAL_NANOS);
         for (; idleLoopCount > 0 && nowNanos < endNanos; idleLoopCount--) {
             batcher.addArrival(streamSampler.sampleIndex(random.nextDouble()), nowNanos);
         }

@@ -59,6 +59,9 @@ public record BenchReport(
     /** Percentiles of durations. All are 0 if {@code count} is 0. */
     public record Percentiles(long count, double p50Millis, double p99Millis, double p999Millis, double maxMillis) {}
 
+    /** The judged requests on one {@link RequestPath}, and those of them that exceeded the p99 limit. */
+    public record PathFigures(long count, long slowCount) {}
+
     /**
      * The figures of a set of requests.
      *
@@ -82,6 +85,8 @@ public record BenchReport(
             Percentiles writeLatency,
             Percentiles readOverFloor,
             Percentiles writeOverFloor,
+            Map<String, PathFigures> readPaths,
+            Map<String, PathFigures> writePaths,
             double longestReadOutageMillis,
             double longestWriteOutageMillis,
             double longestMoveStallMillis) {}

@@ -6,6 +6,8 @@ public final class RequestStatistics {
     private final DurationHistogram writeLatency = new DurationHistogram();
     private final DurationHistogram readOverFloor = new DurationHistogram();
     private final DurationHistogram writeOverFloor = new DurationHistogram();
+    private final PathCounts readPaths = new PathCounts();
+    private final PathCounts writePaths = new PathCounts();
     private long offeredCount;
     private long answerCount;
     private long acknowledgedWriteCount;
@@ -38,6 +40,11 @@ public final class RequestStatistics {
     /** Records the latency minus the floor, for a request that the latency limits judge. */
     public void recordExcess(boolean isWrite, long excessNanos) {
         (isWrite ? writeOverFloor : readOverFloor).recordNanos(excessNanos);
+    }
+
+    /** Counts an answered request that the latency limits judge. It is slow if it exceeds its p99 limit. */
+    public void countPath(boolean isWrite, RequestPath path, boolean isSlow) {
+        (isWrite ? writePaths : readPaths).countRequest(path, isSlow);
     }
 
     /** Records a request without a final answer. The latency limits always judge it, at {@code timeoutNanos}. */
@@ -74,6 +81,8 @@ public final class RequestStatistics {
         writeLatency.addAll(other.writeLatency);
         readOverFloor.addAll(other.readOverFloor);
         writeOverFloor.addAll(other.writeOverFloor);
+        readPaths.addAll(other.readPaths);
+        writePaths.addAll(other.writePaths);
         offeredCount += other.offeredCount;
         answerCount += other.answerCount;
         acknowledgedWriteCount += other.acknowledgedWriteCount;
@@ -102,6 +111,8 @@ public final class RequestStatistics {
                 writeLatency.summarize(),
                 readOverFloor.summarize(),
                 writeOverFloor.summarize(),
+                readPaths.summarize(),
+                writePaths.summarize(),
                 longestReadOutageNanos / 1e6,
                 longestWriteOutageNanos / 1e6,
                 longestMoveStallNanos / 1e6);

@@ -43,7 +43,7 @@ public record RunResult(
         BenchReport.Faults faults,
         BenchReport.@Nullable ByteSearch byteSearch,
         TrafficStatistics traffic) {
-    public static final int FORMAT_VERSION = 3;
+    public static final int FORMAT_VERSION = 4;
 
     /** With more steal, the latencies of a run on one machine are those of its host. */
     private static final double MAX_STEAL_CORES = 0.5;

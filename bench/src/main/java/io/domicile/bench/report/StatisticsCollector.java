@@ -16,6 +16,7 @@ public final class StatisticsCollector {
     private final TrafficStatistics statistics;
     private final long windowNanos;
     private final long warmupWindowCount;
+    private final int lastWindow;
     private final Queue<WindowRecorder.Batch> publishedBatches = new ConcurrentLinkedQueue<>();
     private final LongAdder progressAnswerCount = new LongAdder();
 
@@ -29,6 +30,7 @@ public final class StatisticsCollector {
                 (long) (workload.durationSeconds() * 1e9),
                 Math.round(workload.durationSeconds() / workload.windowSeconds()));
         windowNanos = statistics.getWindowNanos();
+        lastWindow = statistics.windows().size() - 1;
         warmupWindowCount = (long) (workload.warmupSeconds() * 1e9) / windowNanos + 1;
     }
 
@@ -62,7 +64,7 @@ public final class StatisticsCollector {
     /** Returns the index of the window of {@code nanos}. It is negative in the warm-up. */
     int getWindow(long nanos) {
         long window = (nanos + warmupWindowCount * windowNanos) / windowNanos - warmupWindowCount;
-        return Math.min((int) window, statistics.windows().size() - 1);
+        return Math.min((int) window, lastWindow);
     }
 
     WindowRecorder.Batch createBatch(int window) {

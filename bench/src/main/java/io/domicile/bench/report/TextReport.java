@@ -5,6 +5,7 @@ import io.domicile.bench.report.BenchReport.Percentiles;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.StringJoiner;
 
 /** Renders a report for a terminal: the tables first, and the verdict last. */
 final class TextReport {
@@ -42,6 +43,8 @@ final class TextReport {
         appendPercentiles("Time to done", report.placements().timeToDone());
         appendPercentiles("Time to done, under a fault", report.placements().timeToDoneUnderFault());
         appendPercentiles("Generator lag", traffic.generatorLag());
+        appendPaths("Reads over the p99 limit", traffic.total().readPaths());
+        appendPaths("Writes over the p99 limit", traffic.total().writePaths());
         appendLine("");
         appendEvents();
         appendList("Notes", report.notes());
@@ -151,6 +154,15 @@ final class TextReport {
             appendLine(
                     "%-28s p50 %,9.1f ms   p99 %,9.1f ms   max %,9.1f ms",
                     name, percentiles.p50Millis(), percentiles.p99Millis(), percentiles.maxMillis());
+        }
+    }
+
+    private void appendPaths(String name, Map<String, BenchReport.PathFigures> paths) {
+        StringJoiner line = new StringJoiner("; ");
+        paths.forEach((path, figures) ->
+                line.add(String.format(Locale.ROOT, "%s %,d of %,d", path, figures.slowCount(), figures.count())));
+        if (!paths.isEmpty()) {
+            appendLine("%-28s %s", name, line);
         }
     }
 

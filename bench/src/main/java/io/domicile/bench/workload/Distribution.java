@@ -5,7 +5,7 @@ import java.util.List;
 
 /** A distribution of integers. In JSON it is one number, or a list of weighted uniform ranges. */
 public final class Distribution {
-    private final List<Range> ranges;
+    private final Range[] ranges;
     private final WeightedSampler sampler;
 
     /** The integers from {@code min} to {@code max}, both included. */
@@ -19,7 +19,7 @@ public final class Distribution {
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public Distribution(List<Range> ranges) {
-        this.ranges = Validation.copyNonEmpty("a distribution", ranges);
+        this.ranges = Validation.copyNonEmpty("a distribution", ranges).toArray(Range[]::new);
         this.sampler = WeightedSampler.create(ranges, Range::weight);
     }
 
@@ -30,7 +30,7 @@ public final class Distribution {
 
     /** Returns the value that 64 uniform random bits select. */
     public int sampleValue(long randomBits) {
-        Range range = ranges.get(sampler.sampleIndex((randomBits >>> 32) * 0x1p-32));
+        Range range = ranges[sampler.sampleIndex((randomBits >>> 32) * 0x1p-32)];
         return range.min() + (int) (((randomBits & 0xFFFF_FFFFL) * (range.max() - range.min() + 1L)) >>> 32);
     }
 

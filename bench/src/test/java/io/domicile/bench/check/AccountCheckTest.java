@@ -8,10 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.domicile.bench.check.Violation.Kind;
 import io.domicile.client.Contents;
 import io.domicile.client.ScanPage;
-import io.domicile.client.ScanQuery;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The loaded ledger has entries 0 to 2, so the first payment has sequence number 3. */
@@ -88,6 +88,29 @@ class AccountCheckTest {
     }
 
     @Test
+    void rejectsEveryFlippedBitOfALedgerKey() {
+        for (int sequence : new int[] {0x0123_4567, 0x789a_bcde, 0xff}) {
+            ScanPage.Entry entry = CustomerFixture.createLedgerEntry(customer, sequence);
+            ByteBuffer value = entry.value().asReadOnlyByteBuffer();
+            assertThat(customer.parseLedgerEntry(entry.key().asReadOnlyByteBuffer(), value))
+                    .isEqualTo(sequence);
+            for (int bit = 0; bit < entry.key().size() * Byte.SIZE; bit++) {
+                byte[] key = entry.key().toByteArray();
+                key[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+                assertThat(customer.parseLedgerEntry(ByteBuffer.wrap(key), value))
+                        .isEqualTo(ContentGenerator.INVALID);
+            }
+        }
+    }
+
+    @Test
+    void parsesOnlyNonNegativeDecimalBalances() {
+        assertThat(Stream.of("0", "10490", "", "-1", "1/", "1:", "18446744073709551617")
+                        .map(text -> Customer.parseBalance(Contents.ofUtf8(text).asReadOnlyByteBuffer())))
+                .containsExactly(0L, 10_490L, -1L, -1L, -1L, -1L, -1L);
+    }
+
+    @Test
     void rejectsFailureOfPaymentThatScanReturned() {
         PaymentRequest payment = new PaymentRequest(customer);
         assertThat(new LedgerScanRequest(customer, 1).checkResult(createPage(true, 3)))
@@ -124,13 +147,13 @@ class AccountCheckTest {
         return new GetRequest(customer, GetRequest.BALANCE_SLOT);
     }
 
-    private ScanPage createPage(boolean hasMore, int... sequences) {
-        return new ScanPage(
+    private FixedResult createPage(boolean hasMore, int... sequences) {
+        return new FixedResult(
+                0,
                 Arrays.stream(sequences)
                         .mapToObj(sequence -> CustomerFixture.createLedgerEntry(customer, sequence))
                         .toList(),
-                hasMore ? Optional.of(ScanQuery.ofPrefix("")) : Optional.empty(),
-                "eu",
+                hasMore,
                 CustomerFixture.TRACE);
     }
 

@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.domicile.bench.workload.Cohort;
 import io.domicile.bench.workload.Distribution;
 import io.domicile.client.Contents;
-import io.domicile.client.OperationResult;
 import io.domicile.client.RequestTrace;
 import io.domicile.client.ScanPage;
-import io.domicile.client.TransactionResult;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -39,11 +37,11 @@ final class CustomerFixture {
         return customer;
     }
 
-    static TransactionResult createResult(long version, Contents value) {
-        return new TransactionResult(version, List.of(new OperationResult(version, value)), "eu", TRACE);
+    static FixedResult createResult(long version, Contents value) {
+        return new FixedResult(version, List.of(new ScanPage.Entry(Contents.EMPTY, version, value)), false, TRACE);
     }
 
-    static TransactionResult createBalanceResult(long version, long balance) {
+    static FixedResult createBalanceResult(long version, long balance) {
         return createResult(version, Contents.ofUtf8(Long.toString(balance)));
     }
 

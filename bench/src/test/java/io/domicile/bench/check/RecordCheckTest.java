@@ -6,12 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.bench.check.Violation.Kind;
 import io.domicile.client.Contents;
-import io.domicile.client.TransactionResult;
 import org.junit.jupiter.api.Test;
 
 /** Write ids count from 1 in the order in which a test begins writes. */
 class RecordCheckTest {
-    private static final TransactionResult ABSENT = createResult(0, Contents.EMPTY);
+    private static final FixedResult ABSENT = createResult(0, Contents.EMPTY);
 
     private final Customer customer = CustomerFixture.createCustomer(0);
 
@@ -139,11 +138,11 @@ class RecordCheckTest {
         return new RecordWriteRequest(customer, 0, false, true);
     }
 
-    private TransactionResult createValue(int writeId, long version) {
+    private FixedResult createValue(int writeId, long version) {
         return createResult(version, Contents.copyOf(customer.createRecordValue(0, writeId)));
     }
 
-    private static TransactionResult createAck(long version) {
+    private static FixedResult createAck(long version) {
         return createResult(version, Contents.EMPTY);
     }
 }

@@ -16,6 +16,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -82,7 +84,7 @@ class LoadModelTest {
     }
 
     @Test
-    void givesEachRegionAThreadAndAddsPoolsForTheRate() throws IOException {
+    void addsThreadsAndPoolsForTheRate() throws IOException {
         Workload workload = WorkloadReader.readWorkload("bank").applyOverrides(32, 9010, 1_000_000.0, null);
         List<Customer> customers =
                 new Population(workload, new ContentGenerator(1), regions, GeneratorShare.ALL).getCustomers();
@@ -91,14 +93,22 @@ class LoadModelTest {
                 .mapToObj(coreCount -> ThreadLayout.create(workload, customers, 9, 1, coreCount))
                 .toList();
 
-        assertThat(layouts).extracting(ThreadLayout::getThreadCount).containsExactly(8, 9, 18);
+        assertThat(layouts).extracting(ThreadLayout::getThreadCount).containsExactly(8, 10, 18);
         assertThat(layouts)
                 .extracting(layout ->
                         customers.stream().map(layout::getHomeThread).distinct().count())
-                .containsExactly(8L, 9L, 18L);
-        assertThat(IntStream.range(6, 9).map(region -> layouts.getFirst().getThread(0, region)))
-                .as("the threads of the smallest regions")
-                .containsOnly(6, 7);
+                .containsExactly(8L, 10L, 18L);
+        assertThat(customers.stream()
+                        .collect(Collectors.groupingBy(layouts.getFirst()::getHomeThread, Collectors.counting()))
+                        .values())
+                .as("the customers per thread")
+                .allMatch(count -> count > 900 && count < 1400);
+        assertThat(DoubleStream.of(30_000, 300_000, 500_000)
+                        .mapToObj(rate -> ThreadLayout.create(
+                                workload.applyOverrides(32, 9010, rate, null), customers, 9, 1, 11)))
+                .allMatch(layout -> layout.poolCount() == 1)
+                .extracting(ThreadLayout::getThreadCount)
+                .containsExactly(1, 5, 9);
         assertThat(ThreadLayout.create(WorkloadReader.readWorkload("kv"), customers, 9, 1, 11))
                 .isEqualTo(new ThreadLayout(6, 1, Collections.nCopies(9, 0)));
     }

@@ -8,6 +8,7 @@ import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.Move;
 import io.domicile.client.Placement;
+import io.domicile.client.ResultListener;
 import io.domicile.client.ShardReport;
 import io.domicile.client.SignedReceipt;
 import io.domicile.protocol.Role;
@@ -88,8 +89,10 @@ final class ScriptedCluster implements BenchCluster, ClusterClients {
 
     /** Only a {@link ScriptedRun.Request} is answered, so the payments that probe a placement change stay open. */
     @Override
-    public <T> CompletableFuture<T> sendAttempt(int region, CheckedRequest<T> request) {
-        return request instanceof ScriptedRun.Request ? request.sendAttempt(null) : new CompletableFuture<>();
+    public void sendAttempt(int region, CheckedRequest request, ResultListener listener) {
+        if (request instanceof ScriptedRun.Request) {
+            request.sendAttempt(null, listener);
+        }
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.domicile.bench.FaultAction;
 import io.domicile.bench.check.CheckedRequest;
 import io.domicile.bench.check.ContentGenerator;
 import io.domicile.bench.check.Customer;
+import io.domicile.bench.check.FixedResult;
 import io.domicile.bench.check.Residence;
 import io.domicile.bench.check.Violation;
 import io.domicile.bench.check.ViolationLog;
@@ -19,13 +20,14 @@ import io.domicile.bench.workload.WorkloadReader;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.RequestTrace;
+import io.domicile.client.ResultListener;
+import io.domicile.client.ResultView;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -69,7 +71,7 @@ final class ScriptedRun {
     }
 
     /** A request whose answer is always right. Once its replies are used up, an attempt never completes. */
-    final class Request implements CheckedRequest<RequestTrace> {
+    final class Request implements CheckedRequest {
         private final boolean isWrite;
         private final Queue<Reply> replies;
 
@@ -79,20 +81,18 @@ final class ScriptedRun {
         }
 
         @Override
-        public CompletableFuture<RequestTrace> sendAttempt(DomicileClient client) {
-            CompletableFuture<RequestTrace> future = new CompletableFuture<>();
+        public void sendAttempt(DomicileClient client, ResultListener listener) {
             Reply reply = replies.poll();
             if (reply != null) {
                 clock.scheduleAt(clock.getSeconds() + reply.latencyMillis() / 1e3, () -> {
                     if (reply.error() == null) {
-                        future.complete(reply.trace());
+                        listener.handleResult(new FixedResult(0, List.of(), false, reply.trace()));
                     } else {
-                        future.completeExceptionally(reply.error());
+                        listener.handleError(reply.error());
                     }
                     tasks.runReadyTasks(clock.getNanos());
                 });
             }
-            return future;
         }
 
         @Override
@@ -101,17 +101,7 @@ final class ScriptedRun {
         }
 
         @Override
-        public RequestTrace getTrace(RequestTrace result) {
-            return result;
-        }
-
-        @Override
-        public String getJurisdiction(RequestTrace result) {
-            return result.servedRegion().substring(0, 2);
-        }
-
-        @Override
-        public Violation checkResult(RequestTrace result) {
+        public Violation checkResult(ResultView result) {
             return null;
         }
     }
@@ -147,9 +137,7 @@ final class ScriptedRun {
             }
             runner.startRequest(
                     new Request(stream != READS, List.of(replies)),
-                    customer,
-                    stream,
-                    regions.findRegion(entryRegion),
+                    new Arrival(clock.getNanos(), stream, customer, regions.findRegion(entryRegion)),
                     clock.getNanos(),
                     _ -> {});
         });

@@ -110,6 +110,7 @@ class RunResultTest {
         statistics.countAcknowledgedWrite();
         statistics.recordReadWait(latencyNanos / 4);
         statistics.recordExcess(isWrite, latencyNanos / 2);
+        statistics.countPath(isWrite, RequestPath.values()[request % 3], request % 5 == 0);
         statistics.recordWriteWait(random.nextBoolean(), latencyNanos);
         recorder.recordLag(nanos, latencyNanos / 3);
         if (random.nextInt(10) == 0) {

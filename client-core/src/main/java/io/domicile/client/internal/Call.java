@@ -2,6 +2,7 @@ package io.domicile.client.internal;
 
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RequestValidator;
 import io.domicile.protocol.codec.RequestView;
@@ -29,25 +30,30 @@ public abstract class Call {
     private static final long MAX_AGE_MILLIS = Limits.REQUEST_ID_RETENTION_MILLIS / 2;
 
     private static final ThreadLocal<RequestView> REQUEST_VIEW = ThreadLocal.withInitial(RequestView::new);
+    private static final Slice NO_REQUEST = new Slice();
 
     // The request is validated and encoded on the caller's thread, so the core reads one array, not an object graph.
-    final long digestHigh;
-    final long digestLow;
-    final Request.CommandCase command;
-    final boolean isQuorumRead;
-    final boolean isWrite;
-    final boolean needsResidence;
-    final @Nullable Failure validationFailure;
-    private final Slice encodedRequest;
-    private final int requestBytes;
-    private final int issuerOffset;
-    private final int issuerLength;
+    long digestHigh;
+    long digestLow;
+    Request.CommandCase command = Request.CommandCase.COMMAND_NOT_SET;
+    boolean isQuorumRead;
+    boolean isWrite;
+    boolean needsResidence;
+
+    @Nullable
+    Failure validationFailure;
+
+    private Slice encodedRequest = NO_REQUEST;
+    private int requestBytes;
+    private int issuerOffset;
+    private int issuerLength;
 
     /** The fields of a re-home or a move that only an attempt with a placement version carries; otherwise null. */
-    private final Request.@Nullable Builder placementFields;
+    private Request.@Nullable Builder placementFields;
 
     /** The shard that an operator request addresses; null for a customer request. */
-    final @Nullable ShardAddress target;
+    @Nullable
+    ShardAddress target;
 
     // Set on admission.
     long startNanos;
@@ -136,6 +142,14 @@ public abstract class Call {
 
     /** The same for an encoded {@link Request}. The call keeps {@code encoded}, whose bytes must not change. */
     protected Call(Slice encoded, @Nullable ShardAddress target) {
+        setRequest(encoded, target);
+    }
+
+    /** Creates a call that needs {@link #setRequest} before it is submitted. */
+    protected Call() {}
+
+    /** Validates the request of a new or a reset call. */
+    protected final void setRequest(Slice encoded, @Nullable ShardAddress target) {
         RequestView request = REQUEST_VIEW.get().wrap(encoded);
         digestHigh = request.getDigestHigh();
         digestLow = request.getDigestLow();
@@ -161,6 +175,38 @@ public abstract class Call {
         issuerLength = request.getIssuer().getLength();
         this.target = target;
         request.clear();
+    }
+
+    /**
+     * Restores the state that {@link #setRequest} does not set. Only a call that has completed with records may be
+     * reset, because the core holds no reference to it then.
+     */
+    protected final void resetCall() {
+        encodedRequest = NO_REQUEST;
+        startNanos = 0;
+        partition = 0;
+        requestId = null;
+        isDone = false;
+        home = NONE;
+        minSequence = 0;
+        incarnation = 0;
+        clockReading = 0;
+        clientRegion = NONE;
+        resetRouting();
+        backoffCount = 0;
+        retryNanos = 0;
+        hasResidence = false;
+        residenceExpiryNanos = 0;
+        probeAttemptsAtJoin = 0;
+        isInFlight = false;
+        callId = 0;
+        sentNanos = 0;
+        hasUnknownOutcome = false;
+        lastFailure = null;
+        servedRegion = NONE;
+        attemptCount = 0;
+        probeCount = 0;
+        redirectRegions = List.of();
     }
 
     /**
@@ -207,8 +253,12 @@ public abstract class Call {
         return new Slice().wrap(encodedRequest.getArray(), issuerOffset, issuerLength);
     }
 
-    public final Digest getDigest() {
+    final Digest getDigest() {
         return new Digest(digestHigh, digestLow);
+    }
+
+    public final int getPartition(Topology topology) {
+        return topology.getPartition(digestHigh, digestLow);
     }
 
     final int getRequestBytes() {

@@ -51,8 +51,10 @@ public final class ClientCore {
     private final RequestIds requestIds;
     private final ProtoReader frameReader = new ProtoReader();
     private final Slice encodedResponse = new Slice();
-    private final ResponseView[] responses =
-            Stream.generate(ResponseView::new).limit(PREFETCH_COUNT).toArray(ResponseView[]::new);
+    private final RecordTable.Buffers recordBuffers = new RecordTable.Buffers();
+    private final ResponseView[] responses = Stream.generate(() -> new ResponseView(recordBuffers))
+            .limit(PREFETCH_COUNT)
+            .toArray(ResponseView[]::new);
     private Topology topology;
 
     private long lastTickNanos;
@@ -195,6 +197,7 @@ public final class ClientCore {
         }
         frameReader.clear();
         encodedResponse.clear();
+        recordBuffers.dropLargeArray();
     }
 
     /** Fails all unfinished and future calls. The host closes the connections. */
@@ -242,7 +245,7 @@ public final class ClientCore {
     }
 
     private void startCall(Call call, long nowNanos, long wallMillis) {
-        call.partition = topology.getPartition(call.getDigest());
+        call.partition = call.getPartition(topology);
         Failure failure = isClosed ? CLOSED : validateCall(call);
         if (failure != null) {
             call.reject(failure);

@@ -56,7 +56,7 @@ final class ResidenceChecker {
                     cache.putEntry(call.digestHigh, call.digestLow, response.getHome(), call.sentNanos + WINDOW_NANOS);
             // A relay may never have applied the arrival, and would then list no departure.
             // The catalog is one customer, whose probes are fewer than the renewals of a lease.
-            long tag = call.isRelayed || call.getDigest().isCatalog()
+            long tag = call.isRelayed || Digest.isCatalog(call.digestHigh, call.digestLow)
                     ? CustomerCache.NO_LEASE
                     : link.lease.tagConfirmation(call.sentNanos);
             if (tag != CustomerCache.NO_LEASE) {

@@ -7,10 +7,8 @@ import static io.domicile.protocol.codec.ProtoReader.VARINT;
 import com.google.protobuf.WireFormat;
 import io.domicile.protocol.codec.MalformedMessageException;
 import io.domicile.protocol.codec.ProtoReader;
-import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Failure;
-import io.domicile.protocol.wire.OperationResult;
 import io.domicile.protocol.wire.Redirect;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ScanResult;
@@ -27,10 +25,13 @@ public final class ResponseView {
     private static final int SCAN_RECORD_TAG = (ScanResult.RECORDS_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
     private static final int HAS_MORE_TAG = (ScanResult.HAS_MORE_FIELD_NUMBER << 3) | VARINT;
 
+    /** A failure has no records, so threads can share these. */
+    private static final RecordTable.Buffers NO_BUFFERS = new RecordTable.Buffers();
+
     private final ProtoReader reader = new ProtoReader();
     private final Slice encoded = new Slice();
     private final Slice encodedResult = new Slice();
-    private final RecordView record = new RecordView();
+    private final RecordTable records;
 
     private long callId;
     private boolean resident;
@@ -40,12 +41,15 @@ public final class ResponseView {
     private int resultNumber;
     private long version;
     private boolean hasMore;
-    private int recordCount;
     private @Nullable Response message;
+
+    ResponseView(RecordTable.Buffers buffers) {
+        records = new RecordTable(buffers);
+    }
 
     /** Returns a response that the client has decided by itself. */
     static ResponseView of(Failure failure) {
-        ResponseView view = new ResponseView();
+        ResponseView view = new ResponseView(NO_BUFFERS);
         view.resultNumber = Response.FAILURE_FIELD_NUMBER;
         view.message = Response.newBuilder().setFailure(failure).build();
         return view;
@@ -66,14 +70,14 @@ public final class ResponseView {
         resultNumber = 0;
         version = 0;
         hasMore = false;
-        recordCount = 0;
+        records.resetRecords(response.getArray());
         message = null;
         reader.wrap(encoded.wrap(response));
         while (reader.hasRemaining()) {
             readField(reader.readTag());
         }
         if (hasRecords()) {
-            checkRecords();
+            readRecords();
         } else {
             message = encoded.parseMessage(Response.parser());
         }
@@ -85,7 +89,7 @@ public final class ResponseView {
         reader.clear();
         encoded.clear();
         encodedResult.clear();
-        record.clear();
+        records.resetRecords(null);
         message = null;
     }
 
@@ -145,26 +149,13 @@ public final class ResponseView {
         return hasMore;
     }
 
-    /** Returns the number of a scan's records, or of a transaction's results. */
-    public int getRecordCount() {
-        return recordCount;
-    }
-
-    /** Returns the next of the {@link #getRecordCount} records, valid until the next call. Only a scan's have keys. */
-    public RecordView readNextRecord() {
-        for (int tag; (tag = reader.readTag()) != getRecordTag(); ) {
-            reader.skipField(tag);
-        }
-        readRecord();
-        return record;
+    /** Returns the records of a scan, or the results of a transaction. */
+    public RecordTable getRecords() {
+        return records;
     }
 
     private boolean isScan() {
         return resultNumber == Response.SCAN_FIELD_NUMBER;
-    }
-
-    private int getRecordTag() {
-        return isScan() ? SCAN_RECORD_TAG : OPERATION_RESULT_TAG;
     }
 
     private void readField(int tag) {
@@ -189,47 +180,21 @@ public final class ResponseView {
         }
     }
 
-    /** Reads the whole result once, and leaves the reader at its start. */
-    private void checkRecords() {
+    private void readRecords() {
+        boolean isScan = isScan();
+        int recordTag = isScan ? SCAN_RECORD_TAG : OPERATION_RESULT_TAG;
         reader.wrap(encodedResult);
         while (reader.hasRemaining()) {
             int tag = reader.readTag();
-            if (tag == getRecordTag()) {
-                readRecord();
-                recordCount++;
-            } else if (tag == VERSION_TAG && !isScan()) {
+            if (tag == recordTag) {
+                records.readRecord(reader, isScan);
+            } else if (tag == VERSION_TAG && !isScan) {
                 version = reader.readVarint();
-            } else if (tag == HAS_MORE_TAG && isScan()) {
+            } else if (tag == HAS_MORE_TAG && isScan) {
                 hasMore = reader.readBool();
             } else {
                 reader.skipField(tag);
             }
         }
-        reader.wrap(encodedResult);
-    }
-
-    private void readRecord() {
-        int outerLimit = reader.enterMessage();
-        if (isScan()) {
-            record.readFields(reader);
-        } else {
-            readOperationResult();
-        }
-        reader.exitMessage(outerLimit);
-    }
-
-    private void readOperationResult() {
-        long recordVersion = 0;
-        record.clear();
-        while (reader.hasRemaining()) {
-            int tag = reader.readTag();
-            switch (tag) {
-                case (OperationResult.VERSION_FIELD_NUMBER << 3) | VARINT -> recordVersion = reader.readVarint();
-                case (OperationResult.VALUE_FIELD_NUMBER << 3) | LENGTH_DELIMITED ->
-                    reader.readBytes(record.getValue());
-                default -> reader.skipField(tag);
-            }
-        }
-        record.setMetadata(recordVersion, false, 0);
     }
 }

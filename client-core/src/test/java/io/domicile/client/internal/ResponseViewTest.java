@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.protocol.codec.MalformedMessageException;
-import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ScanResult;
@@ -20,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class ResponseViewTest {
     private static final int PADDING_BYTES = 16;
 
-    private final ResponseView view = new ResponseView();
+    private final ResponseView view = new ResponseView(new RecordTable.Buffers());
     private final SplittableRandom random = new SplittableRandom(1);
 
     @Test
@@ -58,7 +57,14 @@ class ResponseViewTest {
                 continue;
             }
             acceptedCount++;
-            assertThat(parser.parseFrom(readView().toByteString())).isEqualTo(parser.parseFrom(encoded));
+            Response.Builder expected = parser.parseFrom(encoded).toBuilder();
+            if (expected.hasScan()) {
+                // Only a store uses these two fields.
+                expected.getScanBuilder()
+                        .getRecordsBuilderList()
+                        .forEach(record -> record.clearDeleted().clearExpiresAtMillis());
+            }
+            assertThat(parser.parseFrom(readView().toByteString())).isEqualTo(expected.build());
         }
         assertThat(acceptedCount).isBetween(10_000, 90_000);
     }
@@ -93,13 +99,17 @@ class ResponseViewTest {
         assertThat(view.getRedirect()).isEqualTo(response.getRedirect());
         ScanResult.Builder scan = ScanResult.newBuilder().setHasMore(view.getHasMore());
         TransactionResult.Builder transaction = TransactionResult.newBuilder().setVersion(view.getVersion());
-        for (int index = 0; index < view.getRecordCount(); index++) {
-            RecordView record = view.readNextRecord();
-            scan.addRecords(record.toMessage());
+        RecordTable records = view.getRecords();
+        for (int index = 0; index < records.getCount(); index++) {
+            ByteString value = ByteString.copyFrom(records.getValue(index));
+            scan.addRecordsBuilder()
+                    .setKey(ByteString.copyFrom(records.getKey(index)))
+                    .setVersion(records.getVersion(index))
+                    .setValue(value);
             transaction
                     .addResultsBuilder()
-                    .setVersion(record.getVersion())
-                    .setValue(record.getValue().toByteString());
+                    .setVersion(records.getVersion(index))
+                    .setValue(value);
         }
         if (response.hasScan()) {
             response.setScan(scan);
