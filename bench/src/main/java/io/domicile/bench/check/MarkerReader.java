@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -32,9 +35,18 @@ public final class MarkerReader {
     /** Also the size of a device request, behind which the nodes' commits wait. */
     static final int BUFFER_BYTES = 256 << 10;
 
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long LOW_BITS = 0x0101_0101_0101_0101L;
+    private static final long HIGH_BITS = LOW_BITS << 7;
+
+    /** Every marker of interest has two known bytes at this offset. Each is repeated in all bytes of its pattern. */
+    private final int patternOffset;
+
+    private final long firstPattern;
+    private final long secondPattern;
     private final ContentGenerator contents;
     private final ObjIntConsumer<Path> onMarker;
-    private final byte[] buffer = new byte[ContentGenerator.MARKER_BYTES + BUFFER_BYTES];
+    private final byte[] buffer = new byte[ContentGenerator.MARKER_BYTES + BUFFER_BYTES + Long.BYTES];
     private long byteCount;
     private boolean foundMissingFile;
 
@@ -46,6 +58,18 @@ public final class MarkerReader {
 
     /** {@code onMarker} receives the file and the customer index of each marker. */
     public MarkerReader(ContentGenerator contents, ObjIntConsumer<Path> onMarker) {
+        this(contents, onMarker, contents.createMarker(0), 0);
+    }
+
+    /** Creates a reader that reports all markers of one customer, and skips nearly all others. */
+    public MarkerReader(ContentGenerator contents, int customerIndex, ObjIntConsumer<Path> onMarker) {
+        this(contents, onMarker, contents.createMarker(customerIndex), ContentGenerator.MARKER_BYTES - 2);
+    }
+
+    private MarkerReader(ContentGenerator contents, ObjIntConsumer<Path> onMarker, String marker, int patternOffset) {
+        this.patternOffset = patternOffset;
+        firstPattern = LOW_BITS * marker.charAt(patternOffset);
+        secondPattern = LOW_BITS * marker.charAt(patternOffset + 1);
         this.contents = contents;
         this.onMarker = onMarker;
     }
@@ -143,7 +167,19 @@ public final class MarkerReader {
     }
 
     private void searchBuffer(Path file, int length) {
-        for (int offset = 0; offset <= length - ContentGenerator.MARKER_BYTES; offset++) {
+        int endOffset = length - ContentGenerator.MARKER_BYTES + 1;
+        for (int offset = 0; offset < endOffset; offset += Long.BYTES) {
+            long difference = ((long) LONGS.get(buffer, offset + patternOffset) ^ firstPattern)
+                    | ((long) LONGS.get(buffer, offset + patternOffset + 1) ^ secondPattern);
+            boolean hasZeroByte = ((difference - LOW_BITS) & ~difference & HIGH_BITS) != 0;
+            if (hasZeroByte) {
+                parseMarkers(file, offset, Math.min(endOffset, offset + Long.BYTES));
+            }
+        }
+    }
+
+    private void parseMarkers(Path file, int startOffset, int endOffset) {
+        for (int offset = startOffset; offset < endOffset; offset++) {
             int index = contents.parseMarker(buffer, offset);
             if (index != ContentGenerator.INVALID) {
                 onMarker.accept(file, index);

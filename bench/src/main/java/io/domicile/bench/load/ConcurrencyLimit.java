@@ -10,7 +10,10 @@ import java.util.concurrent.atomic.LongAdder;
  */
 final class ConcurrencyLimit {
     static final int MIN_LIMIT = 64;
-    static final int MAX_LIMIT = 1024;
+    static final int MAX_LIMIT = 4096;
+
+    /** The limit rises only while the mean task is shorter than this. */
+    static final long ADJUSTMENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final long SLOW_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
@@ -30,7 +33,7 @@ final class ConcurrencyLimit {
         }
     }
 
-    /** Adjusts the limit to the tasks since the last call. One thread calls it, every few seconds. */
+    /** Adjusts the limit to the tasks since the last call. One thread calls it, every {@link #ADJUSTMENT_INTERVAL_NANOS}. */
     void adjustLimit() {
         long taskCount = finishedCount.sumThenReset();
         if (hasSlowTask.getAndSet(false)) {

@@ -21,6 +21,7 @@ final class CustomerSweep {
     private static final Duration IDLE_THREAD_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
     private static final int MAX_BACKOFF_MILLIS = 100;
+    private static final int INTERVALS_PER_REPORT = 8;
 
     /** The work for one customer. An exception ends the whole sweep. */
     interface CustomerTask {
@@ -56,12 +57,14 @@ final class CustomerSweep {
                 }));
             }
             try {
-                boolean isFinished;
-                do {
-                    isFinished = Futures.awaitAll(futures);
+                boolean isFinished = false;
+                for (int interval = 1; !isFinished; interval++) {
+                    isFinished = Futures.awaitAll(futures, ConcurrencyLimit.ADJUSTMENT_INTERVAL_NANOS);
                     limit.adjustLimit();
-                    progress.reportProgress(verb + " " + finishedCount + " of " + customers.size() + " customers");
-                } while (!isFinished);
+                    if (isFinished || interval % INTERVALS_PER_REPORT == 0) {
+                        progress.reportProgress(verb + " " + finishedCount + " of " + customers.size() + " customers");
+                    }
+                }
             } finally {
                 executor.shutdownNow();
             }

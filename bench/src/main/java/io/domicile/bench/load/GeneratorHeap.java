@@ -9,8 +9,8 @@ import java.util.stream.LongStream;
 
 /** Sizes and touches the heap before a run. The first touch of a page costs as much CPU time as a request. */
 final class GeneratorHeap {
-    /** The garbage of about eight seconds. Each collection slows every thread for some milliseconds. */
-    private static final long BYTES_PER_REQUEST_PER_SECOND = 24 << 10;
+    /** The garbage of about twenty seconds. Each collection slows every thread for some milliseconds. */
+    private static final long BYTES_PER_REQUEST_PER_SECOND = 12 << 10;
 
     /** The assumed rate of a closed loop, per outstanding request. */
     private static final double CLOSED_LOOP_RATE_PER_REQUEST = 25;

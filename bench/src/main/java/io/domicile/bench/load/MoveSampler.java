@@ -30,6 +30,9 @@ final class MoveSampler {
     /** The pause after a check, as a multiple of its duration. The checks then use at most a tenth of one core. */
     private static final int PAUSE_FACTOR = 9;
 
+    /** The nodes share the device and the memory bandwidth, so the searches read at most 40 MB/s on average. */
+    private static final long MIN_NANOS_PER_BYTE = 25;
+
     private static final long BUSY = Long.MAX_VALUE;
 
     private final BenchCluster cluster;
@@ -66,8 +69,14 @@ final class MoveSampler {
 
     private void checkMove(int customerIndex, Move move, String source) {
         long startNanos = clock.getNanos();
+        SortedSet<Path> files = new TreeSet<>();
+        MarkerReader reader = new MarkerReader(contents, customerIndex, (file, index) -> {
+            if (index == customerIndex) {
+                files.add(file);
+            }
+        });
         try {
-            SortedSet<Path> files = findCopies(customerIndex, source);
+            searchJurisdiction(reader, source);
             if (!files.isEmpty()) {
                 String detail = "move " + move.moveId() + " is done, but its marker is in " + files;
                 violations.addResult(customerIndex, new Violation(Violation.Kind.FOREIGN_COPY, detail));
@@ -80,16 +89,12 @@ final class MoveSampler {
         }
         checkedCount.incrementAndGet();
         long endNanos = clock.getNanos();
-        nextCheckNanos.set(endNanos + Math.max(MIN_PAUSE_NANOS, PAUSE_FACTOR * (endNanos - startNanos)));
+        nextCheckNanos.set(Math.max(
+                endNanos + Math.max(MIN_PAUSE_NANOS, PAUSE_FACTOR * (endNanos - startNanos)),
+                startNanos + reader.getByteCount() * MIN_NANOS_PER_BYTE));
     }
 
-    private SortedSet<Path> findCopies(int customerIndex, String jurisdiction) throws IOException {
-        SortedSet<Path> files = new TreeSet<>();
-        MarkerReader reader = new MarkerReader(contents, (file, index) -> {
-            if (index == customerIndex) {
-                files.add(file);
-            }
-        });
+    private void searchJurisdiction(MarkerReader reader, String jurisdiction) throws IOException {
         for (LocalNode node : localNodes) {
             if (node.jurisdiction().equals(jurisdiction)) {
                 for (Path directory : node.listDirectories()) {
@@ -97,6 +102,5 @@ final class MoveSampler {
                 }
             }
         }
-        return files;
     }
 }

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -85,6 +86,10 @@ class ResidenceCheckTest {
             System.arraycopy(marker, 0, file, file.length - marker.length, marker.length);
             Files.write(directory.resolve("log"), file);
             assertThat(countViolations(1)).isOne();
+            List<Integer> foundIndexes = new ArrayList<>();
+            new MarkerReader(CustomerFixture.CONTENTS, 0, (_, index) -> foundIndexes.add(index))
+                    .readDirectory(directory);
+            assertThat(foundIndexes).containsExactly(0);
         }
     }
 

@@ -10,13 +10,13 @@ class ConcurrencyLimitTest {
 
     @Test
     void risesToMaximumWhileTasksAreFast() {
-        runIntervals(10, 0);
+        runIntervals(12, 0);
         assertThat(limit.getLimit()).isEqualTo(ConcurrencyLimit.MAX_LIMIT);
     }
 
     @Test
     void oneSlowTaskPerIntervalOutweighsAllFastOnes() {
-        runIntervals(10, 0);
+        runIntervals(12, 0);
         runIntervals(1, 1);
         assertThat(limit.getLimit()).isEqualTo(ConcurrencyLimit.MAX_LIMIT / 2);
         runIntervals(10, 1);

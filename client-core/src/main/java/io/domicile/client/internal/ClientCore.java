@@ -8,6 +8,7 @@ import io.domicile.protocol.codec.ProtoReader;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.PlacementChange;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ResponseFrame;
@@ -310,11 +311,14 @@ public final class ClientCore {
     private static boolean hasValidResult(Response response) {
         return response.getResultCase() != Response.ResultCase.RESULT_NOT_SET
                 && response.getFailure().getCode() != FailureCode.UNRECOGNIZED
-                && (!response.hasLeaseRenewal()
-                        || response.getLeaseRenewal().getChangesList().stream()
-                                .allMatch(change -> isRegionIndex(change.getHome())))
+                && haveValidHomes(response.getLeaseRenewal().getChangesList())
+                && haveValidHomes(response.getPlacement().getNeighborsList())
                 && isRegionIndex(response.getRedirect().getHome())
                 && isRegionIndex(response.getRedirect().getLeaderRegion());
+    }
+
+    private static boolean haveValidHomes(List<PlacementChange> changes) {
+        return changes.isEmpty() || changes.stream().allMatch(change -> isRegionIndex(change.getHome()));
     }
 
     private static boolean isRegionIndex(int index) {

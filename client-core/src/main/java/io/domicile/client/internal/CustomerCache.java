@@ -120,6 +120,12 @@ final class CustomerCache {
         return index;
     }
 
+    /** Returns whether a new entry with {@code digestLow} would evict none. */
+    boolean hasRoom(long digestLow) {
+        return entries.length / ENTRY_LENGTH < maxCapacity
+                || entries[getSetIndex(digestLow) + SET_LENGTH - ENTRY_LENGTH + HOME] == 0;
+    }
+
     /** Returns a free entry of the set. If it is full and the cache cannot grow, the oldest confirmation is evicted. */
     private int allocateEntry(long digestLow) {
         int first = getSetIndex(digestLow);

@@ -116,6 +116,13 @@ final class LinkTable {
         return replicaLinks[partition];
     }
 
+    /** Returns the lease of the replica in the client's region, if it is valid at {@code nowNanos}, or null. */
+    @Nullable
+    ResidenceLease findLocalLease(int partition, long nowNanos) {
+        Link link = findOldestReplica(partition, clientRegion);
+        return link != null && link.lease.isValid(nowNanos) ? link.lease : null;
+    }
+
     /** Returns the link to the oldest replica of {@code partition} in {@code region}, or null. */
     @Nullable
     Link findOldestReplica(int partition, int region) {

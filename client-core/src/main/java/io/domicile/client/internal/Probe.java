@@ -2,6 +2,7 @@ package io.domicile.client.internal;
 
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.ProbeQuery;
 import io.domicile.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
@@ -13,21 +14,23 @@ final class Probe extends Call {
     final ArrayDeque<Call> waiters = new ArrayDeque<>(1);
     private final BiConsumer<Probe, ResponseView> listener;
 
-    Probe(Call firstWaiter, long nowNanos, BiConsumer<Probe, ResponseView> listener) {
-        super(encodeRequest(firstWaiter), null);
+    Probe(Call firstWaiter, boolean acceptsNeighbors, long nowNanos, BiConsumer<Probe, ResponseView> listener) {
+        super(encodeRequest(firstWaiter, acceptsNeighbors), null);
         this.listener = listener;
         partition = firstWaiter.partition;
         minSequence = firstWaiter.minSequence;
         startNanos = nowNanos;
     }
 
-    private static Slice encodeRequest(Call waiter) {
+    private static Slice encodeRequest(Call waiter, boolean acceptsNeighbors) {
         ProtoWriter writer = new ProtoWriter(REQUEST_CAPACITY_BYTES);
         writer.writeFixed64(Request.DIGEST_HIGH_FIELD_NUMBER, waiter.digestHigh);
         writer.writeFixed64(Request.DIGEST_LOW_FIELD_NUMBER, waiter.digestLow);
         writer.writeBytes(Request.ISSUER_FIELD_NUMBER, waiter.getIssuer());
         writer.writeBool(Request.QUORUM_READ_FIELD_NUMBER, waiter.isQuorumRead);
-        writer.writeLengthPrefix(Request.PROBE_FIELD_NUMBER, 0);
+        int probeOffset = writer.beginMessage(Request.PROBE_FIELD_NUMBER);
+        writer.writeBool(ProbeQuery.ACCEPTS_NEIGHBORS_FIELD_NUMBER, acceptsNeighbors);
+        writer.endMessage(probeOffset);
         return writer.getSlice();
     }
 

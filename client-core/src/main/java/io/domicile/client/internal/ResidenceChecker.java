@@ -3,7 +3,9 @@ package io.domicile.client.internal;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.PlacementChange;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -17,12 +19,16 @@ final class ResidenceChecker {
 
     static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.RESIDENCE_WINDOW_MILLIS - MARGIN_MILLIS);
 
+    /** If more of one response's neighbors find no room, the cache is too small for the jurisdiction, and asks for none again. */
+    private static final int MAX_REJECTED_NEIGHBORS = 16;
+
     private final CustomerCache cache;
     private final CallTable calls;
     private final LinkTable links;
     private final Consumer<Call> router;
     private final Map<Digest, Probe> probes = new HashMap<>();
     private final BiConsumer<Probe, ResponseView> probeListener = this::releaseWaiters;
+    private boolean isCacheFull;
 
     ResidenceChecker(CustomerCache cache, CallTable calls, LinkTable links, Consumer<Call> router) {
         this.links = links;
@@ -51,17 +57,7 @@ final class ResidenceChecker {
     /** Updates the cache from the response to the last attempt of {@code call}. */
     void recordResponse(Call call, Link link, ResponseView response) {
         if (response.getResident()) {
-            // Counted from the send time: the node may have confirmed at any moment after it.
-            int index =
-                    cache.putEntry(call.digestHigh, call.digestLow, response.getHome(), call.sentNanos + WINDOW_NANOS);
-            // A relay may never have applied the arrival, and would then list no departure.
-            // The catalog is one customer, whose probes are fewer than the renewals of a lease.
-            long tag = call.isRelayed || Digest.isCatalog(call.digestHigh, call.digestLow)
-                    ? CustomerCache.NO_LEASE
-                    : link.lease.tagConfirmation(call.sentNanos);
-            if (tag != CustomerCache.NO_LEASE) {
-                cache.setLeaseTag(index, tag);
-            }
+            recordConfirmation(call, link, response);
         } else if (response.hasRedirect()) {
             cache.putEntry(call.digestHigh, call.digestLow, call.home, call.sentNanos);
         } else if (isDenial(response)) {
@@ -79,7 +75,11 @@ final class ResidenceChecker {
         Probe probe = probes.get(digest);
         boolean isNew = probe == null;
         if (probe == null) {
-            probe = new Probe(call, nowNanos, probeListener);
+            probe = new Probe(
+                    call,
+                    !isCacheFull && links.findLocalLease(call.partition, nowNanos) != null,
+                    nowNanos,
+                    probeListener);
             probes.put(digest, probe);
         }
         call.awaitedProbe = probe;
@@ -91,6 +91,47 @@ final class ResidenceChecker {
 
     void discardProbe(Probe probe) {
         probes.remove(probe.getDigest());
+    }
+
+    private void recordConfirmation(Call call, Link link, ResponseView response) {
+        // Counted from the send time: the node may have confirmed at any moment after it.
+        int index = cache.putEntry(call.digestHigh, call.digestLow, response.getHome(), call.sentNanos + WINDOW_NANOS);
+        // A relay may never have applied the arrival, and would then list no departure.
+        // The catalog is one customer, whose probes are fewer than the renewals of a lease.
+        if (call.isRelayed || Digest.isCatalog(call.digestHigh, call.digestLow)) {
+            return;
+        }
+        ResidenceLease localLease = links.findLocalLease(call.partition, call.sentNanos);
+        if (localLease != null && cache.getLeaseTag(index) == localLease.getTag()) {
+            // Unlike the lease of a remote home, it survives the loss of that region.
+            localLease.markUsed(call.sentNanos);
+            return;
+        }
+        long tag = link.lease.tagConfirmation(call.sentNanos);
+        if (tag != CustomerCache.NO_LEASE) {
+            cache.setLeaseTag(index, tag);
+            if (call instanceof Probe) {
+                recordNeighbors(response.toMessage().getPlacement().getNeighborsList(), tag, call.sentNanos);
+            }
+        }
+    }
+
+    private void recordNeighbors(List<PlacementChange> neighbors, long tag, long sentNanos) {
+        int rejectedCount = 0;
+        for (PlacementChange neighbor : neighbors) {
+            int index = cache.findEntry(neighbor.getDigestHigh(), neighbor.getDigestLow());
+            if (index == CustomerCache.ABSENT && !cache.hasRoom(neighbor.getDigestLow())) {
+                rejectedCount++;
+                continue;
+            }
+            // A leader's recent answer names the home more reliably than this replica.
+            if (index == CustomerCache.ABSENT || sentNanos - cache.getExpiryNanos(index) >= 0) {
+                index = cache.putEntry(
+                        neighbor.getDigestHigh(), neighbor.getDigestLow(), neighbor.getHome(), sentNanos);
+            }
+            cache.setLeaseTag(index, tag);
+        }
+        isCacheFull |= rejectedCount > MAX_REJECTED_NEIGHBORS;
     }
 
     private void releaseWaiters(Probe probe, ResponseView response) {

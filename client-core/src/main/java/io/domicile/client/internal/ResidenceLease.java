@@ -44,16 +44,25 @@ final class ResidenceLease {
      * than a departure that was already listed.
      */
     long tagConfirmation(long sentNanos) {
+        markUsed(sentNanos);
+        return sentNanos - lastChangeNanos > 0 ? tag : CustomerCache.NO_LEASE;
+    }
+
+    /** Keeps the lease from ending for lack of use. */
+    void markUsed(long sentNanos) {
         if (!isUsed) {
             isUsed = true;
             nextRenewalNanos = sentNanos;
         }
         lastConfirmationNanos = sentNanos;
-        return sentNanos - lastChangeNanos > 0 ? tag : CustomerCache.NO_LEASE;
     }
 
     long getTag() {
         return tag;
+    }
+
+    boolean isValid(long nowNanos) {
+        return tag != CustomerCache.NO_LEASE && nowNanos - expiryNanos < 0;
     }
 
     long getExpiryNanos() {
@@ -74,7 +83,7 @@ final class ResidenceLease {
     }
 
     private void applyRenewal(LeaseRenewal renewal, long sentNanos, long receivedNanos) {
-        if (!renewal.getContinuous() || tag == CustomerCache.NO_LEASE || receivedNanos - expiryNanos >= 0) {
+        if (!renewal.getContinuous() || !isValid(receivedNanos)) {
             tag = cache.createLeaseTag();
             lastChangeNanos = receivedNanos;
         }

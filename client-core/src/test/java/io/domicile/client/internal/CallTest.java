@@ -3,8 +3,8 @@ package io.domicile.client.internal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.protocol.codec.Slice;
-import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.ProbeQuery;
 import io.domicile.protocol.wire.Request;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -43,7 +43,7 @@ class CallTest {
     @Test
     void resetRestoresEveryField() throws IllegalAccessException {
         Slice request = Slice.copyOf(Request.newBuilder()
-                .setProbe(Empty.getDefaultInstance())
+                .setProbe(ProbeQuery.getDefaultInstance())
                 .build()
                 .toByteString());
         Call expected = new EmptyCall();

@@ -91,6 +91,48 @@ class ResidenceLeaseTest {
         assertThat(countProbes(1)).isOne();
     }
 
+    @Test
+    void coversNeighborsUntilTheyDepart() {
+        cluster.script = attempt -> {
+            Response.Builder response = serve(attempt, attempt.region());
+            if (attempt.request().getProbe().getAcceptsNeighbors()
+                    && attempt.request().getDigestLow() == 2) {
+                response.getPlacementBuilder()
+                        .addNeighborsBuilder()
+                        .setDigestLow(3)
+                        .setHome(2);
+                response.getPlacementBuilder()
+                        .addNeighborsBuilder()
+                        .setDigestLow(4)
+                        .setHome(0);
+            }
+            return response;
+        };
+        countProbes(2);
+        nextRenewal.addChanges(PlacementChange.newBuilder().setDigestLow(4));
+        cluster.advanceMillis(TWO_WINDOWS_MILLIS);
+
+        Call call = cluster.runCall(createRead(3));
+        assertThat(call.getProbeCount()).isZero();
+        assertThat(call.getServedRegion()).isEqualTo(2);
+        assertThat(countProbes(4)).isOne();
+    }
+
+    @Test
+    void confirmationSurvivesTheLossOfARemoteHome() {
+        cluster.script = attempt -> serve(attempt, 1);
+        cluster.leaseScript = attempt ->
+                Response.newBuilder().setLeaseRenewal(LeaseRenewal.newBuilder().setContinuous(true));
+        for (int second = 0; second < 10; second++) {
+            countProbes(2);
+            cluster.advanceMillis(1_000);
+        }
+        cluster.core.handleDisconnect(new ShardAddress(1, 0));
+        cluster.advanceMillis(Limits.RESIDENCE_WINDOW_MILLIS);
+
+        assertThat(countProbes(2)).isZero();
+    }
+
     private int countProbes(long customer) {
         return cluster.runCall(createRead(customer)).getProbeCount();
     }

@@ -13,6 +13,7 @@ import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.PlacementResult;
 import io.domicile.protocol.wire.Response;
 import io.domicile.storage.RecordStore;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a request that changes nothing from applied state, at once and without allocation. */
 final class ReadExecutor {
@@ -36,7 +37,7 @@ final class ReadExecutor {
     /** Returns false if the request has done one step of its work, and must run again. */
     boolean executeRead(OwnedCustomer customer, RequestView request, Responder responder) {
         if (!request.hasTransaction() && !request.hasScan()) {
-            sendPlacement(customer.getPlacement(), request, responder);
+            sendPlacement(customer.getPlacement(), null, request, responder);
             return true;
         }
         ProtoWriter response = responses.beginResponse();
@@ -59,13 +60,17 @@ final class ReadExecutor {
         return true;
     }
 
-    void sendPlacement(Placement placement, RequestView request, Responder responder) {
+    void sendPlacement(
+            Placement placement, @Nullable NeighborLister neighbors, RequestView request, Responder responder) {
         ProtoWriter response = responses.beginResponse();
         int resultOffset = response.beginMessage(Response.PLACEMENT_FIELD_NUMBER);
         response.writeBytes(PlacementResult.JURISDICTION_FIELD_NUMBER, jurisdictionName);
         response.writeVarint(PlacementResult.HOME_FIELD_NUMBER, placement.getHome());
         response.writeVarint(PlacementResult.EPOCH_FIELD_NUMBER, placement.getEpoch());
         response.writeBool(PlacementResult.PINNED_FIELD_NUMBER, placement.getPinned());
+        if (neighbors != null) {
+            neighbors.writeNeighbors(request, response);
+        }
         response.endMessage(resultOffset);
         responses.markResidence(placement);
         responses.sendResponse(responder, request.getCallId());

@@ -10,6 +10,7 @@ import com.google.protobuf.WireFormat;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
+import io.domicile.protocol.wire.ProbeQuery;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Request.CommandCase;
 import io.domicile.protocol.wire.Transaction;
@@ -33,6 +34,7 @@ public final class RequestView {
 
     private static final Parser<Request> PARSER = DiscardUnknownFieldsParser.wrap(Request.parser());
     private static final int OPERATION_TAG = (Transaction.OPERATIONS_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
+    private static final int ACCEPTS_NEIGHBORS_TAG = (ProbeQuery.ACCEPTS_NEIGHBORS_FIELD_NUMBER << 3) | VARINT;
 
     private final ProtoReader reader = new ProtoReader();
     private final Slice encoded = new Slice();
@@ -55,6 +57,7 @@ public final class RequestView {
     private boolean relay;
     private boolean quorumRead;
     private boolean afterUnknownOutcome;
+    private boolean acceptsNeighbors;
     private boolean hasClientRegion;
     private int clientRegion;
     private long clockReading;
@@ -115,6 +118,7 @@ public final class RequestView {
         relay = false;
         quorumRead = false;
         afterUnknownOutcome = false;
+        acceptsNeighbors = false;
         hasClientRegion = false;
         clientRegion = 0;
         clockReading = 0;
@@ -176,6 +180,10 @@ public final class RequestView {
 
     public boolean getAfterUnknownOutcome() {
         return afterUnknownOutcome;
+    }
+
+    public boolean getAcceptsNeighbors() {
+        return acceptsNeighbors;
     }
 
     public boolean hasClientRegion() {
@@ -322,6 +330,8 @@ public final class RequestView {
             int tag = reader.readTag();
             if (tag == OPERATION_TAG && hasTransaction()) {
                 readOperation();
+            } else if (tag == ACCEPTS_NEIGHBORS_TAG && hasProbe()) {
+                acceptsNeighbors = reader.readBool();
             } else if (++fieldCount > MAX_COMMAND_FIELDS) {
                 throw new MalformedMessageException(
                         "command " + getCommandCase() + " has more than " + MAX_COMMAND_FIELDS + " fields");

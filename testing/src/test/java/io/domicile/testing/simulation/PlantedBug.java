@@ -201,6 +201,8 @@ enum PlantedBug {
     DEPARTURE_NOT_LISTED("core.Shard", "placementFeed.addDeparture(digest);", "", Invariant.RESIDENCY),
     LISTED_DEPARTURE_IGNORED(
             "client.internal.ResidenceLease", "cache.revokeConfirmation(index, sentNanos);", "", Invariant.RESIDENCY),
+    DEPARTED_NEIGHBOR_CONFIRMED(
+            "core.request.NeighborLister", "Customers.isResident(header.getPlacement())", "true", Invariant.RESIDENCY),
     CONFIRMATION_WITHOUT_EXPIRY(
             "client.internal.Call", "nowNanos - residenceExpiryNanos < 0", "true", Invariant.RESIDENCY);
 

@@ -2,10 +2,16 @@ package io.domicile.comparison.domicile;
 
 import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
+import io.domicile.client.DomicileException;
+import io.domicile.client.Operation;
+import io.domicile.client.RequestOptions;
+import io.domicile.client.ResultListener;
+import io.domicile.client.ResultView;
 import io.domicile.comparison.driver.Driver;
 import io.domicile.comparison.driver.KeyValueStore;
 import io.domicile.transport.EventLoops;
 import io.netty.channel.EventLoopGroup;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +22,7 @@ import java.util.stream.Stream;
 /** Stores each key as a customer with one record. A customer is accessed through the client of its home region. */
 public final class DomicileStore implements KeyValueStore {
     private static final String RECORD_KEY = "value";
+    private static final List<Operation> GET_VALUE = List.of(Operation.get(RECORD_KEY));
 
     private final EventLoopGroup eventLoops;
     private final List<DomicileClient> clients;
@@ -54,9 +61,9 @@ public final class DomicileStore implements KeyValueStore {
 
     @Override
     public CompletableFuture<byte[]> getValue(String key) {
-        return selectClient(key)
-                .get(getCustomerId(key), RECORD_KEY)
-                .thenApply(result -> result.value().toByteArray());
+        ValueFuture future = new ValueFuture();
+        selectClient(key).transact(getCustomerId(key), GET_VALUE, RequestOptions.DEFAULT, future);
+        return future;
     }
 
     @Override
@@ -71,5 +78,20 @@ public final class DomicileStore implements KeyValueStore {
 
     private static String getCustomerId(String key) {
         return "eu:" + key;
+    }
+
+    private static final class ValueFuture extends CompletableFuture<byte[]> implements ResultListener {
+        @Override
+        public void handleResult(ResultView result) {
+            ByteBuffer buffer = result.getValue(0);
+            byte[] value = new byte[buffer.remaining()];
+            buffer.get(value);
+            complete(value);
+        }
+
+        @Override
+        public void handleError(DomicileException error) {
+            completeExceptionally(error);
+        }
     }
 }

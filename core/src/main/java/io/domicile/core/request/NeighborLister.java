@@ -1,0 +1,63 @@
+package io.domicile.core.request;
+
+import io.domicile.core.partition.Customers;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.RequestView;
+import io.domicile.protocol.wire.PlacementChange;
+import io.domicile.protocol.wire.PlacementResult;
+import io.domicile.storage.RecordStore;
+
+/** Adds the next residents in digest order to the answer to a probe, which spares the client a probe for each. */
+final class NeighborLister {
+    private static final int MAX_NEIGHBORS = 64;
+
+    /** Whatever the number of clients, the listings take a few percent of the shard's time. */
+    private static final long MIN_INTERVAL_NANOS = 1_000_000;
+
+    private final Topology topology;
+    private final LocalClock clock;
+    private final Counters counters;
+    private final RecordStore store;
+    private final HeaderView header = new HeaderView();
+    private long nextListingNanos;
+
+    NeighborLister(Topology topology, LocalClock clock, Counters counters, RecordStore store) {
+        this.topology = topology;
+        this.clock = clock;
+        this.counters = counters;
+        this.store = store;
+        nextListingNanos = clock.getNowNanos();
+    }
+
+    /** Writes fields of a {@link PlacementResult}. This replica must be one that may confirm {@code probe}. */
+    void writeNeighbors(RequestView probe, ProtoWriter result) {
+        long nowNanos = clock.getNowNanos();
+        // A cold store may have to read headers from the device.
+        if (!probe.getAcceptsNeighbors() || nowNanos - nextListingNanos < 0 || store.isCold()) {
+            return;
+        }
+        nextListingNanos = nowNanos + MIN_INTERVAL_NANOS;
+        Digest first = new Digest(probe.getDigestHigh(), probe.getDigestLow());
+        for (RecordStore.IndexEntry entry :
+                store.listCustomers(first, topology.getLastDigest(topology.getPartition(first)), MAX_NEIGHBORS + 1)) {
+            Digest digest = entry.digest();
+            if (!digest.equals(first)
+                    && store.readHeader(digest.high(), digest.low(), header)
+                    && Customers.isResident(header.getPlacement())) {
+                int neighborOffset = result.beginMessage(PlacementResult.NEIGHBORS_FIELD_NUMBER);
+                result.writeFixed64(PlacementChange.DIGEST_HIGH_FIELD_NUMBER, digest.high());
+                result.writeFixed64(PlacementChange.DIGEST_LOW_FIELD_NUMBER, digest.low());
+                result.writeOptionalVarint(
+                        PlacementChange.HOME_FIELD_NUMBER, header.getPlacement().getHome());
+                result.endMessage(neighborOffset);
+                counters.count(Counter.NEIGHBORS_CONFIRMED);
+            }
+        }
+    }
+}
