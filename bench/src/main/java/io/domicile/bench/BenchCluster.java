@@ -19,8 +19,8 @@ public interface BenchCluster {
     /** Returns the number of cores that this process and the local nodes may use together. */
     int countCores() throws IOException;
 
-    /** Moves the committed heap of this process to huge pages, as a node does. It may take seconds per GiB. */
-    default void tuneGeneratorHeap() {}
+    /** Gives the first {@code byteCount} bytes of this process's heap huge pages, as a node does. It may take seconds per GiB. */
+    default void populateGeneratorHeap(long byteCount) {}
 
     /** Lets the calling thread preempt the compiler and the collector when it wakes up, as a node's loop does. */
     default void tuneGeneratorThread() {}

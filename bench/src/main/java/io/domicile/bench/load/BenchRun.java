@@ -118,9 +118,9 @@ public final class BenchRun implements AutoCloseable {
 
     private RunResult measureShare(GeneratorGroup group, List<String> initialNotes)
             throws IOException, InterruptedException {
-        GeneratorHeap.prepareHeap(workload, population.getCustomers(), share.count());
+        long heapBytes = GeneratorHeap.limitHeap(workload, population.getCustomers(), share.count());
         CompletableFuture<Void> heapTuning = CompletableFuture.runAsync(
-                cluster::tuneGeneratorHeap,
+                () -> cluster.populateGeneratorHeap(heapBytes),
                 Thread.ofPlatform().name("heap-tuning").daemon()::start);
         long loadStartNanos = System.nanoTime();
         CustomerSweep.visitCustomers(

@@ -5,9 +5,8 @@ import io.domicile.bench.check.Customer;
 import io.domicile.bench.workload.Workload;
 import java.lang.management.ManagementFactory;
 import java.util.List;
-import java.util.stream.LongStream;
 
-/** Sizes and touches the heap before a run. The first touch of a page costs as much CPU time as a request. */
+/** Sizes the heap before a run. The first touch of a page costs as much CPU time as a request. */
 final class GeneratorHeap {
     /** The garbage of about twenty seconds. Each collection slows every thread for some milliseconds. */
     private static final long BYTES_PER_REQUEST_PER_SECOND = 12 << 10;
@@ -21,12 +20,11 @@ final class GeneratorHeap {
     private static final long BYTES_PER_RECORD = 160;
 
     private static final long MIN_FREE_BYTES = 256 << 20;
-    private static final int CHUNK_BYTES = 64 << 10;
 
     private GeneratorHeap() {}
 
-    /** Prepares the heap for {@code customers}, which are the share of one of {@code generatorCount} generators. */
-    static void prepareHeap(Workload workload, List<Customer> customers, int generatorCount) {
+    /** Sets and returns the size of the heap for {@code customers}, which are the share of one of {@code generatorCount} generators. */
+    static long limitHeap(Workload workload, List<Customer> customers, int generatorCount) {
         Runtime runtime = Runtime.getRuntime();
         double rate = (workload.rate() + workload.concurrency() * CLOSED_LOOP_RATE_PER_REQUEST) / generatorCount;
         long neededBytes = MIN_FREE_BYTES
@@ -35,18 +33,9 @@ final class GeneratorHeap {
                 + customers.stream().mapToLong(Customer::getSlotCount).sum() * BYTES_PER_RECORD;
         System.gc();
         long liveBytes = runtime.totalMemory() - runtime.freeMemory();
-        long freeBytes = Math.min(neededBytes, (runtime.maxMemory() - liveBytes) * 2 / 3);
+        long heapBytes = Math.min(runtime.maxMemory(), liveBytes + neededBytes);
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                .setVMOption("SoftMaxHeapSize", Long.toString(Math.min(runtime.maxMemory(), liveBytes + neededBytes)));
-        touchMemory(freeBytes);
-        System.gc();
-    }
-
-    /** The list keeps each chunk until the last one exists, so no page is used twice. */
-    private static void touchMemory(long byteCount) {
-        var _ = LongStream.range(0, byteCount / CHUNK_BYTES)
-                .parallel()
-                .mapToObj(_ -> new byte[CHUNK_BYTES])
-                .toList();
+                .setVMOption("SoftMaxHeapSize", Long.toString(heapBytes));
+        return heapBytes;
     }
 }

@@ -56,10 +56,9 @@ public record DirectoryBenchCluster(
     }
 
     @Override
-    public void tuneGeneratorHeap() {
+    public void populateGeneratorHeap(long byteCount) {
         try {
-            HeapFile.openFile()
-                    .ifPresent(file -> file.populatePrefix(Runtime.getRuntime().totalMemory()));
+            HeapFile.openFile().ifPresent(file -> file.populatePrefix(byteCount));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
