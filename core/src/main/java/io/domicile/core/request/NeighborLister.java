@@ -17,8 +17,13 @@ import io.domicile.storage.RecordStore;
 final class NeighborLister {
     private static final int MAX_NEIGHBORS = 64;
 
-    /** Whatever the number of clients, the listings take a few percent of the shard's time. */
+    /** A header may have to be read from the device. */
+    private static final long MAX_LISTING_NANOS = 100_000;
+
     private static final long MIN_INTERVAL_NANOS = 1_000_000;
+
+    /** The interval as a multiple of a listing's duration. So any number of clients take 3% of the shard's time. */
+    private static final int INTERVAL_FACTOR = 32;
 
     private final Topology topology;
     private final LocalClock clock;
@@ -38,14 +43,17 @@ final class NeighborLister {
     /** Writes fields of a {@link PlacementResult}. This replica must be one that may confirm {@code probe}. */
     void writeNeighbors(RequestView probe, ProtoWriter result) {
         long nowNanos = clock.getNowNanos();
-        // A cold store may have to read headers from the device.
-        if (!probe.getAcceptsNeighbors() || nowNanos - nextListingNanos < 0 || store.isCold()) {
+
+        if (!probe.getAcceptsNeighbors() || nowNanos - nextListingNanos < 0) {
             return;
         }
-        nextListingNanos = nowNanos + MIN_INTERVAL_NANOS;
+
         Digest first = new Digest(probe.getDigestHigh(), probe.getDigestLow());
         for (RecordStore.IndexEntry entry :
                 store.listCustomers(first, topology.getLastDigest(topology.getPartition(first)), MAX_NEIGHBORS + 1)) {
+            if (clock.getNowNanos() - nowNanos > MAX_LISTING_NANOS) {
+                break;
+            }
             Digest digest = entry.digest();
             if (!digest.equals(first)
                     && store.readHeader(digest.high(), digest.low(), header)
@@ -59,5 +67,6 @@ final class NeighborLister {
                 counters.count(Counter.NEIGHBORS_CONFIRMED);
             }
         }
+        nextListingNanos = nowNanos + Math.max(MIN_INTERVAL_NANOS, INTERVAL_FACTOR * (clock.getNowNanos() - nowNanos));
     }
 }
