@@ -27,7 +27,7 @@ final class ArrivalExchange {
 
     /** Queues an arrival that the worker of {@code thread} has drawn. Only that thread may call it. */
     void routeArrival(int thread, Arrival arrival) {
-        int target = layout.getThread(layout.getPool(thread), arrival.entryRegion());
+        int target = layout.getThread(arrival.customer(), arrival.entryRegion());
         if (target == thread) {
             queues.get(target).addOwnArrival(arrival);
         } else {

@@ -5,7 +5,6 @@ import io.domicile.bench.GeneratorShare;
 import io.domicile.bench.LocalNode;
 import io.domicile.bench.ProgressListener;
 import io.domicile.bench.check.ContentGenerator;
-import io.domicile.bench.check.Customer;
 import io.domicile.bench.check.ViolationLog;
 import io.domicile.bench.report.BenchReport;
 import io.domicile.bench.report.LatencyBaseline;
@@ -44,7 +43,7 @@ public final class BenchRun implements AutoCloseable {
     private final Population population;
     private final ThreadLayout layout;
     private final List<EventLoop> loops = new ArrayList<>();
-    private final List<ClientPool> pools = new ArrayList<>();
+    private final ClientPool clients;
     private final ViolationLog violations = new ViolationLog();
 
     /**
@@ -83,16 +82,17 @@ public final class BenchRun implements AutoCloseable {
         layout = ThreadLayout.create(
                 workload,
                 population.getCustomers(),
-                regions.getRegionNames().size(),
+                findStandIns(),
                 share.count(),
                 Runtime.getRuntime().availableProcessors());
+        clients = new ClientPool(regions, layout, workload.clientsPerRegion());
     }
 
     /** Runs all phases. {@code initialNotes} start the report's notes. */
     public BenchReport execute(List<String> initialNotes, LatencyBaseline baseline)
             throws IOException, InterruptedException {
         openClients();
-        GeneratorGroup group = new GeneratorGroup(pools.getFirst().getAppClient(0), share, progress);
+        GeneratorGroup group = new GeneratorGroup(clients.getFirstAppClient(), share, progress);
         group.joinRun(workload);
         RunResult result = measureShare(group, initialNotes);
         return RunResult.createReport(exchangeResults(group, result, baseline), workload.limits(), baseline);
@@ -103,17 +103,18 @@ public final class BenchRun implements AutoCloseable {
         EventLoops.createPacedGroup("generator", layout.getThreadCount(), cycle, 1)
                 .forEach(loop -> loops.add((EventLoop) loop));
         loops.forEach(loop -> loop.execute(cluster::tuneGeneratorThread));
-        while (pools.size() < layout.poolCount()) {
-            int pool = pools.size();
-            pools.add(new ClientPool(regions));
-            pools.getLast()
-                    .openClients(
-                            cluster, workload.clientsPerRegion(), region -> loops.get(layout.getThread(pool, region)));
-        }
+        clients.openClients(cluster, loops);
     }
 
-    private ClientPool getClients(Customer customer) {
-        return pools.get(layout.getPool(customer));
+    private int[] findStandIns() {
+        int[] standIns = IntStream.range(0, regions.getRegionNames().size()).toArray();
+        for (Workload.Fault fault : workload.faults()) {
+            FaultRunner.Target.resolve(cluster.getTopology(), fault.target())
+                    .nodeRegions()
+                    .values()
+                    .forEach(region -> standIns[region] = regions.findStandIn(region));
+        }
+        return standIns;
     }
 
     private RunResult measureShare(GeneratorGroup group, List<String> initialNotes)
@@ -127,7 +128,7 @@ public final class BenchRun implements AutoCloseable {
                 population.getCustomers(),
                 "loaded",
                 progress,
-                customer -> CustomerLoader.loadCustomer(getClients(customer), customer));
+                customer -> CustomerLoader.loadCustomer(clients, customer));
         double loadSeconds = (System.nanoTime() - loadStartNanos) / 1e9;
 
         // The assignments take long to compute, so the clock starts after them.
@@ -144,8 +145,7 @@ public final class BenchRun implements AutoCloseable {
         RunClock clock = new RunClock.SystemClock(
                 System.nanoTime() + Duration.between(Instant.now(), origin).toNanos());
         progress.reportProgress("the measurement starts at " + origin);
-        RunContext context =
-                new RunContext(workload, clock, regions, FaultHistory.createEmpty(), pools.getFirst(), violations);
+        RunContext context = new RunContext(workload, clock, regions, FaultHistory.createEmpty(), clients, violations);
         MoveSampler moveSampler = new MoveSampler(
                 cluster,
                 contents,
@@ -157,7 +157,7 @@ public final class BenchRun implements AutoCloseable {
                         loops.get(index),
                         index,
                         exchange,
-                        context.withClients(pools.get(layout.getPool(index))),
+                        context,
                         assignments.get(index),
                         collector,
                         moveSampler,
@@ -167,7 +167,7 @@ public final class BenchRun implements AutoCloseable {
         measurement.execute();
         BenchReport.Faults faults = measurement.summarizeFaults();
 
-        FinalVerifier verifier = new FinalVerifier(context, this::getClients, population.getCustomers(), progress);
+        FinalVerifier verifier = new FinalVerifier(context, clients, population.getCustomers(), progress);
         verifier.verifyRecords();
         List<LocalNode> localNodes = cluster.listLocalNodes();
         BenchReport.ByteSearch byteSearch = localNodes.isEmpty() ? null : verifier.searchFiles(contents, localNodes);
@@ -234,7 +234,7 @@ public final class BenchRun implements AutoCloseable {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // The threads are daemons, and have no work left.
     public void close() {
-        pools.forEach(ClientPool::close);
+        clients.close();
         loops.forEach(loop -> loop.shutdownGracefully(0, 0, TimeUnit.SECONDS));
     }
 }

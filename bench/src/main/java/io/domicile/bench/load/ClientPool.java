@@ -2,6 +2,7 @@ package io.domicile.bench.load;
 
 import io.domicile.bench.BenchCluster;
 import io.domicile.bench.check.CheckedRequest;
+import io.domicile.bench.check.Customer;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.Move;
 import io.domicile.client.OperatorCalls;
@@ -17,50 +18,63 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.IntFunction;
 
 /** The clients of each region. Any thread may use them. */
 final class ClientPool implements ClusterClients, AutoCloseable {
     private final RegionMap regions;
+    private final ThreadLayout layout;
+    private final int clientsPerPool;
+
+    /** By region, and then in the order of the pools. */
     private final List<List<DomicileClient>> appClients = new ArrayList<>();
+
     private final List<DomicileClient> adminClients = new ArrayList<>();
 
-    ClientPool(RegionMap regions) {
+    ClientPool(RegionMap regions, ThreadLayout layout, int clientsPerPool) {
+        this.layout = layout;
+        this.clientsPerPool = clientsPerPool;
         this.regions = regions;
     }
 
-    /** Opens the clients. {@code regionLoops} gives the loop for the index of a region. */
-    void openClients(BenchCluster cluster, int clientsPerRegion, IntFunction<EventLoop> regionLoops)
-            throws IOException {
+    /** Opens the clients. {@code loops} has the loop of each thread of the layout. */
+    void openClients(BenchCluster cluster, List<EventLoop> loops) throws IOException {
         for (String region : regions.getRegionNames()) {
-            EventLoop loop = regionLoops.apply(regions.findRegion(region));
+            List<EventLoop> poolLoops = layout.listThreads(regions.findRegion(region))
+                    .mapToObj(loops::get)
+                    .toList();
             appClients.add(new ArrayList<>());
-            for (int index = 0; index < clientsPerRegion; index++) {
-                appClients.getLast().add(cluster.openClient(region, Role.APP, loop));
+            for (int index = 0; index < poolLoops.size() * clientsPerPool; index++) {
+                appClients.getLast().add(cluster.openClient(region, Role.APP, poolLoops.get(index / clientsPerPool)));
             }
-            adminClients.add(cluster.openClient(region, Role.ADMIN, loop));
+            adminClients.add(cluster.openClient(region, Role.ADMIN, poolLoops.getFirst()));
         }
     }
 
-    /** Returns a random client of {@code region}, as a load balancer would choose an application process. */
-    DomicileClient getAppClient(int region) {
-        List<DomicileClient> clients = appClients.get(region);
-        return clients.get(ThreadLocalRandom.current().nextInt(clients.size()));
+    DomicileClient getFirstAppClient() {
+        return appClients.getFirst().getFirst();
     }
 
-    /** Returns the client of {@code home}, or of the nearest live region. */
-    DomicileClient getLiveAppClient(int jurisdiction, int home) {
-        return getAppClient(regions.findLiveRegion(jurisdiction, home));
+    /** Returns a random client of the customer's pool in {@code region}, as a load balancer would choose a process. */
+    DomicileClient getAppClient(int region, Customer customer) {
+        return appClients
+                .get(region)
+                .get(layout.getPool(customer, region) * clientsPerPool
+                        + ThreadLocalRandom.current().nextInt(clientsPerPool));
+    }
+
+    /** Returns a client of the customer's home, or of the nearest live region. */
+    DomicileClient getHomeClient(Customer customer) {
+        return getAppClient(regions.findLiveRegion(RequestRunner.getHomeRegion(customer)), customer);
     }
 
     @Override
-    public void sendAttempt(int region, CheckedRequest request, ResultListener listener) {
-        request.sendAttempt(getAppClient(region), listener);
+    public void sendAttempt(int region, Customer customer, CheckedRequest request, ResultListener listener) {
+        request.sendAttempt(getAppClient(region, customer), listener);
     }
 
     @Override
-    public CompletableFuture<Placement> rehomeCustomer(int region, String customerId, String home) {
-        return getAppClient(region).rehome(customerId, home);
+    public CompletableFuture<Placement> rehomeCustomer(int region, Customer customer, String home) {
+        return getAppClient(region, customer).rehome(customer.getId(), home);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.domicile.bench.load;
 
 import io.domicile.bench.check.CheckedRequest;
+import io.domicile.bench.check.Customer;
 import io.domicile.client.Move;
 import io.domicile.client.Placement;
 import io.domicile.client.ResultListener;
@@ -11,9 +12,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** The requests of the measurement, each sent by a client in {@code region}. Any thread may call it. */
 interface ClusterClients {
-    void sendAttempt(int region, CheckedRequest request, ResultListener listener);
+    void sendAttempt(int region, Customer customer, CheckedRequest request, ResultListener listener);
 
-    CompletableFuture<Placement> rehomeCustomer(int region, String customerId, String home);
+    CompletableFuture<Placement> rehomeCustomer(int region, Customer customer, String home);
 
     CompletableFuture<Move> startMove(int region, String customerId, String home);
 

@@ -32,8 +32,7 @@ final class CustomerLoader {
     }
 
     static void loadCustomer(ClientPool clients, Customer customer) throws IOException, InterruptedException {
-        CustomerLoader loader =
-                new CustomerLoader(customer, clients.getAppClient(RequestRunner.getHomeRegion(customer)));
+        CustomerLoader loader = new CustomerLoader(customer, clients.getHomeClient(customer));
         try {
             createCustomer(loader.client, customer.getId());
             loader.writeRecords();

@@ -25,25 +25,20 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.Function;
 
 /** The checks after the last request: every record of every customer, and the bytes in the nodes' files. */
 final class FinalVerifier {
     private static final ScanQuery ALL_RECORDS = ScanQuery.ofPrefix("").withLimit(Limits.MAX_SCAN_RECORDS);
 
     private final RunContext context;
-    private final Function<Customer, ClientPool> clients;
+    private final ClientPool clients;
     private final List<Customer> customers;
     private final ProgressListener progress;
 
     /** The remaining customers of these jurisdictions count as unverified, instead of each waiting for a timeout. */
     private final Set<Integer> unavailableJurisdictions = ConcurrentHashMap.newKeySet();
 
-    FinalVerifier(
-            RunContext context,
-            Function<Customer, ClientPool> clients,
-            List<Customer> customers,
-            ProgressListener progress) {
+    FinalVerifier(RunContext context, ClientPool clients, List<Customer> customers, ProgressListener progress) {
         this.clients = clients;
         this.context = context;
         this.customers = customers;
@@ -87,7 +82,7 @@ final class FinalVerifier {
             reportUnverified(customer, "its jurisdiction is unavailable");
             return;
         }
-        DomicileClient client = clients.apply(customer).getLiveAppClient(jurisdiction, residence.getHome());
+        DomicileClient client = clients.getHomeClient(customer);
         FinalStateCheck check = new FinalStateCheck(customer, context.violations());
         try {
             for (Optional<ScanQuery> next = Optional.of(ALL_RECORDS); next.isPresent(); ) {

@@ -217,8 +217,7 @@ final class PlacementDriver {
             int jurisdiction = residence.getJurisdiction();
             int region = context.regions().findLiveRegion(jurisdiction, residence.getHome());
             tasks.awaitResponse(
-                    context.clients().rehomeCustomer(region, customer.getId(), getRegionName(jurisdiction, newHome)),
-                    this);
+                    context.clients().rehomeCustomer(region, customer, getRegionName(jurisdiction, newHome)), this);
         }
 
         @Override

@@ -90,6 +90,11 @@ final class RegionMap {
         return routes.liveRegions[region];
     }
 
+    /** Returns the region in which the clients of {@code region} continue while only it is down. */
+    int findStandIn(int region) {
+        return findNearestPeer(region, new BitSet());
+    }
+
     int findLiveRegion(int jurisdiction, int home) {
         return findLiveRegion(getRegion(jurisdiction, home));
     }

@@ -171,7 +171,7 @@ final class RequestRunner {
             clientRegion = regions.findLiveRegion(clientRegion);
             servingMask = residence.getServingMask();
             jurisdictionMask |= 1L << RegionMap.getJurisdiction(clientRegion);
-            context.clients().sendAttempt(clientRegion, request, this);
+            context.clients().sendAttempt(clientRegion, customer, request, this);
         }
 
         @Override

@@ -10,8 +10,4 @@ record RunContext(
         RegionMap regions,
         FaultHistory faults,
         ClusterClients clients,
-        ViolationLog violations) {
-    RunContext withClients(ClusterClients otherClients) {
-        return new RunContext(workload, clock, regions, faults, otherClients, violations);
-    }
-}
+        ViolationLog violations) {}

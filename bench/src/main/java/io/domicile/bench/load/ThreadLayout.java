@@ -3,6 +3,7 @@ package io.domicile.bench.load;
 import io.domicile.bench.check.Customer;
 import io.domicile.bench.workload.RequestStream;
 import io.domicile.bench.workload.Workload;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -10,89 +11,128 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The threads of a generator. Each thread is an event loop that runs one worker and the clients of some regions. A
- * <i>pool</i> has the clients of every region, and a customer always uses the same pool. A request stays on one thread from its creation to its check.
- *
- * @param regionThreads for each region, the index of its thread within a pool
+ * The threads of a generator. Each thread is an event loop that runs one worker and the clients of some regions. A busy
+ * region has several <i>pools</i> of clients on different threads, and a customer always uses the same one. A request
+ * stays on one thread from its creation to its check.
  */
-record ThreadLayout(int poolCount, int threadsPerPool, List<Integer> regionThreads) {
+final class ThreadLayout {
     /** A quarter of what a thread can drive, so it works off a delay quickly. More threads would each pay for a cycle. */
-    private static final int RATE_PER_THREAD = Integer.getInteger("rpt", 60_000);
+    private static final int RATE_PER_THREAD = 40_000;
 
-    /** With the requests of a lost region. Each further client adds a socket to every cycle of a shard. */
-    private static final int MAX_RATE_PER_CLIENT = 170_000;
+    /** It leaves room for a slow host. Each further pool adds a socket to every cycle of a shard. */
+    private static final int MAX_RATE_PER_POOL = 110_000;
 
     private static final int MIN_CONCURRENCY_PER_THREAD = 64;
 
-    /** Returns the layout for {@code customers}, which are the share of one of {@code generatorCount} generators. */
+    private final int threadCount;
+
+    /** The thread of each pool, by region. */
+    private final int[][] poolThreads;
+
+    /** A pool of {@code region}, with the rate of all regions that share its threads. */
+    private record Pool(int region, int index, double rate) {}
+
+    ThreadLayout(int threadCount, int[][] poolThreads) {
+        this.threadCount = threadCount;
+        this.poolThreads = poolThreads;
+    }
+
+    /**
+     * Returns the layout for {@code customers}, which are the share of one of {@code generatorCount} generators.
+     *
+     * @param standIns for each region, the one in which its clients continue after a fault of the timeline, or itself
+     */
     static ThreadLayout create(
-            Workload workload, List<Customer> customers, int regionCount, int generatorCount, int coreCount) {
+            Workload workload, List<Customer> customers, int[] standIns, int generatorCount, int coreCount) {
         if (workload.concurrency() > 0) {
             // Each worker draws from all regions. Otherwise a faster region would get more than its share of the
             // requests.
-            int maxCount = Math.max(1, workload.concurrency() / generatorCount / MIN_CONCURRENCY_PER_THREAD);
-            return new ThreadLayout(
-                    Math.min(Math.ceilDiv(coreCount, 2), maxCount),
+            int threadCount = Math.clamp(
+                    workload.concurrency() / generatorCount / MIN_CONCURRENCY_PER_THREAD,
                     1,
-                    List.copyOf(Collections.nCopies(regionCount, 0)));
+                    Math.ceilDiv(coreCount, 2));
+            return new ThreadLayout(
+                    threadCount,
+                    Collections.nCopies(
+                                    standIns.length,
+                                    IntStream.range(0, threadCount).toArray())
+                            .toArray(int[][]::new));
         }
-        int[] customerCounts = new int[regionCount];
-        customers.forEach(customer -> customerCounts[RequestRunner.getHomeRegion(customer)]++);
-        double rate = workload.rate()
+        double peakRate = workload.rate()
                 / generatorCount
                 * workload.streams().stream()
-                        .mapToDouble(RequestStream::getPeakRateFactor)
-                        .max()
-                        .orElseThrow();
-        double largestShare = Arrays.stream(customerCounts).max().orElseThrow() / Math.max(1.0, customers.size());
-        double clientRate = rate * Math.min(1, largestShare * (workload.faults().isEmpty() ? 1 : 2));
-        int poolCount = Math.clamp((long) Math.ceil(clientRate / MAX_RATE_PER_CLIENT), 1, coreCount);
-        long usedRegionCount =
-                Arrays.stream(customerCounts).filter(count -> count > 0).count();
-        int threadCount = Math.clamp(
-                Math.min(usedRegionCount, (long) Math.ceil(rate / poolCount / RATE_PER_THREAD)),
-                1,
-                coreCount / poolCount);
-        return new ThreadLayout(poolCount, threadCount, assignRegions(customerCounts, threadCount));
-    }
+                        .mapToDouble(stream -> stream.weight() * stream.getPeakRateFactor())
+                        .sum()
+                / workload.streams().stream().mapToDouble(RequestStream::weight).sum();
+        double[] rates = new double[standIns.length];
+        customers.forEach(customer -> rates[RequestRunner.getHomeRegion(customer)] += peakRate / customers.size());
 
-    /** Gives the regions, from the largest on, to the thread that has the fewest customers so far. */
-    private static List<Integer> assignRegions(int[] customerCounts, int threadCount) {
-        Integer[] regionThreads = new Integer[customerCounts.length];
-        long[] threadLoads = new long[threadCount];
-        List<Integer> regions = IntStream.range(0, customerCounts.length)
-                .boxed()
-                .sorted(Comparator.comparingInt(region -> -customerCounts[region]))
-                .toList();
-        for (int region : regions) {
-            regionThreads[region] = IntStream.range(0, threadCount)
-                    .boxed()
-                    .min(Comparator.comparingLong(thread -> threadLoads[thread]))
-                    .orElseThrow();
-            threadLoads[regionThreads[region]] += customerCounts[region];
+        // A region whose stand-in has no room for it shares that one's threads from the start.
+        int[] owners = IntStream.range(0, rates.length).toArray();
+        for (int region = 0; region < rates.length; region++) {
+            int source = owners[region];
+            int target = owners[standIns[region]];
+            if (source != target && rates[source] + rates[target] > MAX_RATE_PER_POOL) {
+                rates[target] += rates[source];
+                rates[source] = 0;
+                Arrays.setAll(owners, other -> owners[other] == source ? target : owners[other]);
+            }
         }
-        return List.of(regionThreads);
+        // With many clients, nearly every request has its own system calls.
+        ThreadLayout layout = assignPools(
+                rates,
+                Math.clamp((long) Math.ceil(peakRate * workload.clientsPerRegion() / RATE_PER_THREAD), 1, coreCount));
+        return new ThreadLayout(
+                layout.threadCount,
+                IntStream.of(owners)
+                        .mapToObj(owner -> layout.poolThreads[owner])
+                        .toArray(int[][]::new));
     }
 
     int getThreadCount() {
-        return poolCount * threadsPerPool;
+        return threadCount;
     }
 
-    int getPool(Customer customer) {
-        return customer.getIndex() % poolCount;
+    /** Returns the thread of each pool of {@code region}. */
+    IntStream listThreads(int region) {
+        return IntStream.of(poolThreads[region]);
     }
 
-    int getPool(int thread) {
-        return thread / threadsPerPool;
+    int getPool(Customer customer, int region) {
+        return customer.getIndex() % poolThreads[region].length;
     }
 
-    /** Returns the index of the thread that runs the clients of {@code region} in {@code pool}. */
-    int getThread(int pool, int region) {
-        return pool * threadsPerPool + regionThreads.get(region);
+    /** Returns the index of the thread that sends the customer's requests in {@code region}. */
+    int getThread(Customer customer, int region) {
+        return poolThreads[region][getPool(customer, region)];
     }
 
-    /** Returns the index of the thread that runs the client of the customer's current home. */
     int getHomeThread(Customer customer) {
-        return getThread(getPool(customer), RequestRunner.getHomeRegion(customer));
+        return getThread(customer, RequestRunner.getHomeRegion(customer));
+    }
+
+    /** Gives the pools, from the busiest on, to the thread that has the lowest rate so far. */
+    private static ThreadLayout assignPools(double[] rates, int maxThreadCount) {
+        int[][] poolThreads = new int[rates.length][];
+        List<Pool> pools = new ArrayList<>();
+        for (int region = 0; region < rates.length; region++) {
+            int poolCount = Math.clamp((long) Math.ceil(rates[region] / MAX_RATE_PER_POOL), 1, maxThreadCount);
+            poolThreads[region] = new int[poolCount];
+            for (int index = 0; index < poolCount; index++) {
+                pools.add(new Pool(region, index, rates[region] / poolCount));
+            }
+        }
+        pools.sort(Comparator.comparingDouble(Pool::rate).reversed());
+        double[] threadRates = new double
+                [Math.clamp(pools.stream().filter(pool -> pool.rate() > 0).count(), 1, maxThreadCount)];
+        for (Pool pool : pools) {
+            int thread = IntStream.range(0, threadRates.length)
+                    .boxed()
+                    .min(Comparator.comparingDouble(index -> threadRates[index]))
+                    .orElseThrow();
+            poolThreads[pool.region()][pool.index()] = thread;
+            threadRates[thread] += pool.rate();
+        }
+        return new ThreadLayout(threadRates.length, poolThreads);
     }
 }

@@ -16,7 +16,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -89,37 +88,42 @@ class LoadModelTest {
         List<Customer> customers =
                 new Population(workload, new ContentGenerator(1), regions, GeneratorShare.ALL).getCustomers();
 
-        List<ThreadLayout> layouts = IntStream.of(8, 11, 64)
-                .mapToObj(coreCount -> ThreadLayout.create(workload, customers, 9, 1, coreCount))
+        int[] standIns = {1, 1, 2, 3, 4, 5, 6, 7, 8};
+
+        List<ThreadLayout> layouts = DoubleStream.of(30_000, 300_000, 500_000, 1_000_000)
+                .mapToObj(rate ->
+                        ThreadLayout.create(workload.applyOverrides(32, 9010, rate, null), customers, standIns, 1, 11))
                 .toList();
 
-        assertThat(layouts).extracting(ThreadLayout::getThreadCount).containsExactly(8, 10, 18);
+        assertThat(layouts).extracting(ThreadLayout::getThreadCount).containsExactly(1, 8, 9, 11);
         assertThat(layouts)
                 .extracting(layout ->
                         customers.stream().map(layout::getHomeThread).distinct().count())
-                .containsExactly(8L, 10L, 18L);
-        assertThat(customers.stream()
-                        .collect(Collectors.groupingBy(layouts.getFirst()::getHomeThread, Collectors.counting()))
-                        .values())
-                .as("the customers per thread")
-                .allMatch(count -> count > 900 && count < 1400);
-        assertThat(DoubleStream.of(30_000, 300_000, 500_000)
-                        .mapToObj(rate -> ThreadLayout.create(
-                                workload.applyOverrides(32, 9010, rate, null), customers, 9, 1, 11)))
-                .allMatch(layout -> layout.poolCount() == 1)
-                .extracting(ThreadLayout::getThreadCount)
-                .containsExactly(1, 5, 9);
-        assertThat(ThreadLayout.create(WorkloadReader.readWorkload("kv"), customers, 9, 1, 11))
-                .isEqualTo(new ThreadLayout(6, 1, Collections.nCopies(9, 0)));
+                .containsExactly(1L, 8L, 9L, 11L);
+        assertThat(IntStream.range(6, 9).flatMap(layouts.get(1)::listThreads))
+                .as("the threads of the smallest regions")
+                .containsOnly(6, 7);
+        assertThat(IntStream.range(0, 3)
+                        .mapToObj(region ->
+                                layouts.get(2).listThreads(region).distinct().count()))
+                .containsExactly(2L, 2L, 1L);
+        assertThat(customers)
+                .as("a loss moves no request to another thread")
+                .allMatch(customer ->
+                        layouts.get(2).getThread(customer, 0) == layouts.get(2).getThread(customer, 1));
+        ThreadLayout closedLoop = ThreadLayout.create(WorkloadReader.readWorkload("kv"), customers, standIns, 1, 11);
+        assertThat(closedLoop.getThreadCount()).isEqualTo(6);
+        assertThat(customers).allMatch(customer -> closedLoop.getHomeThread(customer) == customer.getIndex() % 6);
     }
 
     @Test
-    void passesArrivalsToTheThreadOfTheirEntryRegionInOrderOfTime() {
-        ArrivalExchange exchange = new ArrivalExchange(new ThreadLayout(1, 3, List.of(0, 1, 2, 0, 1, 2)));
-        exchange.routeArrival(0, new Arrival(30, 0, null, 1));
-        exchange.routeArrival(1, new Arrival(20, 0, null, 1));
-        exchange.routeArrival(1, new Arrival(25, 0, null, 2));
-        exchange.routeArrival(2, new Arrival(10, 0, null, 4));
+    void passesArrivalsToTheThreadOfTheirEntryRegionInOrderOfTime() throws IOException {
+        Customer customer = new ScriptedRun().createCustomer("eu-1");
+        ArrivalExchange exchange = new ArrivalExchange(new ThreadLayout(3, new int[][] {{0}, {1}, {2}, {0}, {1}, {2}}));
+        exchange.routeArrival(0, new Arrival(30, 0, customer, 1));
+        exchange.routeArrival(1, new Arrival(20, 0, customer, 1));
+        exchange.routeArrival(1, new Arrival(25, 0, customer, 2));
+        exchange.routeArrival(2, new Arrival(10, 0, customer, 4));
         Arrival[] due = new Arrival[3];
 
         assertThat(exchange.getQueue(1).takeDueArrivals(9, due)).isZero();

@@ -4,6 +4,7 @@ import io.domicile.bench.BenchCluster;
 import io.domicile.bench.FaultAction;
 import io.domicile.bench.LocalNode;
 import io.domicile.bench.check.CheckedRequest;
+import io.domicile.bench.check.Customer;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.Move;
@@ -89,14 +90,14 @@ final class ScriptedCluster implements BenchCluster, ClusterClients {
 
     /** Only a {@link ScriptedRun.Request} is answered, so the payments that probe a placement change stay open. */
     @Override
-    public void sendAttempt(int region, CheckedRequest request, ResultListener listener) {
+    public void sendAttempt(int region, Customer customer, CheckedRequest request, ResultListener listener) {
         if (request instanceof ScriptedRun.Request) {
             request.sendAttempt(null, listener);
         }
     }
 
     @Override
-    public CompletableFuture<Placement> rehomeCustomer(int region, String customerId, String home) {
+    public CompletableFuture<Placement> rehomeCustomer(int region, Customer customer, String home) {
         CompletableFuture<Placement> future = new CompletableFuture<>();
         clock.scheduleAt(
                 clock.getSeconds() + rehomeSeconds,
