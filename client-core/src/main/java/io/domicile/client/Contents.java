@@ -71,13 +71,15 @@ public final class Contents {
 
     /** The JDK encodes an unpaired surrogate as '?', which would make distinct keys collide. */
     static void requireWellFormed(String text) {
-        for (int index = 0; index < text.length(); ) {
-            int codePoint = text.codePointAt(index);
-            if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        for (int index = 0; index < text.length(); index++) {
+            if (!Character.isSurrogate(text.charAt(index))) {
+                continue;
+            }
+            if (Character.isBmpCodePoint(text.codePointAt(index))) {
                 throw new DomicileException(
                         ErrorCode.INVALID_ARGUMENT, "the text has an unpaired surrogate at index " + index);
             }
-            index += Character.charCount(codePoint);
+            index++;
         }
     }
 

@@ -16,7 +16,6 @@ import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.Transaction;
 import java.util.List;
-import java.util.RandomAccess;
 
 /**
  * Encodes the fields of a customer's request that all its attempts share. Every
@@ -47,8 +46,8 @@ final class RequestEncoder {
 
     Slice encodeTransaction(
             String customerId, List<Operation> transaction, RequestOptions options, WriterSource writers) {
-        // An index needs no allocation, unlike an iterator.
-        List<Operation> operations = transaction instanceof RandomAccess ? transaction : List.copyOf(transaction);
+        // It copies no unmodifiable list. An index then needs no allocation, unlike an iterator.
+        List<Operation> operations = List.copyOf(transaction);
         long byteCount = 0;
         for (int index = 0; index < operations.size(); index++) {
             int size = operations.get(index).getEncodedBytes();

@@ -7,8 +7,7 @@ import io.domicile.client.RequestOptions;
 import io.domicile.client.ResultListener;
 import io.domicile.client.ResultView;
 import java.nio.ByteBuffer;
-import java.util.AbstractList;
-import java.util.RandomAccess;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one or more records of a customer at one point in time. */
@@ -43,7 +42,17 @@ public final class GetRequest implements CheckedRequest {
 
     @Override
     public void sendAttempt(DomicileClient client, ResultListener listener) {
-        client.transact(customer.getId(), new Reads(), RequestOptions.DEFAULT, listener);
+        List<Operation> reads;
+        if (slots.length == 1) {
+            reads = List.of(getRead(slots[0]));
+        } else {
+            Operation[] operations = new Operation[slots.length];
+            for (int index = 0; index < slots.length; index++) {
+                operations[index] = getRead(slots[index]);
+            }
+            reads = List.of(operations);
+        }
+        client.transact(customer.getId(), reads, RequestOptions.DEFAULT, listener);
     }
 
     @Override
@@ -64,15 +73,7 @@ public final class GetRequest implements CheckedRequest {
         return violation;
     }
 
-    private final class Reads extends AbstractList<Operation> implements RandomAccess {
-        @Override
-        public Operation get(int index) {
-            return slots[index] == BALANCE_SLOT ? GET_BALANCE : customer.getReadOperation(slots[index]);
-        }
-
-        @Override
-        public int size() {
-            return slots.length;
-        }
+    private Operation getRead(int slot) {
+        return slot == BALANCE_SLOT ? GET_BALANCE : customer.getReadOperation(slot);
     }
 }

@@ -126,7 +126,7 @@ final class StreamGenerator {
     }
 
     private int sampleSlot(Customer customer, int[] kinds) {
-        int kind = kinds[random.nextInt(kinds.length)];
+        int kind = kinds[(int) (random.nextDouble() * kinds.length)];
         return kind < 0 ? GetRequest.BALANCE_SLOT : customer.selectSlot(kind, random.nextDouble());
     }
 

@@ -11,7 +11,14 @@ import org.HdrHistogram.Histogram;
 final class DurationHistogram {
     private static final int SIGNIFICANT_DIGITS = 2;
 
+    private static final int MAX_PENDING_COUNT = 64;
+
     private final Histogram micros = new Histogram(SIGNIFICANT_DIGITS);
+
+    /** Durations are added to the histogram in batches, because its fields and code leave the CPU cache between cycles. */
+    private final long[] pendingNanos = new long[MAX_PENDING_COUNT];
+
+    private int pendingCount;
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static DurationHistogram decodeHistogram(byte[] bytes) throws DataFormatException {
@@ -22,25 +29,38 @@ final class DurationHistogram {
 
     @JsonValue
     byte[] encodeHistogram() {
+        recordPending();
         ByteBuffer buffer = ByteBuffer.allocate(micros.getNeededByteBufferCapacity());
         int length = micros.encodeIntoCompressedByteBuffer(buffer);
         return Arrays.copyOf(buffer.array(), length);
     }
 
     void recordNanos(long nanos) {
-        micros.recordValue(Math.max(0, nanos / 1000));
+        pendingNanos[pendingCount++] = nanos;
+        if (pendingCount == MAX_PENDING_COUNT) {
+            recordPending();
+        }
     }
 
     void addAll(DurationHistogram other) {
+        other.recordPending();
         micros.add(other.micros);
     }
 
     BenchReport.Percentiles summarize() {
+        recordPending();
         return new BenchReport.Percentiles(
                 micros.getTotalCount(),
                 micros.getValueAtPercentile(50) / 1e3,
                 micros.getValueAtPercentile(99) / 1e3,
                 micros.getValueAtPercentile(99.9) / 1e3,
                 micros.getMaxValue() / 1e3);
+    }
+
+    private void recordPending() {
+        for (int index = 0; index < pendingCount; index++) {
+            micros.recordValue(Math.max(0, pendingNanos[index] / 1000));
+        }
+        pendingCount = 0;
     }
 }

@@ -9,6 +9,7 @@ import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.Request;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +30,13 @@ public abstract class Call {
     /** The longest timeout. The result of an older call may have expired before another attempt arrives. */
     private static final long MAX_AGE_MILLIS = Limits.REQUEST_ID_RETENTION_MILLIS / 2;
 
-    private static final ThreadLocal<RequestView> REQUEST_VIEW = ThreadLocal.withInitial(RequestView::new);
+    private static final FastThreadLocal<RequestView> REQUEST_VIEW = new FastThreadLocal<>() {
+        @Override
+        protected RequestView initialValue() {
+            return new RequestView();
+        }
+    };
+
     private static final Slice NO_REQUEST = new Slice();
 
     // The request is validated and encoded on the caller's thread, so the core reads one array, not an object graph.
@@ -184,6 +191,9 @@ public abstract class Call {
     protected final void resetCall() {
         encodedRequest = NO_REQUEST;
         startNanos = 0;
+        timeoutMillis = 0;
+        refusingBudget = null;
+        tokenSource = null;
         partition = 0;
         requestId = null;
         isDone = false;

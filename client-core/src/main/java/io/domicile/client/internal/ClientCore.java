@@ -56,6 +56,7 @@ public final class ClientCore {
     private final ResponseView[] responses = Stream.generate(() -> new ResponseView(recordBuffers))
             .limit(PREFETCH_COUNT)
             .toArray(ResponseView[]::new);
+    private final @Nullable Call[] answeredCalls = new Call[PREFETCH_COUNT];
     private Topology topology;
 
     private long lastTickNanos;
@@ -126,9 +127,9 @@ public final class ClientCore {
         if (!submittedCalls.isEmpty()) {
             long nowNanos = readClock();
             long wallMillis = clock.getWallMillis();
-            Call[] batch = new Call[PREFETCH_COUNT];
+            Call[] batch = new Call[Math.min(PREFETCH_COUNT, submittedCalls.size())];
             while (!submittedCalls.isEmpty()) {
-                int count = Math.min(PREFETCH_COUNT, submittedCalls.size());
+                int count = Math.min(batch.length, submittedCalls.size());
                 for (int index = 0; index < count; index++) {
                     batch[index] = submittedCalls.remove();
                 }
@@ -210,7 +211,7 @@ public final class ClientCore {
 
     /** Handles the next responses of {@link #frameReader}. */
     private void receiveBatch(Link link, long nowNanos) {
-        @Nullable Call[] answeredCalls = new Call[PREFETCH_COUNT];
+
         int count = 0;
         for (; count < PREFETCH_COUNT && frameReader.hasRemaining(); count++) {
             int tag = frameReader.readTag();
@@ -226,6 +227,7 @@ public final class ClientCore {
         }
         cache.prefetchEntries(answeredCalls, count);
         for (int index = 0; index < count; index++) {
+            answeredCalls[index] = null;
             ResponseView response = responses[index];
             Call call = link.finishAttempt(response.getCallId(), nowNanos);
             if (call != null) {

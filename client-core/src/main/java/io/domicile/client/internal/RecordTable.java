@@ -49,6 +49,7 @@ public final class RecordTable {
             }
         }
 
+        @SuppressWarnings("ReferenceEquality") // The buffers view one particular array.
         private Buffers wrapArray(byte[] newArray) {
             if (newArray != array) {
                 array = newArray;

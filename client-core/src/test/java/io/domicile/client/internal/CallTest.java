@@ -6,34 +6,25 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.ProbeQuery;
 import io.domicile.protocol.wire.Request;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class CallTest {
-    private static final Map<Class<?>, Object> USED_VALUES = Map.of(
-            boolean.class,
+    private static final List<Object> USED_VALUES = List.of(
             true,
-            int.class,
             7,
-            long.class,
             7L,
-            List.class,
             List.of(7),
-            Failure.class,
             Failure.getDefaultInstance(),
-            RequestIds.Id.class,
             new RequestIds.Id(7, 7, 7, 7),
-            Request.Builder.class,
             Request.newBuilder(),
-            Request.CommandCase.class,
             Request.CommandCase.SCAN,
-            ShardAddress.class,
             new ShardAddress(7, 7),
-            Slice.class,
-            new Slice());
+            new Slice(),
+            new RetryBudget());
 
     private static final class EmptyCall extends Call {
         @Override
@@ -53,8 +44,14 @@ class CallTest {
             if (!Modifier.isStatic(field.getModifiers()) && field.getType() != Call.class) {
                 Call reused = new EmptyCall();
                 field.setAccessible(true);
-                assertThat(USED_VALUES).containsKey(field.getType());
-                field.set(reused, USED_VALUES.get(field.getType()));
+                Class<?> boxedType =
+                        MethodType.methodType(field.getType()).wrap().returnType();
+                field.set(
+                        reused,
+                        USED_VALUES.stream()
+                                .filter(boxedType::isInstance)
+                                .findFirst()
+                                .orElseThrow());
 
                 reused.resetCall();
                 reused.setRequest(request, null);
