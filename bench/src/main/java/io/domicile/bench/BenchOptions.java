@@ -17,11 +17,12 @@ public record BenchOptions(
         @Nullable Integer customers,
         @Nullable Double rate,
         @Nullable Double durationSeconds,
+        @Nullable Integer clientsPerRegion,
         @Nullable Path baselineReport,
         GeneratorShare share) {
     /** The options of a run with one generator. */
     public BenchOptions(
             String workload, @Nullable Integer customers, @Nullable Double rate, @Nullable Double durationSeconds) {
-        this(workload, customers, rate, durationSeconds, null, GeneratorShare.ALL);
+        this(workload, customers, rate, durationSeconds, null, null, GeneratorShare.ALL);
     }
 }

@@ -32,8 +32,8 @@ public final class Bench {
             throws IOException, InterruptedException {
         int coreCount = cluster.countCores() * options.share().count();
         Workload original = WorkloadReader.readWorkload(options.workload());
-        Workload workload =
-                original.applyOverrides(coreCount, options.customers(), options.rate(), options.durationSeconds());
+        Workload workload = original.applyOverrides(
+                coreCount, options.customers(), options.rate(), options.durationSeconds(), options.clientsPerRegion());
         List<String> notes = new ArrayList<>();
         if (original.getCoreFactor(coreCount) < 1) {
             notes.add(String.format(

@@ -122,12 +122,19 @@ public record Workload(
      * a closed loop open, and a duration scales the windows, ramps and faults.
      */
     public Workload applyOverrides(
-            int coreCount, @Nullable Integer newCustomers, @Nullable Double newRate, @Nullable Double newDuration) {
+            int coreCount,
+            @Nullable Integer newCustomers,
+            @Nullable Double newRate,
+            @Nullable Double newDuration,
+            @Nullable Integer newClientsPerRegion) {
         double coreFactor = getCoreFactor(coreCount);
         double duration = Objects.requireNonNullElse(newDuration, durationSeconds);
         Validation.requireRange("duration", duration, 0.1, MAX_SECONDS);
         if (newRate != null) {
             Validation.requireWeight("rate", newRate);
+        }
+        if (newClientsPerRegion != null) {
+            Validation.requireRange("clients_per_region", newClientsPerRegion, 1, MAX_CLIENTS_PER_REGION);
         }
         double timeFactor = duration / durationSeconds;
         return new Workload(
@@ -137,7 +144,7 @@ public record Workload(
                         newCustomers, (int) Math.max(countMinCustomers(cohorts), Math.round(customers * coreFactor))),
                 Objects.requireNonNullElse(newRate, rate * coreFactor),
                 newRate == null ? concurrency : 0,
-                clientsPerRegion,
+                Objects.requireNonNullElse(newClientsPerRegion, clientsPerRegion),
                 referenceCores,
                 Math.min(warmupSeconds, duration),
                 duration,

@@ -43,7 +43,7 @@ class LoadModelTest {
 
     @Test
     void slicesPartitionCohortAndItsTraffic() throws IOException {
-        Workload workload = WorkloadReader.readWorkload("bank").applyOverrides(32, 1010, null, null);
+        Workload workload = WorkloadReader.readWorkload("bank").applyOverrides(32, 1010, null, null, null);
         Population population = new Population(workload, new ContentGenerator(1), regions, GeneratorShare.ALL);
         List<Population.Slice> slices = IntStream.range(0, 3)
                 .mapToObj(
@@ -58,7 +58,7 @@ class LoadModelTest {
 
     @Test
     void generatorsPartitionPopulationByRegion() throws IOException {
-        Workload workload = WorkloadReader.readWorkload("bank").applyOverrides(32, 9010, null, null);
+        Workload workload = WorkloadReader.readWorkload("bank").applyOverrides(32, 9010, null, null, null);
         List<Integer> mergedHomes = new ArrayList<>();
         double retailShare = 0;
         double merchantShare = 0;
@@ -84,15 +84,15 @@ class LoadModelTest {
 
     @Test
     void addsThreadsAndPoolsForTheRate() throws IOException {
-        Workload workload = WorkloadReader.readWorkload("bank").applyOverrides(32, 9010, 1_000_000.0, null);
+        Workload workload = WorkloadReader.readWorkload("bank").applyOverrides(32, 9010, 1_000_000.0, null, null);
         List<Customer> customers =
                 new Population(workload, new ContentGenerator(1), regions, GeneratorShare.ALL).getCustomers();
 
         int[] standIns = {1, 1, 2, 3, 4, 5, 6, 7, 8};
 
         List<ThreadLayout> layouts = DoubleStream.of(30_000, 300_000, 500_000, 1_000_000)
-                .mapToObj(rate ->
-                        ThreadLayout.create(workload.applyOverrides(32, 9010, rate, null), customers, standIns, 1, 11))
+                .mapToObj(rate -> ThreadLayout.create(
+                        workload.applyOverrides(32, 9010, rate, null, null), customers, standIns, 1, 11))
                 .toList();
 
         assertThat(layouts).extracting(ThreadLayout::getThreadCount).containsExactly(1, 8, 9, 11);

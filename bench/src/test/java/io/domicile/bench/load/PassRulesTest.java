@@ -256,7 +256,7 @@ class PassRulesTest {
         }
 
         private static Workload readBank(double rate) throws IOException {
-            return WorkloadReader.readWorkload("bank").applyOverrides(32, null, rate, null);
+            return WorkloadReader.readWorkload("bank").applyOverrides(32, null, rate, null, null);
         }
 
         private static void assertExcess(BenchReport.Percentiles excess, double expectedMillis) {

@@ -83,7 +83,7 @@ class WorkloadTest {
 
     @Test
     void scalesTimelineWithDurationAndDefaultsWithCores() throws IOException {
-        Workload scaled = WorkloadReader.readWorkload("bank").applyOverrides(8, null, 1000.0, 30.0);
+        Workload scaled = WorkloadReader.readWorkload("bank").applyOverrides(8, null, 1000.0, 30.0, null);
         assertThat(scaled.customers()).isEqualTo(125_000);
         assertThat(scaled.rate()).isEqualTo(1000);
         assertThat(scaled.computeCohortSizes()).containsExactly(124_990, 10);
@@ -100,8 +100,8 @@ class WorkloadTest {
     @Test
     void rateOverrideOpensClosedLoop() throws IOException {
         Workload kv = WorkloadReader.readWorkload("kv");
-        assertThat(kv.applyOverrides(2, null, null, null).concurrency()).isPositive();
-        assertThat(kv.applyOverrides(2, null, 10.0, null).concurrency()).isZero();
+        assertThat(kv.applyOverrides(2, null, null, null, null).concurrency()).isPositive();
+        assertThat(kv.applyOverrides(2, null, 10.0, null, null).concurrency()).isZero();
     }
 
     @Test

@@ -58,6 +58,12 @@ public final class BenchCommand implements Callable<Integer> {
     private @Nullable Double durationSeconds;
 
     @Option(
+            names = "--clients-per-region",
+            paramLabel = "N",
+            description = "Overrides its number of clients in each region.")
+    private @Nullable Integer clientsPerRegion;
+
+    @Option(
             names = "--external-faults",
             description = "For remote nodes: you apply the workload's faults at their times.")
     private boolean hasExternalFaults;
@@ -104,7 +110,8 @@ public final class BenchCommand implements Callable<Integer> {
         GeneratorShare share = generator == null
                 ? GeneratorShare.ALL
                 : new GeneratorShare(generator.runName, generator.index, generator.count);
-        BenchOptions options = new BenchOptions(workload, customerCount, rate, durationSeconds, baselineReport, share);
+        BenchOptions options = new BenchOptions(
+                workload, customerCount, rate, durationSeconds, clientsPerRegion, baselineReport, share);
         BenchReport report = ShutdownGuard.callInterruptibly(() -> runWorkload(options));
         console.printResult(report, report::renderText);
         if (report.isVoid()) {
