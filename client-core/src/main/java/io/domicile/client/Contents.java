@@ -71,15 +71,13 @@ public final class Contents {
 
     /** The JDK encodes an unpaired surrogate as '?', which would make distinct keys collide. */
     static void requireWellFormed(String text) {
-        for (int index = 0; index < text.length(); index++) {
-            if (!Character.isSurrogate(text.charAt(index))) {
-                continue;
-            }
-            if (Character.isBmpCodePoint(text.codePointAt(index))) {
+        for (int index = 0; index < text.length(); ) {
+            boolean isSurrogate = Character.isSurrogate(text.charAt(index));
+            if (isSurrogate && Character.isBmpCodePoint(text.codePointAt(index))) {
                 throw new DomicileException(
                         ErrorCode.INVALID_ARGUMENT, "the text has an unpaired surrogate at index " + index);
             }
-            index++;
+            index += isSurrogate ? 2 : 1;
         }
     }
 
