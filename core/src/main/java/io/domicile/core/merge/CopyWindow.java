@@ -57,6 +57,10 @@ final class CopyWindow {
                 .toList();
     }
 
+    static int selectSlot(Digest digest) {
+        return Math.floorMod(digest.low(), SLOT_COUNT);
+    }
+
     boolean isQueued(Digest digest) {
         return getReceiver(digest).isQueued(digest);
     }
@@ -94,6 +98,6 @@ final class CopyWindow {
     }
 
     private CopyReceiver getReceiver(Digest digest) {
-        return receivers.get(Math.floorMod(digest.low(), SLOT_COUNT));
+        return receivers.get(selectSlot(digest));
     }
 }

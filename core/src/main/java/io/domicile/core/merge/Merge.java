@@ -37,6 +37,9 @@ final class Merge {
 
     private static final int STEP_CUSTOMER_COUNT = 64;
 
+    /** Once this fraction of a page had to be requested again, all copies come from the listing peer. */
+    private static final int FAILED_COPY_DIVISOR = 16;
+
     private final LocalClock clock;
     private final RandomGenerator random;
     private final ShardHealth health;
@@ -67,6 +70,11 @@ final class Merge {
     private ListRequest.@Nullable Builder listRequest;
     private long requestId;
     private int unansweredCount;
+
+    /** The leading elements of {@link #unrequested} that were requested before. */
+    private int repeatedCount;
+
+    private int failedCopyCount;
 
     Merge(
             LocalShard localShard,
@@ -136,6 +144,7 @@ final class Merge {
     void tick() {
         CustomerPosition next = missing.peek();
         if (next != null && unrequested.isEmpty() && isMissing(next) && !window.isQueued(Positions.getDigest(next))) {
+            repeatedCount = missing.size();
             unrequested.addAll(missing);
             missing.clear();
         }
@@ -172,8 +181,12 @@ final class Merge {
         }
         for (; remainingCount > 0 && !unrequested.isEmpty(); remainingCount--) {
             CustomerPosition position = unrequested.remove();
+            boolean isRepeat = repeatedCount > 0;
+            repeatedCount -= isRepeat ? 1 : 0;
             if (isMissing(position)) {
-                window.request(Positions.getDigest(position), position.getSequence(), peer);
+                Digest digest = Positions.getDigest(position);
+                failedCopyCount += isRepeat && !window.isQueued(digest) ? 1 : 0;
+                window.request(digest, position.getSequence(), isRepeat ? peer : selectSource(digest));
                 missing.add(position);
             }
         }
@@ -183,6 +196,18 @@ final class Merge {
                         && listRequest == null
                         && missing.size() <= pageSize
                         && readLocalSlice(nextDigest));
+    }
+
+    /** Half of the slots copy from another replica, which nearly always has the listed state too. */
+    private RemoteReplica selectSource(Digest digest) {
+        if (CopyWindow.selectSlot(digest) % 2 == 1 && failedCopyCount <= pageSize / FAILED_COPY_DIVISOR) {
+            for (RemoteReplica other : partition.getReplicas().getListedOthers()) {
+                if (other.id() != peer.id() && other.peer().isHealthy()) {
+                    return other;
+                }
+            }
+        }
+        return peer;
     }
 
     /** Sends the list request, and returns false, once the local page is complete. */

@@ -200,7 +200,7 @@ public final class Flusher {
         try {
             long shadowedBytes = oldShadowedBytes;
             int firstIndex = extents.length;
-            if (!changes.damaged) {
+            if (!changes.damaged && extents.length > 0) {
                 shadowedBytes += measureShadowedBytes(memtable, extents, reader);
                 firstIndex = MergePolicy.selectFirstExtent(
                         storage.settings(),
