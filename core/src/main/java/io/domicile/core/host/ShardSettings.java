@@ -39,11 +39,19 @@ public record ShardSettings(
     private static final int HEAP_BYTES_PER_RETAINED_BYTE = 4;
 
     private static final int MIN_MOVE_WINDOW_CHUNKS = 16;
-    private static final int CHECKPOINT_BYTES_PER_WINDOW_BYTE = 8;
+
+    /** By default 32 MiB, which allows 200 MB/s at a round trip of 160 ms. */
+    private static final int MAX_MOVE_WINDOW_CHUNKS = 64;
+
+    /** The retained log stands for the size of the heap. */
+    private static final int RETAINED_BYTES_PER_WINDOW_BYTE = 3;
 
     /** Returns how many unacknowledged bytes the moves to one jurisdiction may have together. */
     public long getMoveWindowBytes() {
-        return Math.max((long) MIN_MOVE_WINDOW_CHUNKS * chunkBytes, checkpointBytes / CHECKPOINT_BYTES_PER_WINDOW_BYTE);
+        return Math.clamp(
+                retainedLogBytes / RETAINED_BYTES_PER_WINDOW_BYTE,
+                (long) MIN_MOVE_WINDOW_CHUNKS * chunkBytes,
+                (long) MAX_MOVE_WINDOW_CHUNKS * chunkBytes);
     }
 
     /** Returns the part of the retained log that is kept even if it is too short for the follower furthest behind. */
