@@ -263,7 +263,12 @@ public record Topology(
     }
 
     public Optional<Jurisdiction> findJurisdiction(String name) {
-        return jurisdictions.stream().filter(each -> each.name().equals(name)).findFirst();
+        for (Jurisdiction jurisdiction : jurisdictions) {
+            if (jurisdiction.name().equals(name)) {
+                return Optional.of(jurisdiction);
+            }
+        }
+        return Optional.empty();
     }
 
     public Optional<Location> findRegion(String name) {

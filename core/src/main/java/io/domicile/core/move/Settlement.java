@@ -337,11 +337,12 @@ final class Settlement {
 
     /** A holder can be newer than this shard's topology, which has the names for the receipt. */
     private boolean knowsAllHolders(OwnedCustomer customer) {
-        return getHolders(customer).stream()
-                .allMatch(holder -> localShard
-                        .getTopology()
-                        .findLocation(holder.getNodeId())
-                        .isPresent());
+        for (Holder holder : getHolders(customer)) {
+            if (localShard.getTopology().findNode(holder.getNodeId()).isEmpty()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private String getNodeName(Holder holder) {

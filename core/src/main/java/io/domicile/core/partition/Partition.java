@@ -457,7 +457,10 @@ public final class Partition {
     private void handlePlacementChange(Digest digest, CustomerHeader previous, CustomerHeader header) {
         listener.notifyPlacementChange(digest, previous, header);
         if (header.getGeneration() > previous.getGeneration()) {
-            groups.forEach(group -> group.filterEntries(digest.low()));
+            // The destination of a first move has no older contents, and the search of a long log takes time.
+            if (header.getGeneration() > 1 || header.getPlacement().getResidence() != Residence.RESIDENCE_STAGING) {
+                groups.forEach(group -> group.filterEntries(digest.low()));
+            }
             listener.notifyGeneration(digest, header.getGeneration());
             // The log may hold contents of the changes that were skipped.
             boolean skipsChanges = header.getSequence() > previous.getSequence() + 1;
