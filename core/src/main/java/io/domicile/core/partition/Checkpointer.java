@@ -51,6 +51,12 @@ public final class Checkpointer {
     /** The excess over the checkpoint size, as a fraction of it, at which a checkpoint no longer pauses. */
     private static final double MAX_EXCESS_FRACTION = 0.3;
 
+    /**
+     * Unsaved changes above this many checkpoint sizes are debt, however old. Copies and then writes are throttled by
+     * their size, so a checkpoint that followed only new changes would slow down with them.
+     */
+    private static final double MAX_DIRTY_CHECKPOINTS = 1.4;
+
     /** Gives a checkpoint for which other work waits at least 120 MiB/s. */
     private static final double AWAITED_DEBT = 0.7;
 
@@ -180,7 +186,10 @@ public final class Checkpointer {
                 estimateUnsavedBytes(log.getSizeBytes(), coveredLogBytes, checkpointBytes),
                 estimateUnsavedBytes(store.getDirtyBytes(), coveredDirtyBytes, checkpointBytes));
         boolean awaited = checkpointAwaited || hasWaiters();
-        return Math.max(awaited ? AWAITED_DEBT : 0, (unsavedBytes / checkpointBytes - 1) / MAX_EXCESS_FRACTION);
+        double excess = Math.max(
+                unsavedBytes / checkpointBytes - 1,
+                (double) store.getDirtyBytes() / settings.checkpointBytes() - MAX_DIRTY_CHECKPOINTS);
+        return Math.max(awaited ? AWAITED_DEBT : 0, excess / MAX_EXCESS_FRACTION);
     }
 
     /** An excess from before the running checkpoint is no debt, and a complete checkpoint must end before the next is due. */
