@@ -147,6 +147,7 @@ final class RequestEncoder {
         writer.writeFixed64(Request.DIGEST_LOW_FIELD_NUMBER, digest.low());
         writer.writeBytes(Request.ISSUER_FIELD_NUMBER, issuer);
         writer.writeBool(Request.QUORUM_READ_FIELD_NUMBER, options.quorumRead());
+        writer.writeVarint(Request.MAX_READ_BYTES_FIELD_NUMBER, options.maxReadBytes());
         writer.writeBytes(Request.IDEMPOTENCY_KEY_FIELD_NUMBER, idempotencyKey);
         return writer;
     }

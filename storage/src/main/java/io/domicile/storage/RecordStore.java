@@ -100,6 +100,12 @@ public interface RecordStore extends AutoCloseable {
     /** Returns false while {@link #loadRecords} would return {@code READY} without a trial. */
     boolean isCold();
 
+    /**
+     * Until the next call, makes {@link #readRecord} and {@link #scanPrefix} throw {@link ReadLimitException} instead of reading
+     * more than {@code byteCount} bytes of values in all. 0 means no limit.
+     */
+    void setReadLimit(int byteCount);
+
     /** Copies the header to {@code target}, or returns false if the customer has none. */
     boolean readHeader(long digestHigh, long digestLow, HeaderView target);
 

@@ -96,6 +96,11 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public void setReadLimit(int byteCount) {
+        throw new UnsupportedOperationException("the model has no read limit");
+    }
+
+    @Override
     public boolean isCold() {
         return false;
     }

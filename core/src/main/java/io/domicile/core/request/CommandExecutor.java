@@ -23,6 +23,7 @@ import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
+import io.domicile.storage.ReadLimitException;
 import io.domicile.storage.RecordStore;
 import java.util.List;
 import java.util.function.Consumer;
@@ -91,6 +92,32 @@ public final class CommandExecutor {
 
     /** Answers {@code request}, now or later, or returns false if it must wait for the customer's next change. */
     boolean execute(OwnedCustomer customer, RequestView request, Responder responder) {
+        return request.getMaxReadBytes() > 0 && (request.hasTransaction() || request.hasScan())
+                ? executeWithReadLimit(customer, request, responder)
+                : executeCommand(customer, request, responder);
+    }
+
+    private boolean executeWithReadLimit(OwnedCustomer customer, RequestView request, Responder responder) {
+        // Only the stored result of an earlier attempt, however large, makes the outcome definite.
+        store.setReadLimit(request.getAfterUnknownOutcome() ? 0 : request.getMaxReadBytes());
+        try {
+            return executeCommand(customer, request, responder);
+        } catch (ReadLimitException _) {
+            // A request reads before it proposes or answers, so it has had no effect.
+            counters.count(Counter.READ_LIMITS_EXCEEDED);
+            responses.sendResponse(
+                    responder,
+                    request.getCallId(),
+                    Failures.create(
+                            FailureCode.FAILURE_CODE_TOO_LARGE,
+                            "the request would read more than its limit of " + request.getMaxReadBytes() + " bytes"));
+            return true;
+        } finally {
+            store.setReadLimit(0);
+        }
+    }
+
+    private boolean executeCommand(OwnedCustomer customer, RequestView request, Responder responder) {
         Residence residence = customer.getPlacement().getResidence();
         boolean resident = Customers.isResident(customer.getPlacement());
         if (request.refersToMove()) {

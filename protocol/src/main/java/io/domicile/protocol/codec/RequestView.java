@@ -62,6 +62,7 @@ public final class RequestView {
     private int clientRegion;
     private long clockReading;
     private long deadlineMillis;
+    private int maxReadBytes;
     private long remainingMillis = Long.MAX_VALUE;
     private @Nullable Request message;
 
@@ -123,6 +124,7 @@ public final class RequestView {
         clientRegion = 0;
         clockReading = 0;
         deadlineMillis = 0;
+        maxReadBytes = 0;
         remainingMillis = Long.MAX_VALUE;
         message = null;
     }
@@ -196,6 +198,10 @@ public final class RequestView {
 
     public long getClockReading() {
         return clockReading;
+    }
+
+    public int getMaxReadBytes() {
+        return maxReadBytes;
     }
 
     public long getDeadlineMillis() {
@@ -298,6 +304,7 @@ public final class RequestView {
             }
             case (Request.CLOCK_READING_FIELD_NUMBER << 3) | FIXED64 -> clockReading = reader.readFixed64();
             case (Request.DEADLINE_MILLIS_FIELD_NUMBER << 3) | VARINT -> deadlineMillis = reader.readVarint();
+            case (Request.MAX_READ_BYTES_FIELD_NUMBER << 3) | VARINT -> maxReadBytes = (int) reader.readVarint();
             default -> {
                 int fieldNumber = WireFormat.getTagFieldNumber(tag);
                 if (WireFormat.getTagWireType(tag) == LENGTH_DELIMITED && CommandCase.forNumber(fieldNumber) != null) {

@@ -94,10 +94,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     HttpConnection(Channel channel, Identity caller, RequestExecutor executor, PortLimits limits, NodeMetrics metrics) {
         this.caller = caller;
-        this.executor = executor;
         this.metrics = metrics;
         this.limitEntry = limits.addClient(channel, caller);
         this.account = limits.openAccount(channel, caller);
+        this.executor = new FairExecutor(executor, limits.transfers(), channel, account);
     }
 
     /** Appends the HTTP codec and this handler to {@code pipeline}. */

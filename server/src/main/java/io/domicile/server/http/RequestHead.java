@@ -38,7 +38,7 @@ final class RequestHead {
     private final String customerId;
     private final String resourceName;
     private final Map<String, List<String>> parameters;
-    private final RequestOptions options;
+    private RequestOptions options;
     private final Preconditions preconditions;
     private final OptionalLong expectedEpoch;
 
@@ -84,6 +84,10 @@ final class RequestHead {
     /** Returns the record key, the move id or the name of the console's resource. */
     String getResourceName() {
         return resourceName;
+    }
+
+    void setMaxReadBytes(int byteCount) {
+        options = options.withMaxReadBytes(byteCount);
     }
 
     RequestOptions getOptions() {

@@ -10,7 +10,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Bounds the bytes that the connections of one port hold in requests and responses. When bytes are short, connections
- * that have stalled are evicted. One user gets at most three quarters. Thread-safe.
+ * that have stalled are evicted. One user gets at most three quarters, and with several large accounts three quarters of
+ * what the others leave. Thread-safe.
  */
 public final class MemoryBudget {
     /** Sizes are rounded down to this unit, so ordinary requests take no lock. The connection limit bounds the rest. */
@@ -53,8 +54,10 @@ public final class MemoryBudget {
         long reserveBytes = charge <= SMALL_ACCOUNT_BYTES ? maxBytes / 2 : 0;
         long addedBytes = charge - account.chargedBytes;
         while (true) {
+            long userBytes = bytesByUser.getOrDefault(account.user, 0L);
+            long availableBytes = userBytes == account.chargedBytes ? maxBytes : maxBytes - (usedBytes - userBytes);
             boolean exceedsUserLimit =
-                    bytesByUser.getOrDefault(account.user, 0L) + addedBytes > maxBytes / 4 * 3 + reserveBytes;
+                    userBytes + addedBytes > (reserveBytes > 0 ? maxBytes : availableBytes) / 4 * 3 + reserveBytes;
             if (!exceedsUserLimit && usedBytes + addedBytes <= maxBytes + reserveBytes) {
                 return true;
             }
@@ -140,6 +143,17 @@ public final class MemoryBudget {
                 }
                 return true;
             }
+        }
+
+        /** Grows the account by {@code byteCount} for work that has not started, if its user is within its fair share. */
+        boolean tryReserve(long byteCount) {
+            synchronized (MemoryBudget.this) {
+                return byteCount == 0 || (ensureFairShare() && tryResize(chargedBytes + byteCount));
+            }
+        }
+
+        String getUser() {
+            return user;
         }
 
         /** Counts bytes that the connection has received or sent as progress. */

@@ -14,7 +14,8 @@ import java.lang.management.ManagementFactory;
  * @param handshakes the connections whose peer is not admitted yet
  * @param connections the connections of applications and operators
  */
-public record PortLimits(ConnectionLimit handshakes, ConnectionLimit connections, MemoryBudget memory) {
+public record PortLimits(
+        ConnectionLimit handshakes, ConnectionLimit connections, MemoryBudget memory, TransferQueue transfers) {
     /** Three quarters of it hold the largest frame or request body twice. */
     private static final long MIN_BUDGET_BYTES = 64 << 20;
 
@@ -33,7 +34,8 @@ public record PortLimits(ConnectionLimit handshakes, ConnectionLimit connections
                 new ConnectionLimit("handshakes on " + name, Math.clamp(descriptorCount / 16, 1, MAX_HANDSHAKES)),
                 new ConnectionLimit("client connections on " + name, (int)
                         Math.min(descriptorCount / 4, memoryBytes / MEMORY_BYTES_PER_CONNECTION)),
-                new MemoryBudget(Math.max(MIN_BUDGET_BYTES, memoryBytes / 8), System::nanoTime));
+                new MemoryBudget(Math.max(MIN_BUDGET_BYTES, memoryBytes / 8), System::nanoTime),
+                new TransferQueue());
     }
 
     /** Counts the connection of an authenticated client. */

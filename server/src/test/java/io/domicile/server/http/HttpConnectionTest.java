@@ -10,6 +10,7 @@ import io.domicile.protocol.Role;
 import io.domicile.server.limits.ConnectionLimit;
 import io.domicile.server.limits.MemoryBudget;
 import io.domicile.server.limits.PortLimits;
+import io.domicile.server.limits.TransferQueue;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.transport.Identity;
 import io.netty.buffer.ByteBuf;
@@ -38,15 +39,17 @@ class HttpConnectionTest {
     private record Call(Endpoint endpoint, String body, CompletableFuture<FullHttpResponse> result) {}
 
     private final List<Call> calls = new ArrayList<>();
+    private final List<Integer> readLimits = new ArrayList<>();
     private final MemoryBudget budget = new MemoryBudget(BUDGET_BYTES, () -> 0);
-    private final PortLimits limits =
-            new PortLimits(new ConnectionLimit("handshakes", 1), new ConnectionLimit("clients", 1), budget);
+    private final PortLimits limits = new PortLimits(
+            new ConnectionLimit("handshakes", 1), new ConnectionLimit("clients", 1), budget, new TransferQueue());
     private final EmbeddedChannel channel = new EmbeddedChannel();
 
     @BeforeEach
     void openConnection() {
         channel.freezeTime();
         RequestExecutor executor = (caller, head, body) -> {
+            readLimits.add(head.getOptions().maxReadBytes());
             calls.add(new Call(head.getEndpoint(), new String(body, ISO_8859_1), new CompletableFuture<>()));
             return calls.getLast().result();
         };
@@ -147,6 +150,31 @@ class HttpConnectionTest {
 
         assertThat(completeLastCall(new byte[BUDGET_BYTES])).startsWith("HTTP/1.1 " + expectedStatus);
         assertThat(channel.isOpen()).isTrue();
+    }
+
+    @Test
+    void reservesMemoryBeforeItRepeatsARequestWithoutTheReadLimit() {
+        sendText(GET);
+        assertThat(budget.getUsedBytes()).isZero();
+
+        calls.getLast().result().completeExceptionally(new DomicileException(ErrorCode.TOO_LARGE, "limit"));
+        assertThat(readOutput()).isEmpty();
+        assertThat(readLimits).containsExactly(FairExecutor.MAX_SMALL_BYTES, 0);
+        assertThat(budget.getUsedBytes()).isEqualTo(Limits.MAX_VALUE_BYTES);
+        assertThat(completeLastCall()).startsWith("HTTP/1.1 204");
+    }
+
+    @Test
+    void refusesALargeRequestOfAUserWhoseShareStaysInUse() {
+        MemoryBudget.Account account = budget.openAccount("app", () -> {});
+        account.tryResize(BUDGET_BYTES / 2);
+        sendText(GET);
+        calls.getLast().result().completeExceptionally(new DomicileException(ErrorCode.TOO_LARGE, "limit"));
+        assertThat(readOutput()).isEmpty();
+
+        assertThat(advanceSeconds(3)).startsWith("HTTP/1.1 429").contains("user app has too many");
+        assertThat(calls).hasSize(1);
+        account.close();
     }
 
     @Test
@@ -291,7 +319,7 @@ class HttpConnectionTest {
         "UNAVAILABLE,503,true", "OUTCOME_UNKNOWN,504,true"
     })
     void mapsErrorsToProblems(ErrorCode code, int status, boolean retryable) {
-        sendText(GET);
+        sendText(PUT + "Content-Length: 0\r\n\r\n");
         calls.getLast().result().completeExceptionally(new DomicileException(code, "cause"));
 
         assertThat(readOutput())

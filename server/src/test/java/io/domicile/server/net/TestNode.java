@@ -12,6 +12,7 @@ import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.server.limits.ConnectionLimit;
 import io.domicile.server.limits.MemoryBudget;
 import io.domicile.server.limits.PortLimits;
+import io.domicile.server.limits.TransferQueue;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.transport.Acceptor;
 import io.domicile.transport.EventLoops;
@@ -38,7 +39,8 @@ final class TestNode implements ShardInput, AutoCloseable {
     final PortLimits limits = new PortLimits(
             new ConnectionLimit("handshakes", MAX_CLIENT_COUNT),
             new ConnectionLimit("clients", MAX_CLIENT_COUNT),
-            new MemoryBudget(BUDGET_BYTES, () -> this.budgetNanos));
+            new MemoryBudget(BUDGET_BYTES, () -> this.budgetNanos),
+            new TransferQueue());
     final ShardConnections connections;
 
     /** The clock of the memory budget. */

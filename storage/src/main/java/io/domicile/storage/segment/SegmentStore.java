@@ -193,6 +193,11 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public void setReadLimit(int byteCount) {
+        reader.setReadLimit(byteCount);
+    }
+
+    @Override
     public boolean isCold() {
         return reader.isCold();
     }

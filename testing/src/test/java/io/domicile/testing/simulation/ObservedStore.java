@@ -98,6 +98,11 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
+    public void setReadLimit(int byteCount) {
+        delegate.setReadLimit(byteCount);
+    }
+
+    @Override
     public boolean isCold() {
         return delegate.isCold();
     }

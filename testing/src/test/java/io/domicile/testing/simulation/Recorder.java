@@ -45,7 +45,7 @@ final class Recorder {
             environment.trace(
                     TraceLevel.REQUESTS,
                     () -> "call " + id + " for " + customer + " ends: " + TraceText.describeMessage(response));
-            checkResponse(id, response);
+            checkResponse(id, request, response);
             long nowNanos = environment.events.getNowNanos();
             history.add(new Call(id, client.machine.name, customer.id(), invokeNanos, nowNanos, request, response));
             callback.accept(history.getLast());
@@ -69,14 +69,15 @@ final class Recorder {
         history.add(new Call(startedCount++, "recovery", customer.id(), 0, 0, request.build(), response.build()));
     }
 
-    private void checkResponse(int id, Response response) {
+    private void checkResponse(int id, Request request, Response response) {
         String result = response.hasFailure()
                 ? response.getFailure().getCode().name().substring("FAILURE_CODE_".length())
                 : response.getResultCase().name();
         environment.addCount("call." + result.toLowerCase(Locale.ROOT), 1);
         require(
                 !response.hasRedirect()
-                        && response.getFailure().getCode() != FailureCode.FAILURE_CODE_TOO_LARGE
+                        && (response.getFailure().getCode() != FailureCode.FAILURE_CODE_TOO_LARGE
+                                || request.getMaxReadBytes() > 0)
                         && Markers.findCustomers(response.getFailure().getDetail(), true) == 0,
                 Invariant.PROTOCOL,
                 () -> "call " + id + " ends with " + TraceText.describeMessage(response));

@@ -66,7 +66,7 @@ final class RequestGenerator {
                     ? earlier
                     : earlier.toBuilder().setTransaction(drawWrite()).build();
         }
-        Request.Builder request = customer.createRequest();
+        Request.Builder request = customer.createRequest().setMaxReadBytes(choice % 16 == 0 ? 1 + choice : 0);
         if (choice < 55) {
             request.setTransaction(drawWrite());
             return random.nextBoolean() ? keyedRequests.addKey(request.build()) : request.build();

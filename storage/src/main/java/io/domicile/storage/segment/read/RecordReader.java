@@ -8,6 +8,7 @@ import io.domicile.protocol.codec.ScanView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
+import io.domicile.storage.ReadLimitException;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.RecordStore.ScannedSlice;
 import io.domicile.storage.segment.cache.KeyFilters;
@@ -48,6 +49,8 @@ public final class RecordReader implements AutoCloseable {
 
     private long readCount;
     private long missCount;
+    private boolean hasReadLimit;
+    private long remainingReadBytes;
 
     public RecordReader(
             CustomerIndex index,
@@ -76,6 +79,12 @@ public final class RecordReader implements AutoCloseable {
         return new RecordStore.CacheCounts(readCount - missCount, missCount, readAhead.getCachedCustomerCount());
     }
 
+    public void setReadLimit(int byteCount) {
+        hasReadLimit = byteCount != 0;
+        remainingReadBytes = byteCount;
+        extentReader.setReadLimit(byteCount);
+    }
+
     public boolean isCold() {
         return extentReader.getSource().isCold();
     }
@@ -94,6 +103,22 @@ public final class RecordReader implements AutoCloseable {
     }
 
     public boolean readRecord(long digestHigh, long digestLow, Slice key, RecordView target) {
+        boolean isFound = findRecord(digestHigh, digestLow, key, target);
+        if (hasReadLimit && isFound) {
+            chargeRecord(target);
+        }
+        return isFound;
+    }
+
+    private RecordView chargeRecord(RecordView record) {
+        remainingReadBytes -= record.getValue().getLength();
+        if (remainingReadBytes < 0) {
+            throw new ReadLimitException();
+        }
+        return record;
+    }
+
+    private boolean findRecord(long digestHigh, long digestLow, Slice key, RecordView target) {
         Customer customer = findIntactCustomer(digestHigh, digestLow);
         if (customer == null) {
             return false;
@@ -111,7 +136,8 @@ public final class RecordReader implements AutoCloseable {
                 && readLayers(customer, false, () -> loadRecord(customer, key, keyHash, filtered, target));
     }
 
-    public boolean scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
+    public boolean scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> pageVisitor) {
+        Predicate<RecordView> visitor = hasReadLimit ? record -> pageVisitor.test(chargeRecord(record)) : pageVisitor;
         Customer customer = findIntactCustomer(digestHigh, digestLow);
         if (customer == null) {
             return true;

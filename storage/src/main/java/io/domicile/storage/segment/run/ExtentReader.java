@@ -1,6 +1,8 @@
 package io.domicile.storage.segment.run;
 
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.storage.ReadLimitException;
 import io.domicile.storage.segment.file.CorruptDataException;
 import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.Block;
@@ -34,6 +36,7 @@ public final class ExtentReader {
     private final LongArrayList queuedEvictions = new LongArrayList();
 
     private int blockBufferBytes;
+    private long maxBlockBytes = Long.MAX_VALUE;
 
     public ExtentReader(ExtentSource source, SegmentStoreSettings settings, int blockBufferCapacityBytes) {
         blockBuffer = new byte[blockBufferCapacityBytes];
@@ -41,6 +44,13 @@ public final class ExtentReader {
 
         this.settings = settings;
         this.cache = new ExtentCache(settings.cacheBytes());
+    }
+
+    /** Refuses to read the blocks that hold a value of more than {@code byteCount} bytes, or with 0 none. */
+    public void setReadLimit(int byteCount) {
+        // A block that exceeds the normal size has one record.
+        maxBlockBytes =
+                byteCount == 0 ? Long.MAX_VALUE : (long) byteCount + settings.blockBytes() + 2 * Limits.MAX_KEY_BYTES;
     }
 
     public ExtentSource getSource() {
@@ -102,6 +112,9 @@ public final class ExtentReader {
         }
         int startOffset = extent.getBlockStart(blockIndex);
         int endOffset = extent.getBlockEnd(blockIndex);
+        if (endOffset - startOffset > maxBlockBytes) {
+            throw new ReadLimitException();
+        }
         Slice block = readBytes(address, startOffset, endOffset - startOffset);
         if (!extent.isBlockIntact(blockIndex, block.getArray(), block.getOffset())) {
             throw new CorruptDataException("block", address);

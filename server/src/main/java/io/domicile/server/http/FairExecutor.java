@@ -1,0 +1,99 @@
+package io.domicile.server.http;
+
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.Permission;
+import io.domicile.server.limits.MemoryBudget;
+import io.domicile.server.limits.TransferQueue;
+import io.domicile.transport.Identity;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * Charges the large requests of one connection to its user before they run. The size of a result is not known in advance, so
+ * a request first runs with a limit on it. If the shard refuses that, the request is large, and runs again in its turn.
+ */
+final class FairExecutor implements RequestExecutor {
+    static final int MAX_SMALL_BYTES = 256 << 10;
+
+    /** Leaves a large request time to run within {@link HttpApi#REQUEST_TIMEOUT}. */
+    static final long MAX_WAIT_MILLIS = 3_000;
+
+    private static final Set<Endpoint> READING_ENDPOINTS =
+            EnumSet.of(Endpoint.GET_RECORD, Endpoint.SCAN, Endpoint.TRANSACT);
+
+    private final RequestExecutor delegate;
+    private final TransferQueue transfers;
+    private final Channel channel;
+    private final MemoryBudget.Account account;
+
+    FairExecutor(RequestExecutor delegate, TransferQueue transfers, Channel channel, MemoryBudget.Account account) {
+        this.delegate = delegate;
+        this.transfers = transfers;
+        this.channel = channel;
+        this.account = account;
+    }
+
+    @Override
+    public CompletableFuture<FullHttpResponse> executeRequest(Identity caller, RequestHead head, byte[] body) {
+        long startNanos = System.nanoTime();
+        if (body.length > MAX_SMALL_BYTES && head.getEndpoint().getRequiredPermission() == Permission.ACCESS_DATA) {
+            return executeLargeRequest(caller, head, body, startNanos);
+        }
+        if (!READING_ENDPOINTS.contains(head.getEndpoint())) {
+            return delegate.executeRequest(caller, head, body);
+        }
+        head.setMaxReadBytes(MAX_SMALL_BYTES);
+        return delegate.executeRequest(caller, head, body)
+                .exceptionallyCompose(error -> getCause(error) instanceof DomicileException failure
+                                && failure.getCode() == ErrorCode.TOO_LARGE
+                        ? CompletableFuture.completedFuture(head)
+                                .thenComposeAsync(
+                                        _ -> executeLargeRequest(caller, head, body, startNanos), channel.eventLoop())
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    private CompletableFuture<FullHttpResponse> executeLargeRequest(
+            Identity caller, RequestHead head, byte[] body, long startNanos) {
+        head.setMaxReadBytes(0);
+        ErrorCode timeoutCode = head.getEndpoint().isRead() ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN;
+        CompletableFuture<FullHttpResponse> response = transfers.runTransfer(
+                channel,
+                account,
+                // A large body has been charged while it arrived.
+                body.length > MAX_SMALL_BYTES ? 0 : Limits.MAX_VALUE_BYTES,
+                MAX_WAIT_MILLIS - getMillisSince(startNanos),
+                () -> replaceTimeout(
+                        delegate.executeRequest(caller, head, body)
+                                .orTimeout(
+                                        HttpApi.REQUEST_TIMEOUT.toMillis() - getMillisSince(startNanos),
+                                        TimeUnit.MILLISECONDS),
+                        timeoutCode,
+                        "no replica served the request within " + HttpApi.REQUEST_TIMEOUT.toMillis() + " ms"));
+        return replaceTimeout(
+                response,
+                ErrorCode.OVERLOADED,
+                "user " + caller.name() + " has too many unfinished requests or unread responses of more than "
+                        + MAX_SMALL_BYTES + " bytes");
+    }
+
+    private static <T> CompletableFuture<T> replaceTimeout(CompletableFuture<T> future, ErrorCode code, String detail) {
+        return future.exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                getCause(error) instanceof TimeoutException ? new DomicileException(code, detail) : error));
+    }
+
+    private static Throwable getCause(Throwable error) {
+        return error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
+    }
+
+    private static long getMillisSince(long startNanos) {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+}
