@@ -23,8 +23,11 @@ public final class Connection {
     /** The version of the handshake and of every frame that follows it. */
     public static final int FORMAT_VERSION = 3;
 
-    /** A larger frame is sent in fragments. On a client's connection, later small frames overtake it. */
-    public static final int MAX_UNFRAGMENTED_BYTES = 768 << 10;
+    /**
+     * A larger frame or message is sent in fragments and is not copied, so its bytes must never change. On a client's
+     * connection, later small frames overtake it.
+     */
+    public static final int MAX_UNFRAGMENTED_BYTES = ProtoWriter.MAX_RETAINED_BYTES;
 
     private static final int MAX_QUEUED_FRAGMENT_BYTES = 12 << 20;
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(512 << 10, 1 << 20);
@@ -49,8 +52,8 @@ public final class Connection {
         this.hello = hello;
         records = new TlsRecordWriter(channel.pipeline().context(SslHandler.class));
         writer = new FrameWriter(records::writeRecord);
-        fragments = new FragmentQueue(channel, writer, this::finishFragment);
         keepsOrder = hello.getKind() != ConnectionKind.CONNECTION_KIND_CLIENT;
+        fragments = new FragmentQueue(channel, !keepsOrder, writer, this::finishFragment);
     }
 
     public Channel getChannel() {
@@ -72,8 +75,10 @@ public final class Connection {
 
     /** Queues one frame of opaque bytes. */
     public void send(Slice bytes) {
-        if (bytes.getLength() > MAX_UNFRAGMENTED_BYTES || (hasQueuedFragments && keepsOrder)) {
-            queueFragments(new Slice().wrap(bytes.toByteArray()));
+        if (bytes.getLength() > MAX_UNFRAGMENTED_BYTES) {
+            queueFragments(new Slice(), new Slice().wrap(bytes));
+        } else if (hasQueuedFragments && keepsOrder) {
+            queueFragments(new Slice(), new Slice().wrap(bytes.toByteArray()));
         } else {
             writer.addFrame(bytes);
         }
@@ -88,9 +93,9 @@ public final class Connection {
     /** Like {@link #sendBatched(MessageLite)}, for an encoded message. */
     public void sendBatched(Slice message) {
         if (message.getLength() > MAX_UNFRAGMENTED_BYTES) {
-            ProtoWriter frame = new ProtoWriter(ProtoWriter.computeFieldBytes(1, message));
-            frame.writeBytes(1, message);
-            queueFragments(frame.getSlice());
+            ProtoWriter prefix = new ProtoWriter();
+            prefix.writeLengthPrefix(1, message.getLength());
+            queueFragments(prefix.getSlice(), new Slice().wrap(message));
         } else {
             writer.addBatchedMessage(message);
         }
@@ -175,8 +180,8 @@ public final class Connection {
         channel.pipeline().remove(handshake);
     }
 
-    private void queueFragments(Slice frame) {
-        fragments.addFrame(frame);
+    private void queueFragments(Slice prefix, Slice body) {
+        fragments.addFrame(prefix, body);
         updateFragmentState();
     }
 

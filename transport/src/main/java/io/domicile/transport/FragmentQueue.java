@@ -2,44 +2,28 @@ package io.domicile.transport;
 
 import io.domicile.protocol.codec.Slice;
 import io.netty.channel.Channel;
-import io.netty.util.concurrent.EventExecutor;
-import io.netty.util.concurrent.FastThreadLocal;
 import java.util.ArrayDeque;
-import java.util.concurrent.TimeUnit;
 
-/**
- * Writes a connection's large frames in fragments. The queues of one event loop take turns, and the loop polls its sockets
- * after each turn, so encrypting megabytes never holds it for long.
- */
+/** Holds a connection's large frames, and writes them in fragments when its {@link FragmentScheduler} says so. */
 final class FragmentQueue {
-    /** About as long as a turn. The receiver then also has time for the small frames between two fragments. */
-    private static final long PAUSE_MICROS = 150;
-
-    /** The queues of this thread that wait for a turn. A timer runs while there is one. */
-    private static final FastThreadLocal<ArrayDeque<FragmentQueue>> READY_QUEUES = new FastThreadLocal<>() {
-        @Override
-        protected ArrayDeque<FragmentQueue> initialValue() {
-            return new ArrayDeque<>();
-        }
-    };
+    /** The two slices hold what has not been written yet. */
+    private record QueuedFrame(int byteCount, Slice prefix, Slice body) {}
 
     private final Channel channel;
+    private final boolean isClient;
     private final FrameWriter writer;
-    private final Runnable turnListener;
-    private final ArrayDeque<Slice> frames = new ArrayDeque<>(0);
+    private final Runnable fragmentListener;
+    private final ArrayDeque<QueuedFrame> frames = new ArrayDeque<>(0);
     private final Slice fragment = new Slice();
-
-    /** The bytes of the first frame that have been written. */
-    private int writtenBytes;
-
     private long queuedBytes;
     private boolean isReady;
 
-    /** {@code turnListener} must flush what a turn has passed to {@code writer}. */
-    FragmentQueue(Channel channel, FrameWriter writer, Runnable turnListener) {
+    /** {@code fragmentListener} must flush what the queue has passed to {@code writer}. */
+    FragmentQueue(Channel channel, boolean isClient, FrameWriter writer, Runnable fragmentListener) {
         this.channel = channel;
+        this.isClient = isClient;
         this.writer = writer;
-        this.turnListener = turnListener;
+        this.fragmentListener = fragmentListener;
     }
 
     boolean isEmpty() {
@@ -50,11 +34,12 @@ final class FragmentQueue {
         return queuedBytes;
     }
 
-    /** Queues a frame of any size, whose bytes must not change. */
-    void addFrame(Slice frame) {
-        Frames.checkLength(frame.getLength());
-        frames.add(frame);
-        queuedBytes += frame.getLength();
+    /** Queues a frame of any size, and keeps both slices. Only a frame of several fragments may have a prefix. */
+    void addFrame(Slice prefix, Slice body) {
+        int byteCount = prefix.getLength() + body.getLength();
+        Frames.checkLength(byteCount);
+        frames.add(new QueuedFrame(byteCount, prefix, body));
+        queuedBytes += body.getLength();
         requestTurn();
     }
 
@@ -62,57 +47,39 @@ final class FragmentQueue {
     void requestTurn() {
         if (!isReady && !frames.isEmpty() && channel.isWritable()) {
             isReady = true;
-            ArrayDeque<FragmentQueue> readyQueues = READY_QUEUES.get();
-            readyQueues.add(this);
-            if (readyQueues.size() == 1) {
-                scheduleTurn(channel.eventLoop(), 0);
-            }
+            FragmentScheduler.getForThread(isClient).addQueue(this, channel.eventLoop());
         }
     }
 
     void discardFrames() {
         frames.clear();
-        writtenBytes = 0;
         queuedBytes = 0;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // A failed write goes to its channel's handlers.
-    private static void scheduleTurn(EventExecutor loop, long delayMicros) {
-        loop.schedule(() -> runNextTurn(loop), delayMicros, TimeUnit.MICROSECONDS);
-    }
-
-    private static void runNextTurn(EventExecutor loop) {
-        ArrayDeque<FragmentQueue> readyQueues = READY_QUEUES.get();
-        FragmentQueue queue = readyQueues.element();
-        try {
-            queue.writeFragment();
-            queue.turnListener.run();
-        } finally {
-            queue.isReady = false;
-            queue.requestTurn();
-            readyQueues.remove();
-            if (!readyQueues.isEmpty()) {
-                scheduleTurn(loop, PAUSE_MICROS);
-            }
-        }
+    /** Writes and flushes one fragment, and returns whether another can follow. Otherwise the queue's turns end. */
+    boolean sendFragment() {
+        writeFragment();
+        fragmentListener.run();
+        isReady = !frames.isEmpty() && channel.isWritable();
+        return isReady;
     }
 
     /** Writes about a fragment's worth of bytes. A failed write discards the frames, so the state changes before it. */
     private void writeFragment() {
         for (int turnBytes = 0; turnBytes < Frames.FRAGMENT_BYTES && !frames.isEmpty(); ) {
-            Slice frame = frames.element();
-            boolean isFragmented = frame.getLength() > Frames.FRAGMENT_BYTES;
-            int byteCount = Math.min(Frames.FRAGMENT_BYTES, frame.getLength() - writtenBytes);
-            fragment.wrap(frame.getArray(), frame.getOffset() + writtenBytes, byteCount);
-            turnBytes += byteCount;
-            queuedBytes -= byteCount;
-            writtenBytes += byteCount;
-            if (writtenBytes == frame.getLength()) {
+            QueuedFrame frame = frames.element();
+            Slice body = frame.body();
+            int bodyBytes = Math.min(Frames.FRAGMENT_BYTES - frame.prefix().getLength(), body.getLength());
+            fragment.wrap(body.getArray(), body.getOffset(), bodyBytes);
+            body.wrap(body.getArray(), body.getOffset() + bodyBytes, body.getLength() - bodyBytes);
+            turnBytes += frame.prefix().getLength() + bodyBytes;
+            queuedBytes -= bodyBytes;
+            if (body.isEmpty()) {
                 frames.remove();
-                writtenBytes = 0;
             }
-            if (isFragmented) {
-                writer.addFragment(frame.getLength(), fragment);
+            if (frame.byteCount() > Frames.FRAGMENT_BYTES) {
+                writer.addFragment(frame.byteCount(), frame.prefix(), fragment);
+                frame.prefix().clear();
             } else {
                 writer.addFrame(fragment);
             }

@@ -40,10 +40,11 @@ final class FrameWriter {
         appendBytes(frame);
     }
 
-    void addFragment(int frameBytes, Slice fragment) {
+    void addFragment(int frameBytes, Slice prefix, Slice body) {
         batchOffset = NO_BATCH;
         reserveBytes(Frames.HEADER_BYTES).putInt(Frames.FRAGMENT_FLAG | frameBytes);
-        appendBytes(fragment);
+        appendBytes(prefix);
+        appendBytes(body);
     }
 
     /** Adds one message of a frame that consists of repeated field 1. Only a frame with one message spans records. */

@@ -18,6 +18,6 @@ public interface ClientNetwork {
         return false;
     }
 
-    /** Writes an encoded {@code RequestFrame} to an open connection at once. It is valid only during the call. */
+    /** Writes an encoded {@code RequestFrame} to an open connection at once. Up to 1 MiB, it is valid only during the call. */
     void sendFrame(ShardAddress address, Slice frame);
 }

@@ -29,7 +29,7 @@ public interface Network {
         BULK
     }
 
-    /** Sends to a node of this jurisdiction. The host refuses any other node. */
+    /** Sends to a node of this jurisdiction. The host refuses any other node, and may keep a frame above 1 MiB. */
     void sendPeerFrame(int nodeId, Lane lane, Slice frame);
 
     /** Sends to a node of another jurisdiction. */

@@ -5,7 +5,7 @@ import io.domicile.protocol.wire.ShardStatus;
 
 /** Receives the one response to a request, on the shard's thread. It must not call back into the shard. */
 public interface Responder {
-    /** Takes an encoded {@code Response}, which is valid only during the call. */
+    /** Takes an encoded {@code Response}, which is valid only during the call unless it exceeds 1 MiB. */
     void respond(Slice response);
 
     /** Adds what only the host knows to the status of a response, before that is encoded. */

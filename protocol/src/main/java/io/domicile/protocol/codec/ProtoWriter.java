@@ -13,8 +13,10 @@ import java.util.Objects;
  * Optional}. Fields that are written in the order of their numbers give exactly the bytes of protobuf-java.
  */
 public final class ProtoWriter {
+    /** {@link #clear} drops a larger array unchanged, so the bytes of a longer {@link #getSlice} stay valid. */
+    public static final int MAX_RETAINED_BYTES = 1 << 20;
+
     private static final int INITIAL_CAPACITY_BYTES = 256;
-    private static final int MAX_RETAINED_BYTES = 1 << 20;
 
     private static final int MAX_PADDED_LENGTH = (1 << 28) - 1;
 
