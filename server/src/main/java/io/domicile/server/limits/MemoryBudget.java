@@ -10,8 +10,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Bounds the bytes that the connections of one port hold in requests and responses. When bytes are short, connections
- * that have stalled are evicted. One user gets at most three quarters, and with several large accounts three quarters of
- * what the others leave. Thread-safe.
+ * that have stalled are evicted. One user gets at most three quarters, and the last eighth is for users who hold
+ * nothing. Thread-safe.
  */
 public final class MemoryBudget {
     /** Sizes are rounded down to this unit, so ordinary requests take no lock. The connection limit bounds the rest. */
@@ -55,10 +55,9 @@ public final class MemoryBudget {
         long addedBytes = charge - account.chargedBytes;
         while (true) {
             long userBytes = bytesByUser.getOrDefault(account.user, 0L);
-            long availableBytes = userBytes == account.chargedBytes ? maxBytes : maxBytes - (usedBytes - userBytes);
-            boolean exceedsUserLimit =
-                    userBytes + addedBytes > (reserveBytes > 0 ? maxBytes : availableBytes) / 4 * 3 + reserveBytes;
-            if (!exceedsUserLimit && usedBytes + addedBytes <= maxBytes + reserveBytes) {
+            boolean exceedsUserLimit = userBytes + addedBytes > maxBytes / 4 * 3 + reserveBytes;
+            long keptBytes = reserveBytes == 0 && userBytes > account.chargedBytes ? maxBytes / 8 : 0;
+            if (!exceedsUserLimit && usedBytes + addedBytes <= maxBytes + reserveBytes - keptBytes) {
                 return true;
             }
             if (!evictStalledAccount(account, exceedsUserLimit)) {

@@ -172,7 +172,7 @@ class HttpConnectionTest {
         calls.getLast().result().completeExceptionally(new DomicileException(ErrorCode.TOO_LARGE, "limit"));
         assertThat(readOutput()).isEmpty();
 
-        assertThat(advanceSeconds(3)).startsWith("HTTP/1.1 429").contains("user app has too many");
+        assertThat(advanceSeconds(3) + readOutput()).startsWith("HTTP/1.1 429").contains("user app has too many");
         assertThat(calls).hasSize(1);
         account.close();
     }
