@@ -171,7 +171,17 @@ public final class Shard {
                 partitions,
                 wiring);
         checkpointer = new Checkpointer(
-                settings, clock, steadyClock, scheduler, counters, log, store, incarnations, partitions, peers);
+                settings,
+                clock,
+                steadyClock,
+                scheduler,
+                loopScheduler,
+                counters,
+                log,
+                store,
+                incarnations,
+                partitions,
+                peers);
         purger = new Purger(clock, counters, log, store, checkpointer);
         GroupFactory groupFactory = new GroupFactory(
                 localShard, settings, clock, counters, health, durability, partitions, wiring, loopScheduler);

@@ -6,7 +6,9 @@ import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.SteadyClock;
+import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.time.LocalClock;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
@@ -72,6 +74,7 @@ public final class Checkpointer {
     private final LocalClock clock;
     private final SteadyClock steadyClock;
     private final Scheduler scheduler;
+    private final LoopScheduler loopScheduler;
     private final Counters counters;
     private final WriteAheadLog log;
     private final RecordStore store;
@@ -108,6 +111,7 @@ public final class Checkpointer {
             LocalClock clock,
             SteadyClock steadyClock,
             Scheduler scheduler,
+            LoopScheduler loopScheduler,
             Counters counters,
             WriteAheadLog log,
             RecordStore store,
@@ -118,12 +122,15 @@ public final class Checkpointer {
         this.clock = clock;
         this.steadyClock = steadyClock;
         this.scheduler = scheduler;
+        this.loopScheduler = loopScheduler;
         this.counters = counters;
         this.log = log;
         this.store = store;
         this.incarnations = incarnations;
         this.peers = peers;
         this.partitions = partitions;
+        scheduler.enableDeferral(
+                loopScheduler.createTask(WorkClass.STORE_MAINTENANCE, scheduler::runDeferredAction)::wakeTask);
         replayDeadlineMillis = clock.getNowMillis() + MAX_REPLAY_WAIT_MILLIS;
     }
 
@@ -171,6 +178,7 @@ public final class Checkpointer {
         scheduler.setDebt(BackgroundWork.CHECKPOINT, debt);
         scheduler.setDebt(BackgroundWork.RUN_MERGE, debt);
         scheduler.setDebt(BackgroundWork.LOG_MAINTENANCE, debt);
+        loopScheduler.setDebt(WorkClass.STORE_MAINTENANCE, debt);
     }
 
     /** A checkpoint advances at the pace of new changes, so that what is unsaved stays near the checkpoint size. */

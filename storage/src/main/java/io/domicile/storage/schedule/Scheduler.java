@@ -1,5 +1,7 @@
 package io.domicile.storage.schedule;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,8 @@ public final class Scheduler {
 
     private final DeviceSchedule device;
     private final Account[] accounts;
+    private final Queue<Runnable> deferredActions = new ArrayDeque<>();
+    private @Nullable Runnable onActionDeferred;
     private long foregroundCount;
     private long idleFromNanos;
     private long polledNanos;
@@ -49,6 +53,27 @@ public final class Scheduler {
     /** Returns a scheduler that never pauses, for a log or a store outside a shard. */
     public static Scheduler createUnpaced() {
         return new Scheduler(new DeviceSchedule(() -> 0));
+    }
+
+    /** From now on, deferred actions wait for {@link #runDeferredAction}, and {@code listener} learns of each. */
+    public void enableDeferral(Runnable listener) {
+        onActionDeferred = listener;
+    }
+
+    /** Runs the shard's part of a step when no response waits for the shard, or at once if deferral is not enabled. */
+    public void deferAction(Runnable action) {
+        if (onActionDeferred == null) {
+            action.run();
+        } else {
+            deferredActions.add(action);
+            onActionDeferred.run();
+        }
+    }
+
+    /** Runs the oldest deferred action, and returns whether more are waiting. */
+    public boolean runDeferredAction() {
+        deferredActions.remove().run();
+        return !deferredActions.isEmpty();
     }
 
     /** Sets how far {@code work} is behind: 0 if it is on time, and 1 or more at its limit, where it no longer pauses. */
@@ -73,7 +98,7 @@ public final class Scheduler {
         return isDue(getAccount(work), device.getNowNanos());
     }
 
-    /** Makes {@link #poll} run {@code onDue} once a step of {@code work} may start. It replaces an earlier action. */
+    /** Makes {@link #poll} defer {@code onDue} once a step of {@code work} may start. It replaces an earlier action. */
     public void runWhenDue(BackgroundWork work, Runnable onDue) {
         getAccount(work).onDue = onDue;
     }
@@ -98,7 +123,7 @@ public final class Scheduler {
             Runnable onDue = account.onDue;
             if (onDue != null && isDue(account, nowNanos)) {
                 account.onDue = null;
-                onDue.run();
+                deferAction(onDue);
             }
         }
     }

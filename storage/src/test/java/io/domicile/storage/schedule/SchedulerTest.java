@@ -5,6 +5,8 @@ import static io.domicile.storage.schedule.BackgroundWork.CLEANING;
 import static io.domicile.storage.schedule.BackgroundWork.PURGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +27,20 @@ class SchedulerTest {
         scheduler.setDebt(CLEANING, debt);
         runStep(stepKib);
         assertThat(measurePauseMillis(1)).isEqualTo(expectedPauseMillis);
+    }
+
+    @Test
+    void deferredActionsWaitOnlyOnceDeferralIsEnabled() {
+        List<String> events = new ArrayList<>();
+        scheduler.deferAction(() -> events.add("immediate"));
+        scheduler.enableDeferral(() -> events.add("notified"));
+        scheduler.deferAction(() -> events.add("deferred"));
+        scheduler.runWhenDue(PURGE, () -> events.add("due"));
+        scheduler.poll(++requestCount);
+
+        assertThat(scheduler.runDeferredAction()).isTrue();
+        assertThat(scheduler.runDeferredAction()).isFalse();
+        assertThat(events).containsExactly("immediate", "notified", "notified", "deferred", "due");
     }
 
     @Test

@@ -99,7 +99,7 @@ public final class Pipeline implements AutoCloseable {
         queue.submit(() -> executeStep(step), outcome -> {
             scheduler.recordStep(
                     kind, Math.max(pacedStepBytes / STEP_DIVISOR, files.getWrittenBytes() - startByteCount));
-            completeStep(outcome);
+            scheduler.deferAction(() -> completeStep(outcome));
         });
     }
 
@@ -116,7 +116,7 @@ public final class Pipeline implements AutoCloseable {
             shardReader.evictQueuedExtents();
             outcome.publication.run();
             busy = false;
-            startNextStep();
+            scheduler.deferAction(this::startNextStep);
         } else {
             stalledPublication = outcome.publication;
         }
