@@ -69,6 +69,7 @@ import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.protocol.wire.Volume;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
+import io.domicile.storage.schedule.BackgroundWork;
 import io.domicile.storage.schedule.Scheduler;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -445,7 +446,13 @@ public final class Shard {
     }
 
     public ShardStatus getStatus() {
-        return operatorCommands.getStatus();
+        return operatorCommands.getStatus().toBuilder()
+                .setLiveBytes(store.getLiveBytes())
+                .setLogBytes(log.getSizeBytes())
+                .setUnsavedBytes(store.getDirtyBytes())
+                .setCheckpointDebt((float) scheduler.getDebt(BackgroundWork.CHECKPOINT))
+                .setCleaningDebt((float) scheduler.getDebt(BackgroundWork.CLEANING))
+                .build();
     }
 
     private RequestHandler createRequestHandler(SteadyClock steadyClock, Customers customers, Router router) {

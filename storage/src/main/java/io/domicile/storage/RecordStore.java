@@ -260,6 +260,11 @@ public interface RecordStore extends AutoCloseable {
     /** Returns the approximate size of the store's files. */
     long getStoredBytes();
 
+    /** Returns the part of {@link #getStoredBytes} that was not superseded at a recent time. */
+    default long getLiveBytes() {
+        return getStoredBytes();
+    }
+
     /** Returns false while the disk is too full for more changes. It becomes true again once there is space. */
     boolean hasCapacity();
 

@@ -205,6 +205,12 @@ public final class NodeMetrics {
         Gauge customers = createGauge("domicile_customers", "Customers and tombstones in the shard's replicas")
                 .labelNames("shard")
                 .register(current);
+        Gauge storage = createGauge("domicile_storage_bytes", "Sizes of the shard's store, log and unsaved changes")
+                .labelNames("shard", "kind")
+                .register(current);
+        Gauge debt = createGauge("domicile_background_debt", "0 if the work is on time, and 1 if it no longer pauses")
+                .labelNames("shard", "work")
+                .register(current);
         Counter events = Counter.builder()
                 .name("domicile_shard_events_total")
                 .help("Events since the process started")
@@ -228,6 +234,12 @@ public final class NodeMetrics {
                 customers.labelValues(shard).set((double) status.getCustomerCount());
                 moves.labelValues(shard).set(status.getMovingCustomerCount());
                 damaged.labelValues(shard).set(status.getDamagedCustomerCount());
+                storage.labelValues(shard, "store").set((double) status.getStoredBytes());
+                storage.labelValues(shard, "live").set((double) status.getLiveBytes());
+                storage.labelValues(shard, "log").set((double) status.getLogBytes());
+                storage.labelValues(shard, "unsaved").set((double) status.getUnsavedBytes());
+                debt.labelValues(shard, "checkpoint").set(status.getCheckpointDebt());
+                debt.labelValues(shard, "cleaning").set(status.getCleaningDebt());
                 status.getCountersMap()
                         .forEach(
                                 (name, count) -> events.labelValues(shard, name).inc(count));

@@ -89,6 +89,10 @@ public final class Scheduler {
         }
     }
 
+    public double getDebt(BackgroundWork work) {
+        return getAccount(work).debt;
+    }
+
     /** Returns whether a pause would follow a step of {@code work} now. */
     public boolean isPaced(BackgroundWork work) {
         return isPaced(getAccount(work), device.getNowNanos());

@@ -82,6 +82,7 @@ public final class SegmentStore implements RecordStore {
         this.damageMarker = damageMarker;
         damaged = damageMarker.isPresent();
         storage = recovered.storage();
+        storage.log().measureLiveBytes();
         index = recovered.index();
         buffer = recovered.buffer();
         spiller = new Spiller(storage, buffer);
@@ -370,6 +371,11 @@ public final class SegmentStore implements RecordStore {
     @Override
     public long getStoredBytes() {
         return (long) storage.files().getOpenCount() * storage.settings().segmentBytes();
+    }
+
+    @Override
+    public long getLiveBytes() {
+        return storage.log().getLiveBytes();
     }
 
     @Override

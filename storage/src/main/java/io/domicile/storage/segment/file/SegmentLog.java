@@ -52,6 +52,7 @@ public final class SegmentLog {
 
     private @Nullable Segment head;
     private volatile long nextSegmentId;
+    private volatile long liveBytes;
     private long commitNumber;
     private volatile long purgedSegmentId;
     private boolean changed;
@@ -92,6 +93,17 @@ public final class SegmentLog {
     /** Returns a lower bound of the segment id of every later append. Any thread may call it. */
     public long getHeadId() {
         return nextSegmentId - 1;
+    }
+
+    /** Returns the result of the last {@link #measureLiveBytes}, which each commit calls. Any thread may call it. */
+    public long getLiveBytes() {
+        return liveBytes;
+    }
+
+    public void measureLiveBytes() {
+        liveBytes = segments.values().stream()
+                .mapToLong(segment -> segment.liveBytes)
+                .sum();
     }
 
     /** Continues to append to the newest segment, whose unused range must be zero. */
@@ -190,6 +202,7 @@ public final class SegmentLog {
             manifestFiles.writeManifest(
                     new Manifest(++commitNumber, nextSegmentId, purgedSegmentId, List.copyOf(segments.values())));
             changed = false;
+            measureLiveBytes();
         }
     }
 
