@@ -6,7 +6,6 @@ import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.WorkQueue;
 import io.domicile.storage.segment.file.SegmentFiles;
 import io.domicile.storage.segment.format.Address;
-import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.index.Customer;
 import io.domicile.storage.segment.run.ExtentSource;
 import io.domicile.storage.segment.run.ExtentSource.MissException;
@@ -27,8 +26,14 @@ public final class Loader implements AutoCloseable {
     /** Waking a thread costs about as much CPU time as a read, so one thread starts the reads of several ranges. */
     private static final int RANGES_PER_BATCH = 16;
 
-    /** A device reads this much in about the time of one page. */
-    private static final int SMALL_BYTES = 32 << 10;
+    /** A device reads this much in about twice the time of one page. */
+    private static final int SMALL_BYTES = 64 << 10;
+
+    /** A miss loads from all extents of a customer that has at most this many. */
+    private static final int MAX_LOADED_EXTENTS = 8;
+
+    /** Covers the metadata of a full extent. */
+    private static final int METADATA_BYTES = 12 << 10;
 
     private record Range(long address, int offset, int lengthBytes) {}
 
@@ -72,8 +77,11 @@ public final class Loader implements AutoCloseable {
     /** Adds what a trial missed, and what it would probably miss next, so that few reads need a second round. */
     void addMiss(Customer customer, MissException miss, boolean scans) {
         boolean missesMetadata = miss.offset == 0;
-        if (missesMetadata && Runs.sumBytes(customer.extents) <= SMALL_BYTES) {
-            Arrays.stream(customer.extents).forEach(this::addExtent);
+        if ((missesMetadata || scans) && customer.extents.length <= MAX_LOADED_EXTENTS) {
+            for (long address : customer.extents) {
+                int lengthBytes = Address.getLength(address);
+                missedRanges.add(new Range(address, 0, lengthBytes <= SMALL_BYTES ? lengthBytes : METADATA_BYTES));
+            }
         }
         if (scans || (missesMetadata && Address.getLength(miss.address) <= SMALL_BYTES)) {
             addExtent(miss.address);

@@ -149,7 +149,7 @@ public final class RecordReader implements AutoCloseable {
                 return !readLayers(customer, true, () -> scanPage(customer, scan, visitor) == Outcome.INTERRUPTED);
             } else if (!scanCachedRecords(customer, scan, visitor)) {
                 missCount++;
-                readAhead.recordMiss(customer, readCount);
+                recordMiss(customer);
                 return !readLayers(
                         customer, true, () -> scanOlderRecords(customer, scan, visitor) == Outcome.INTERRUPTED);
             }
@@ -229,7 +229,7 @@ public final class RecordReader implements AutoCloseable {
     private boolean loadRecord(
             Customer customer, Slice key, int keyHash, KeyFilters.Result filtered, RecordView target) {
         missCount++;
-        readAhead.recordMiss(customer, readCount);
+        recordMiss(customer);
         if (layers.readRecord(customer, key, filtered != KeyFilters.Result.UNCHANGED, target)) {
             cache.putRecord(customer, target, keyHash);
             return true;
@@ -326,6 +326,13 @@ public final class RecordReader implements AutoCloseable {
             throw new DamagedCustomerException();
         }
         return customer != null && customer.isPresent() ? customer : null;
+    }
+
+    /** With data larger than memory, what a read-ahead caches would only evict records that requests have read. */
+    private void recordMiss(Customer customer) {
+        if (!extentReader.getSource().hasMissed()) {
+            readAhead.recordMiss(customer, readCount);
+        }
     }
 
     private DamagedCustomerException markDamaged(Customer customer, CorruptDataException cause) {
