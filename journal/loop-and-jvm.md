@@ -32,6 +32,45 @@ per shard and second, and the device had 23,000 writes/s. A longer cycle at that
 
 Emulating delay at the receiver would need the sender's clock, and emulated delays also run between machines.
 
+## Spinning, measured again
+
+The table above rejected spinning on three nodes that shared six cores. That was wrong for nodes that have their two cores.
+
+A C program followed 1,000 pointers, each on its own page. A load took 6 ns back to back, 9 to 11 ns after spinning for 200 µs,
+and 31 to 43 ns after any sleep, even one of 20 µs, which really lasted 110. Pinning the thread changed nothing.
+
+Nine nodes on 18 cores then ran `bank-steady` at 300,000/s, and all switched their setting every 3 s. Each figure is the median
+of five windows of one run, with about one core of steal.
+
+| Loop | Read p50 / p99 | Write p50 / p99 | Loop cores |
+|---|---|---|---|
+| Sleeps, cycles of 500 µs | 1.34 / 4.2 | 5.02 / 11.1 | 6.3 |
+| The same, and flushes replication before it runs requests | 1.39 / 3.9 | 4.80 / 10.4 | 6.6 |
+| Sleeps, 250 µs | 1.14 / 4.0 | 4.58 / 11.3 | 6.7 |
+| Spins, 500 µs | 1.09 / 4.3 | 3.95 / 11.1 | 8.9 |
+| **Spins, 250 µs** | 0.89 / 3.3 | 3.10 / 9.0 | 8.7 |
+| Spins, 250 µs, commits every 500 µs | 0.88 / 3.2 | 2.98 / 9.0 | 8.8 |
+
+Part of the gain belongs to the emulated network: a spinning loop sends a delayed frame when it is due, and a sleeping one up
+to a cycle late. A real network would gain less. The price is 2.4 cores at this load. So a loop spins only from 20,000 requests
+and applied entries per second, with two cores per shard, and while it waits for a core for less than 12% of the time.
+
+Two shards per node lost again, and not only on the disk. With 18 loops and 18 commit threads on 18 cores, at 300,000/s, the loops
+waited 3.6 cores' worth for a core and the commit threads 2.5. The best window had a p99 of 5.1 / 13.9. That run had 2.7 cores of steal.
+
+With spinning loops at 350,000/s, windows alternated between no restriction, a core per loop with all other threads on the other
+nine, and `SCHED_IDLE` for compilers, collectors and the store. The median p99 were 2.1 / 5.3, 2.3 / 6.0 and 2.0 / 5.8. Neither is
+built. An idle second cluster shared those cores by mistake.
+
+### What a cycle costs
+
+A trace of every phase of one loop showed that the cost of requests is linear: 5.3 to 5.6 µs each, in batches of 24 or of 320. We had
+assumed that larger batches would rescue a saturated loop. A ready socket cost 33 µs, and a tick 250 µs. For 0.1 to 1 s at a time, all
+phases of one loop take 1.5 to 3 times as long, probably when its core's other hardware thread is busy. A loop needs that much headroom.
+
+Three small changes were not timed alone: prefetching cache lines and index entries in loops without calls, encrypting from a
+direct buffer, and checking delayed frames without reading them.
+
 ## Collector and heap
 
 After each phase of ZGC, every compiled method takes a slow entry once. That was 3% of a loop's samples, and a quarter of a rarely

@@ -249,6 +249,7 @@ final class ShardRunner implements ShardInput {
         connections.tick();
         long nowNanos = System.nanoTime();
         shard.setUtilization(meter.sampleUtilization(nowNanos));
+        meter.setSpinNanos(EventLoops.getSpinNanos());
         EventLoops.setSpinning(spinPolicy.shouldSpin(nowNanos, shard.countOperations()));
         shard.tick();
         heapReserveBytes.setRelease(shard.getHeapReserveBytes());

@@ -52,6 +52,11 @@ public final class EventLoops {
         PacedIoHandler.setSpinning(spinning);
     }
 
+    /** Returns the total time for which the calling paced loop has spun. */
+    public static long getSpinNanos() {
+        return PacedIoHandler.getSpinNanos();
+    }
+
     /** Returns the type of socket that can be registered with {@code loop}, which may be the application's. */
     static Class<? extends SocketChannel> getSocketChannelType(EventLoop loop) {
         return loop instanceof IoEventLoop ioLoop && ioLoop.isCompatible(NioIoHandle.class)

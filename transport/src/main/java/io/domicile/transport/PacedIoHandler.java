@@ -16,6 +16,7 @@ final class PacedIoHandler implements IoHandler {
 
     private final IoHandler delegate;
     private final PollPacer pacer;
+    private long spinNanos;
 
     PacedIoHandler(IoHandler delegate, PollPacer pacer) {
         this.delegate = delegate;
@@ -46,6 +47,10 @@ final class PacedIoHandler implements IoHandler {
         HANDLER_OF_THREAD.get().pacer.setSpinning(spinning);
     }
 
+    static long getSpinNanos() {
+        return HANDLER_OF_THREAD.get().spinNanos;
+    }
+
     @Override
     public int run(IoHandlerContext context) {
         DelayHandler.releaseDueFramesOfThread();
@@ -53,6 +58,7 @@ final class PacedIoHandler implements IoHandler {
         long delayNanos = pacer.getDelayNanos(pauseStartNanos);
         if (pacer.isSpinning()) {
             spinUntil(pauseStartNanos + delayNanos);
+            spinNanos += delayNanos;
         } else if (delayNanos > 0) {
             LockSupport.parkNanos(delayNanos);
             DelayHandler.releaseDueFramesOfThread();

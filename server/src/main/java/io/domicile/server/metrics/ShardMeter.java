@@ -43,6 +43,8 @@ public final class ShardMeter {
     private long utilizationStartNanos = System.nanoTime();
     private long utilizationStartCpuNanos;
     private long workNanos;
+    private long spinNanos;
+    private long totalCpuNanos;
     private int utilizationPercent;
     private long cycleCount;
     private long phaseStartCpuNanos;
@@ -77,6 +79,11 @@ public final class ShardMeter {
 
     public void endCycle() {
         cycleCount++;
+    }
+
+    /** Sets the total time of spinning, which is no part of any cost. */
+    public void setSpinNanos(long spinNanos) {
+        this.spinNanos = spinNanos;
     }
 
     /** Adds time that elapsed in the shard's own code. */
@@ -120,13 +127,15 @@ public final class ShardMeter {
         requestCpuNanos = 0;
         requestElapsedNanos = 0;
         long writeCount = status.getCountersOrDefault("writes_executed", 0);
+        // The spin time includes preemptions, so the difference alone could decrease.
+        totalCpuNanos = Math.max(totalCpuNanos, cpuClock.getAsLong() - spinNanos);
         ShardCosts.Builder costs = ShardCosts.newBuilder()
                 .setReadCount(Math.max(0, status.getCountersOrDefault("requests", 0) - writeCount))
                 .setWriteCount(writeCount)
                 .setCycleCount(cycleCount)
                 .setReadCpuNanos(readCpuNanos)
                 .setWriteCpuNanos(writeCpuNanos)
-                .setTotalCpuNanos(cpuClock.getAsLong())
+                .setTotalCpuNanos(totalCpuNanos)
                 .setCoreWaitNanos(ProcessMeter.readCoreWaitNanosOfCurrentThread());
         for (int index = 0; index < COMMIT_BOUNDS_MICROS.length; index++) {
             costs.addCommitBoundsMicros(COMMIT_BOUNDS_MICROS[index]).addCommitCounts(commitCounts.get(index));
