@@ -290,12 +290,12 @@ public abstract class Call {
     }
 
     /**
-     * Returns whether a third of the timeout has passed. A throttled queue whose oldest call is overdue sends its newest
+     * Returns whether two thirds of the timeout have passed. A throttled queue whose oldest call is overdue sends its newest
      * first, or every call would wait until just before its deadline.
      */
     final boolean isOverdue(long nowNanos) {
         return getAgeMillis(nowNanos) * 3
-                >= (timeoutMillis > 0 ? timeoutMillis : ClientSettings.DEFAULT.requestTimeoutMillis());
+                >= 2 * (timeoutMillis > 0 ? timeoutMillis : ClientSettings.DEFAULT.requestTimeoutMillis());
     }
 
     final boolean canChangeState() {

@@ -19,8 +19,10 @@ import org.junit.jupiter.api.Test;
 
 class OverloadTest {
     private static final int TICKS_PER_SECOND = 100;
+    private static final long TIMEOUT_MILLIS = 1_800;
 
-    private final ScriptedCluster cluster = new ScriptedCluster(ClientSettings.DEFAULT);
+    private final ScriptedCluster cluster =
+            new ScriptedCluster(new ClientSettings(TIMEOUT_MILLIS, 10_000, 1 << 20, 16));
 
     @BeforeEach
     void confirmResidence() {
@@ -37,7 +39,7 @@ class OverloadTest {
 
         assertThat(cluster.attempts.stream().map(attempt -> attempt.request().getDeadlineMillis()))
                 .hasSizeGreaterThan(1)
-                .containsOnly(1 + ClientSettings.DEFAULT.requestTimeoutMillis());
+                .containsOnly(1 + TIMEOUT_MILLIS);
     }
 
     @Test
@@ -49,7 +51,7 @@ class OverloadTest {
         };
         extendWindow(1);
         List<RecordedCall> calls = submitWrites(2);
-        cluster.advanceMillis(4_500);
+        cluster.advanceMillis(TIMEOUT_MILLIS);
 
         assertThat(calls.get(0).hasSucceeded()).isTrue();
         assertThat(calls.get(1).getAttemptCount()).isZero();
@@ -63,12 +65,14 @@ class OverloadTest {
         cluster.advanceMillis(10);
         cluster.runCall(createRead(1));
         extendWindow(0);
-        List<RecordedCall> calls = submitWrites(3);
+        List<RecordedCall> calls = submitWrites(4);
         extendWindow(1);
-        cluster.advanceMillis(1_500);
+        cluster.advanceMillis(TIMEOUT_MILLIS / 2);
+        extendWindow(1);
+        cluster.advanceMillis(TIMEOUT_MILLIS / 6);
         extendWindow(1);
 
-        assertThat(calls).map(RecordedCall::hasSucceeded).containsExactly(true, false, true);
+        assertThat(calls).map(RecordedCall::hasSucceeded).containsExactly(true, true, false, true);
     }
 
     @Test

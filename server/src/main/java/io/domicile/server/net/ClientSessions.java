@@ -27,6 +27,9 @@ import java.util.concurrent.TimeUnit;
 final class ClientSessions {
     private static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    /** After this many full slices, requests wait anyway. Slices then double, which halves the fixed cost of the cycles. */
+    private static final int FULL_SLICES_BEFORE_DOUBLING = 8;
+
     /** A prime, so that the sample does not lock onto a periodic mix of requests. */
     private static final int LATENCY_SAMPLE_INTERVAL = 61;
 
@@ -50,7 +53,7 @@ final class ClientSessions {
     private long backlogNanos;
 
     private long previousRunEndNanos;
-    private boolean hadBacklog;
+    private long successiveFullSliceCount;
 
     ClientSessions(EventLoop loop, ShardInput shard, RequestAuditor auditor, NodeMetrics metrics, int shardIndex) {
         this.auditor = auditor;
@@ -76,7 +79,8 @@ final class ClientSessions {
             auditedOrders.remove().run();
         }
         long nowNanos = System.nanoTime();
-        long deadlineNanos = nowNanos + TIME_SLICE_NANOS;
+        long deadlineNanos =
+                nowNanos + TIME_SLICE_NANOS * (successiveFullSliceCount < FULL_SLICES_BEFORE_DOUBLING ? 1 : 2);
         while (!awaitsPoll && !runQueue.isEmpty()) {
             batch.runSessions(runQueue, TimeUnit.NANOSECONDS.toMillis(nowNanos));
             nowNanos = System.nanoTime();
@@ -88,9 +92,9 @@ final class ClientSessions {
                 loop.schedule(this::resumeRequests, 0, TimeUnit.NANOSECONDS);
             }
         }
-        backlogNanos += hadBacklog ? nowNanos - previousRunEndNanos : 0;
+        backlogNanos += successiveFullSliceCount > 0 ? nowNanos - previousRunEndNanos : 0;
         previousRunEndNanos = nowNanos;
-        hadBacklog = awaitsPoll;
+        successiveFullSliceCount = awaitsPoll ? successiveFullSliceCount + 1 : 0;
     }
 
     void flush() {
