@@ -208,7 +208,7 @@ public final class CatchUp {
     private CopyWindow getWindow(Partition partition) {
         return windows.computeIfAbsent(
                 partition,
-                _ -> new CopyWindow(settings, clock, counters, health, scheduler, partition, customers, repair, batch));
+                _ -> new CopyWindow(clock, counters, health, scheduler, partition, customers, repair, batch));
     }
 
     private CopySender getSender(Partition partition, RemoteReplica peer, int slot) {

@@ -55,10 +55,10 @@ final class CopyReceiver {
     private final Repair repair;
     private final ProtoWriter batch;
     private final int slot;
-    private final Runnable onIdle;
     private final LoopScheduler.Task task;
     private final LinkedHashMap<Digest, PendingCopy> pendingCopies = new LinkedHashMap<>();
     private final ReplyTimer replyTimer = new ReplyTimer();
+    private WorkClass workClass = WorkClass.CATCH_UP;
     private long requestId;
     private @Nullable InFlightRequest inFlight;
 
@@ -68,7 +68,7 @@ final class CopyReceiver {
     /** The customer that the last batch left incomplete. */
     private @Nullable Digest importing;
 
-    /** {@code batch} is an empty buffer, which the receiver uses only within a step. {@code onIdle} follows each stream. */
+    /** {@code batch} is an empty buffer, which the receiver uses only within a step. */
     CopyReceiver(
             LocalClock clock,
             Counters counters,
@@ -78,8 +78,7 @@ final class CopyReceiver {
             Customers customers,
             Repair repair,
             ProtoWriter batch,
-            int slot,
-            Runnable onIdle) {
+            int slot) {
         this.clock = clock;
         this.counters = counters;
         this.health = health;
@@ -88,7 +87,7 @@ final class CopyReceiver {
         this.repair = repair;
         this.batch = batch;
         this.slot = slot;
-        this.onIdle = onIdle;
+
         task = scheduler.createTask(WorkClass.CATCH_UP, this::runStep);
     }
 
@@ -121,11 +120,12 @@ final class CopyReceiver {
                             .setClosed(true));
         } else if (reply.getAborted()) {
             closeStream();
-            onIdle.run();
+            flush();
         } else {
             replyTimer.start(clock.getNowMillis(), STREAM_TIMEOUT_MILLIS);
             if (sent.stream().addChunk(data, reply)) {
-                task.setWorkClass(CopyPriority.selectWorkClass(partition, from, sent.request(), data.getIndex()));
+                workClass = CopyPriority.selectWorkClass(partition, from, sent.request(), data.getIndex());
+                task.setWorkClass(workClass);
                 task.wakeTask();
             } else {
                 sendAcknowledgement(from, sent.stream().createAcknowledgement());
@@ -195,7 +195,7 @@ final class CopyReceiver {
         if (sent == null
                 || sent.session() != sent.peer().getSession()
                 || !sent.stream().hasNextChunk()
-                || (importing != null && health.isBacklogged())) {
+                || mustWaitForDisk()) {
             return false;
         }
         StreamReceiver.Batch<CopyReply> received = sent.stream().takeNextChunk();
@@ -205,9 +205,15 @@ final class CopyReceiver {
         sendAcknowledgement(sent.peer(), sent.stream().createAcknowledgement().setClosed(!isOpen));
         if (!isOpen) {
             closeStream();
-            onIdle.run();
+            flush();
         }
         return isOpen && sent.stream().hasNextChunk();
+    }
+
+    private boolean mustWaitForDisk() {
+        return workClass == WorkClass.CATCH_UP
+                ? health.isCheckpointLagging()
+                : importing != null && health.isBacklogged();
     }
 
     /** Returns whether the stream continues. */

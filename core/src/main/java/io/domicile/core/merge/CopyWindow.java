@@ -1,6 +1,5 @@
 package io.domicile.core.merge;
 
-import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
@@ -11,7 +10,6 @@ import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.wire.CopyReply;
-import io.domicile.storage.RecordStore;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -22,16 +20,9 @@ import java.util.stream.IntStream;
 final class CopyWindow {
     static final int SLOT_COUNT = 4;
 
-    /** Above this many checkpoints of unsaved changes, only one request is in flight, so that the disk sets the pace. */
-    private static final int PACING_CHECKPOINTS = 2;
-
-    private final ShardSettings settings;
-    private final RecordStore store;
     private final List<CopyReceiver> receivers;
-    private int firstSlot;
 
     CopyWindow(
-            ShardSettings settings,
             LocalClock clock,
             Counters counters,
             ShardHealth health,
@@ -40,20 +31,10 @@ final class CopyWindow {
             Customers customers,
             Repair repair,
             ProtoWriter batch) {
-        this.settings = settings;
-        store = customers.getStore();
+
         receivers = IntStream.range(0, SLOT_COUNT)
-                .mapToObj(slot -> new CopyReceiver(
-                        clock,
-                        counters,
-                        health,
-                        scheduler,
-                        partition,
-                        customers,
-                        repair,
-                        batch,
-                        slot,
-                        () -> flushAfter(slot)))
+                .mapToObj(slot ->
+                        new CopyReceiver(clock, counters, health, scheduler, partition, customers, repair, batch, slot))
                 .toList();
     }
 
@@ -83,18 +64,7 @@ final class CopyWindow {
 
     /** Sends a request for each idle slot. */
     void flush() {
-        boolean paced = store.getDirtyBytes() > PACING_CHECKPOINTS * settings.checkpointBytes();
-        for (int offset = 0; offset < SLOT_COUNT; offset++) {
-            CopyReceiver receiver = receivers.get((firstSlot + offset) % SLOT_COUNT);
-            if (!paced || receivers.stream().noneMatch(CopyReceiver::hasRequestInFlight)) {
-                receiver.flush();
-            }
-        }
-    }
-
-    private void flushAfter(int idleSlot) {
-        firstSlot = idleSlot + 1;
-        flush();
+        receivers.forEach(CopyReceiver::flush);
     }
 
     private CopyReceiver getReceiver(Digest digest) {

@@ -44,7 +44,7 @@ final class ChunkStager {
         this.border = border;
     }
 
-    /** Returns false if the chunk must wait for an earlier one to arrive or to commit. */
+    /** Returns false if the chunk must wait for a checkpoint, or for an earlier chunk to arrive or to commit. */
     boolean receiveChunk(OwnedCustomer customer, BorderMessage message) {
         StreamChunk data = message.getChunk().getData();
         Placement placement = customer.getPlacement();
@@ -63,7 +63,7 @@ final class ChunkStager {
             counters.count(Counter.MOVE_CHUNKS_REFUSED);
         } else if (data.getIndex() < proposedCount) {
             sendAcknowledgement(message, createAcknowledgement(data, committedCount));
-        } else if (data.getIndex() > proposedCount || proposedCount - committedCount >= getMaxUncommittedCount(data)) {
+        } else if (data.getIndex() > proposedCount || mustWait(message.getChunk(), proposedCount - committedCount)) {
             return false;
         } else if (data.getIndex() == 0 && !hasResumedChunks(customer, stagedStream, message.getChunk())) {
             counters.count(Counter.MOVE_RESUMPTIONS_REFUSED);
@@ -94,8 +94,10 @@ final class ChunkStager {
                 : resumedStream == customer.getPlacement().getResumedStream();
     }
 
-    private static int getMaxUncommittedCount(StreamChunk data) {
-        return data.getIncomplete() ? MAX_UNCOMMITTED_FRAGMENTS : MAX_UNCOMMITTED_CHUNKS;
+    private boolean mustWait(MoveChunk chunk, long uncommittedCount) {
+        StreamChunk data = chunk.getData();
+        return uncommittedCount >= (data.getIncomplete() ? MAX_UNCOMMITTED_FRAGMENTS : MAX_UNCOMMITTED_CHUNKS)
+                || (data.getIndex() > 0 && !chunk.hasFinalState() && health.isCheckpointLagging());
     }
 
     private void stageChunk(OwnedCustomer customer, BorderMessage message) {

@@ -10,6 +10,9 @@ public final class ShardHealth {
     /** Unsaved changes, as a multiple of the checkpoint size, at which the shard accepts no more. */
     private static final int BACKLOG_CHECKPOINTS = 3;
 
+    /** The same for bulk copies. It is lower, so that they never cause the refusal of a write. */
+    private static final int BULK_CHECKPOINTS = 2;
+
     private static final long LOAD_SAMPLE_MILLIS = 100;
     private static final Logger LOG = LoggerFactory.getLogger(ShardHealth.class);
 
@@ -62,6 +65,11 @@ public final class ShardHealth {
     /** Returns whether changes arrive faster than checkpoints save them. */
     public boolean isBacklogged() {
         return store.getDirtyBytes() > BACKLOG_CHECKPOINTS * checkpointBytes;
+    }
+
+    /** Returns whether bulk copies must wait for the running checkpoint. */
+    public boolean isCheckpointLagging() {
+        return store.getDirtyBytes() > BULK_CHECKPOINTS * checkpointBytes;
     }
 
     /** Returns whether this shard is a good choice as a leader. */
