@@ -28,6 +28,8 @@ public final class WorkloadReader {
             "merchant",
             "second-failure",
             "large-catch-up",
+            "large-move",
+            "rebuild",
             "restart",
             "rolling-restart");
 
