@@ -3,6 +3,7 @@ package io.domicile.storage.segment.job;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.wire.Residence;
 import io.domicile.storage.segment.file.CorruptDataException;
 import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.Descriptor;
@@ -24,6 +25,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the pending changes of customers into one new run and descriptor each, merging small older runs into it. */
 public final class Flusher {
@@ -32,6 +34,9 @@ public final class Flusher {
 
     /** By default, this many steps exceed the largest value. */
     private static final int MAX_ABSORBED_STEPS = 8;
+
+    /** The copy of an inbound move has no readers, so it is merged once at its end, unless it has this many runs. */
+    private static final int MAX_STAGED_RUNS = 32;
 
     private static final int PREFETCH_COUNT = 16;
 
@@ -167,7 +172,7 @@ public final class Flusher {
             }
         }
         storage.retireExtents(customer, replaced);
-        if (merger.needsMerge(extents, shadowedBytes)) {
+        if (merger.needsMerge(extents, shadowedBytes) && !defersMerge(header, extents)) {
             mergeCandidates.add(customer);
         }
         headerWriter.clear();
@@ -186,6 +191,12 @@ public final class Flusher {
                         customer.wasEverRemoved(),
                         changes.damaged),
                 replaced);
+    }
+
+    private static boolean defersMerge(@Nullable HeaderView header, long[] extents) {
+        return header != null
+                && header.getPlacement().getResidence() == Residence.RESIDENCE_STAGING
+                && Arrays.stream(extents).filter(Address::startsRun).count() < MAX_STAGED_RUNS;
     }
 
     /** Writes the memtable, merged with the newest of {@code extents} unless some of them are damaged. */
