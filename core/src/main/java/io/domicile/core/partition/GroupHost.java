@@ -100,7 +100,11 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
 
     @Override
     public int getBacklogRateFactor() {
-        return partitions.computeBacklogRateFactor(partition);
+        int rateFactor = partitions.computeBacklogRateFactor(partition);
+        if (rateFactor == 0) {
+            partition.postponeGapCopies();
+        }
+        return rateFactor;
     }
 
     @Override

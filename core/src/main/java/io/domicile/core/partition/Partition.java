@@ -77,6 +77,9 @@ public final class Partition {
 
     private long workCount;
 
+    /** Until this time, the backlog that the replica has deferred is expected to fill its gaps. */
+    private long gapCopyStartMillis;
+
     public Partition(
             LocalClock clock,
             Counters counters,
@@ -243,10 +246,13 @@ public final class Partition {
     public void fillGaps() {
         boolean isCatchingUp = !isLeadingAnyGroup()
                 && groups.stream().anyMatch(group -> group.getRemoteLeader() != null && !group.isCaughtUpFollower());
-        long delayMillis = isCatchingUp ? CATCH_UP_COPY_DELAY_MILLIS : COPY_DELAY_MILLIS;
+        long nowMillis = clock.getNowMillis();
+        long beforeMillis = nowMillis - (isCatchingUp ? CATCH_UP_COPY_DELAY_MILLIS : COPY_DELAY_MILLIS);
+        if (isCatchingUp && nowMillis < gapCopyStartMillis) {
+            beforeMillis = Long.MIN_VALUE;
+        }
         // A scrubbed change waits for a tombstone, which is small to copy and may be at the end of a long backlog.
-        heldChanges.forEachGap(
-                clock.getNowMillis() - delayMillis, clock.getNowMillis() - COPY_DELAY_MILLIS, this::requestCopy);
+        heldChanges.forEachGap(beforeMillis, nowMillis - COPY_DELAY_MILLIS, this::requestCopy);
     }
 
     void applyCommitted(RaftGroup group) {
@@ -353,6 +359,10 @@ public final class Partition {
     /** Returns a view for a proposal, which is valid until the partition reads or applies an entry. */
     PartitionEntry getEntryView() {
         return entryView;
+    }
+
+    void postponeGapCopies() {
+        gapCopyStartMillis = clock.getNowMillis() + CATCH_UP_COPY_DELAY_MILLIS;
     }
 
     boolean isReceivingBacklog() {

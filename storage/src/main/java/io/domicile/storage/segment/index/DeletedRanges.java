@@ -5,6 +5,7 @@ import io.domicile.protocol.codec.RecordView;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
@@ -23,13 +24,13 @@ public final class DeletedRanges {
     private static final int RANGE_OVERHEAD_BYTES = 128;
 
     /** For each customer, least recently scanned first: the end key of each range by its start key. None overlap. */
-    private final LinkedHashMap<Customer, TreeMap<byte[], byte[]>> rangesByCustomer = new LinkedHashMap<>();
+    private final LinkedHashMap<Customer, NavigableMap<byte[], byte[]>> rangesByCustomer = new LinkedHashMap<>();
 
     private long memoryBytes;
 
     /** Returns whether one known range covers {@code range}. */
     public boolean containsRange(Customer customer, Range range) {
-        TreeMap<byte[], byte[]> ranges = rangesByCustomer.get(customer);
+        NavigableMap<byte[], byte[]> ranges = rangesByCustomer.get(customer);
         Map.Entry<byte[], byte[]> floor = ranges == null ? null : ranges.floorEntry(range.fromKey);
         return floor != null && Arrays.compareUnsigned(floor.getValue(), range.toKey) >= 0;
     }
@@ -39,7 +40,7 @@ public final class DeletedRanges {
         while (memoryBytes > MAX_MEMORY_BYTES) {
             removeCustomer(rangesByCustomer.firstEntry().getKey());
         }
-        TreeMap<byte[], byte[]> ranges = rangesByCustomer.remove(customer);
+        NavigableMap<byte[], byte[]> ranges = rangesByCustomer.remove(customer);
         ranges = ranges != null ? ranges : new TreeMap<>(Arrays::compareUnsigned);
         rangesByCustomer.put(customer, ranges);
         customer.setHasDeletedRanges(true);
@@ -59,7 +60,7 @@ public final class DeletedRanges {
 
     /** Takes the keys that {@code change} puts out of the customer's ranges. */
     public void applyMutations(Customer customer, ChangeView change) {
-        TreeMap<byte[], byte[]> ranges = customer.hasDeletedRanges() ? rangesByCustomer.get(customer) : null;
+        NavigableMap<byte[], byte[]> ranges = customer.hasDeletedRanges() ? rangesByCustomer.get(customer) : null;
         if (ranges == null) {
             return;
         }
@@ -75,7 +76,7 @@ public final class DeletedRanges {
 
     /** Forgets the customer's ranges, whose keys are contents. */
     public void removeCustomer(Customer customer) {
-        TreeMap<byte[], byte[]> ranges = customer.hasDeletedRanges() ? rangesByCustomer.remove(customer) : null;
+        NavigableMap<byte[], byte[]> ranges = customer.hasDeletedRanges() ? rangesByCustomer.remove(customer) : null;
         customer.setHasDeletedRanges(false);
         if (ranges != null) {
             ranges.forEach((fromKey, toKey) -> memoryBytes -= computeMemoryBytes(fromKey, toKey));
@@ -87,7 +88,7 @@ public final class DeletedRanges {
         return Arrays.copyOf(key, key.length + 1);
     }
 
-    private void removeKey(TreeMap<byte[], byte[]> ranges, byte[] key) {
+    private void removeKey(NavigableMap<byte[], byte[]> ranges, byte[] key) {
         Map.Entry<byte[], byte[]> known = ranges.floorEntry(key);
         if (known != null && Arrays.compareUnsigned(key, known.getValue()) < 0) {
             removeRange(ranges, known);
@@ -96,14 +97,14 @@ public final class DeletedRanges {
         }
     }
 
-    private void putRange(TreeMap<byte[], byte[]> ranges, byte[] fromKey, byte[] toKey) {
+    private void putRange(NavigableMap<byte[], byte[]> ranges, byte[] fromKey, byte[] toKey) {
         if (Arrays.compareUnsigned(fromKey, toKey) < 0) {
             ranges.put(fromKey, toKey);
             memoryBytes += computeMemoryBytes(fromKey, toKey);
         }
     }
 
-    private void removeRange(TreeMap<byte[], byte[]> ranges, Map.Entry<byte[], byte[]> range) {
+    private void removeRange(NavigableMap<byte[], byte[]> ranges, Map.Entry<byte[], byte[]> range) {
         ranges.remove(range.getKey());
         memoryBytes -= computeMemoryBytes(range.getKey(), range.getValue());
     }
