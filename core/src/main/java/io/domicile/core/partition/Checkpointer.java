@@ -236,7 +236,7 @@ public final class Checkpointer {
     private boolean mayTruncateLog() {
         long smallCopyBytes = Math.max(MIN_SMALL_COPY_BYTES, settings.checkpointBytes() / SMALL_COPY_DIVISOR);
         if (!replaying) {
-            return partitions.countBacklogBytes() <= smallCopyBytes || !log.hasCapacity();
+            return !partitions.hasBacklog() || countUnappliedBytes() <= smallCopyBytes || !log.hasCapacity();
         }
         long unappliedBytes = countUnappliedBytes();
         replaying = unappliedBytes > smallCopyBytes;

@@ -2,6 +2,7 @@ package io.domicile.core.partition;
 
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.HolderAdmission;
+import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.LocalNode;
 import io.domicile.core.raft.LogEntry;
 import io.domicile.core.raft.RaftEvent;
@@ -78,10 +79,14 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
 
     @Override
     public void requestBacklogSlices() {
-        backlogTask.setWorkClass(
-                getGroup().getLeader() != null && getGroup().hasBacklog()
-                        ? WorkClass.QUORUM_RECOVERY
-                        : WorkClass.CATCH_UP);
+        Leader leader = getGroup().getLeader();
+        if (leader != null && getGroup().hasBacklog()) {
+            backlogTask.setWorkClass(WorkClass.QUORUM_RECOVERY);
+        } else if (leader != null && !leader.hasOverdueBacklog()) {
+            backlogTask.setWorkClass(WorkClass.AHEAD_OF_SCHEDULE);
+        } else {
+            backlogTask.setWorkClass(WorkClass.CATCH_UP);
+        }
         backlogTask.wakeTask();
     }
 

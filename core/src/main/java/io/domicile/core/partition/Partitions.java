@@ -90,6 +90,16 @@ public final class Partitions implements Heartbeats.Groups {
         return byteCount;
     }
 
+    /** Returns whether a group receives or applies a backlog, behind which changes of the other groups may be held. */
+    boolean hasBacklog() {
+        for (RaftGroup group : groups) {
+            if (group.hasBacklog() || group.isReceivingBacklog()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /**
      * Gives the whole rate of catch-up to the first partition that needs it. The replica can then lead that one sooner, and
      * each checkpoint writes fewer customers, with more changes each. The catalog's few entries never wait.

@@ -41,11 +41,8 @@ final class BacklogPacer {
      * @param appendedBytes the size of the entries that the leader has appended since the last call
      */
     long grantBytes(long nowMillis, long appendedBytes, long backlogBytes) {
-        if (rateFactor == 0) {
-            deferredSinceMillis = deferredSinceMillis == NOT_STARTED ? nowMillis : deferredSinceMillis;
-            if (nowMillis - deferredSinceMillis < MAX_DURATION_MILLIS) {
-                return 0;
-            }
+        if (checkDeferral(nowMillis)) {
+            return 0;
         }
         int factor = Math.max(1, rateFactor);
         if (deadlineMillis == NOT_STARTED) {
@@ -56,8 +53,7 @@ final class BacklogPacer {
             deadlineMillis = nowMillis + (long) ((double) backlogBytes / bytesPerMilli);
             creditBytes = 0;
         }
-        // The schedule falls evenly from the first backlog to 0 at the deadline.
-        double overdueBytes = (double) backlogBytes - bytesPerMilli * (double) Math.max(0, deadlineMillis - nowMillis);
+        double overdueBytes = computeOverdueBytes(nowMillis, backlogBytes);
         creditBytes = Math.max(creditBytes + factor * CATCH_UP_SPEED * (double) appendedBytes, overdueBytes);
         long grantedBytes = (long) Math.ceil(creditBytes);
         long appendBytes = Math.ceilDiv(settings.chunkBytes(), APPEND_DIVISOR);
@@ -74,5 +70,22 @@ final class BacklogPacer {
     void resetSchedule() {
         deferredSinceMillis = NOT_STARTED;
         deadlineMillis = NOT_STARTED;
+    }
+
+    /** Returns whether the follower gets nothing at present. The first such call starts the time limit for that. */
+    boolean checkDeferral(long nowMillis) {
+        if (rateFactor == 0 && deferredSinceMillis == NOT_STARTED) {
+            deferredSinceMillis = nowMillis;
+        }
+        return rateFactor == 0 && nowMillis - deferredSinceMillis < MAX_DURATION_MILLIS;
+    }
+
+    boolean isOverdue(long nowMillis, long backlogBytes) {
+        return deadlineMillis == NOT_STARTED || computeOverdueBytes(nowMillis, backlogBytes) > 0;
+    }
+
+    /** The schedule falls evenly from the first backlog to 0 at the deadline. */
+    private double computeOverdueBytes(long nowMillis, long backlogBytes) {
+        return (double) backlogBytes - bytesPerMilli * (double) Math.max(0, deadlineMillis - nowMillis);
     }
 }

@@ -126,6 +126,11 @@ public final class Leader {
         return lastHolderIndex > log.getCommitIndex();
     }
 
+    /** Returns whether a follower has received less of its paced backlog than the slowest schedule requires. */
+    public boolean hasOverdueBacklog() {
+        return replicators.computeMaximum(replicator -> replicator.isBacklogOverdue() ? 1 : 0) != 0;
+    }
+
     public long getUncommittedBytes() {
         return log.countBytes(log.getCommitIndex(), log.getLastIndex());
     }

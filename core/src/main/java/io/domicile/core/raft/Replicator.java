@@ -145,13 +145,23 @@ final class Replicator {
         return streaming;
     }
 
-    boolean isPaced() {
+    private boolean isPaced() {
         return !streaming && !probing;
     }
 
-    void setPacing(boolean newPacesBacklog) {
+    boolean isBacklogOverdue() {
+        return isPaced() && pacer.isOverdue(clock.getNowMillis(), log.countBytes(nextIndex - 1, log.getLastIndex()));
+    }
+
+    /** Returns whether {@link #sendBacklogSlice} may send anything. */
+    boolean updatePacing(boolean newPacesBacklog) {
         pacesBacklog = newPacesBacklog;
         setProbing(probing);
+        if (isPaced() && pacer.checkDeferral(clock.getNowMillis())) {
+            pacedLastIndex = log.getLastIndex();
+            return nextIndex <= log.getBaseIndex();
+        }
+        return isPaced();
     }
 
     /** Returns whether the follower took part in the latest commit, and will probably take part in the next. */

@@ -76,12 +76,11 @@ final class ReplicatorSet {
         }
     }
 
-    /** Returns whether any follower's backlog is paced now. */
+    /** Returns whether {@link #sendBacklogSlices} may send anything. */
     boolean updatePacing(boolean pacesBacklog) {
         boolean isAnyPaced = false;
         for (Replicator replicator : replicators) {
-            replicator.setPacing(pacesBacklog);
-            isAnyPaced |= replicator.isPaced();
+            isAnyPaced |= replicator.updatePacing(pacesBacklog);
         }
         return isAnyPaced;
     }

@@ -17,7 +17,10 @@ public enum WorkClass {
     /** Catch-up and rebuilds of a replica that no quorum needs. */
     CATCH_UP(0.1),
     MOVE(0.05),
-    SCRUB(0.01);
+    SCRUB(0.01),
+
+    /** Work that is ahead of its schedule, and therefore yields to a saturated loop. */
+    AHEAD_OF_SCHEDULE(0.002);
 
     private final double minShare;
 
