@@ -22,6 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Deploys one jurisdiction from {@code init} with the mounts, names, certificates and files that real sites have. */
 @Timeout(240)
@@ -116,6 +118,23 @@ class HostIT {
                 .containsPattern("domicile_customers.shard=.0.. [2-9]")
                 .containsPattern("domicile_version.version=.\\d")
                 .containsPattern("domicile_memory_bytes.kind=.resident.. [1-9]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ulimit -n 64, LimitNOFILE",
+        "ulimit -f 1000, LimitFSIZE",
+        "mount -t proc -o subset=pid proc /proc, ProcSubset"
+    })
+    void namesRestrictionThatPreventsStart(String restriction, String expectedSetting) {
+        List<String> command =
+                new ArrayList<>(List.of("unshare", "--mount", "sh", "-c", restriction + " && exec \"$@\"", "sh"));
+        command.addAll(createServerCommand(NODES.getFirst()));
+
+        assertThat(CommandResult.runCommand(command).stderr().lines())
+                .first()
+                .asString()
+                .contains(expectedSetting);
     }
 
     @Test
