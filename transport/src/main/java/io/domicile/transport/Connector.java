@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** Opens connections to nodes. Thread-safe. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in the promise of the handshake.
 public final class Connector {
-    /** Bounds the TCP connect, so that a lost SYN is not retried with the kernel's growing backoff. */
 
     /** Long, because a process that has just started handles many TLS handshakes with cold code. */
     private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;

@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 
 /** Opens TCP connections to hosts that may have several addresses. */
 public final class Dialer {
+    /** Bounds the TCP connect, so that a lost SYN is not retried with the kernel's growing backoff. */
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
     /** A host name lookup blocks, so it must not run on an event loop. */
