@@ -25,6 +25,7 @@ import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.StreamAcknowledgement;
 import io.domicile.protocol.wire.StreamChunk;
 import io.domicile.storage.DamagedCustomerException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -40,6 +41,8 @@ final class CopySender {
     /** Bounds a step whose customers have few records or none. */
     private static final int MAX_BATCH_CUSTOMERS = 24;
 
+    private record RetainedBatch(int firstCustomerIndex, long endChunkIndex) {}
+
     private final LocalClock clock;
     private final Counters counters;
     private final Partition partition;
@@ -50,6 +53,7 @@ final class CopySender {
     private final StreamSender<CopyReply> stream;
     private final LoopScheduler.Task task;
     private final ReadAhead readAhead;
+    private final ArrayDeque<RetainedBatch> retainedBatches = new ArrayDeque<>();
     private long session;
 
     /** Null unless a stream is open. */
@@ -105,6 +109,9 @@ final class CopySender {
             return;
         }
         boolean hasProgress = stream.acknowledgeChunks(acknowledgement);
+        while (!retainedBatches.isEmpty() && retainedBatches.peek().endChunkIndex() <= stream.getAcknowledgedCount()) {
+            retainedBatches.remove();
+        }
         if (acknowledgement.getClosed()) {
             closeStream();
         } else if (hasProgress) {
@@ -116,8 +123,10 @@ final class CopySender {
     void eraseCustomer(Digest digest) {
         CopyRequest request = activeRequest;
         if (request != null
+                && !retainedBatches.isEmpty()
                 && request.getCustomersList().stream()
                         .limit(nextCustomerIndex + 1L)
+                        .skip(retainedBatches.peek().firstCustomerIndex())
                         .anyMatch(position -> position.getDigestLow() == digest.low())) {
             counters.count(Counter.COPY_STREAMS_ABORTED);
             closeStream();
@@ -141,6 +150,7 @@ final class CopySender {
     void closeStream() {
         activeRequest = null;
         stream.discardChunks();
+        retainedBatches.clear();
         task.cancelTask();
         closeExport();
     }
@@ -179,6 +189,7 @@ final class CopySender {
     }
 
     private void readBatch(CopyRequest request) {
+        int firstCustomerIndex = nextCustomerIndex;
         List<CustomerChunk> chunks = new ArrayList<>();
         Set<Digest> uncommitted = request.getCheckExhaustion() ? partition.listUncommittedCustomers() : Set.of();
         do {
@@ -197,6 +208,7 @@ final class CopySender {
                         .setData(data)
                         .addAllChunks(data.getIncomplete() ? List.of() : chunks)
                         .build());
+        retainedBatches.add(new RetainedBatch(firstCustomerIndex, stream.getNextIndex()));
         batch.clear();
     }
 

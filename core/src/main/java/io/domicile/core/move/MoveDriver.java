@@ -371,9 +371,8 @@ public final class MoveDriver {
                     new ReadAhead(customers.getStore(), clock, settings.chunkBytes(), () -> wakeCustomer(digest)));
             slots.addTransfer(progress.transfer);
         }
-        // The transfers to one destination share a link, so they also share the bytes of one full window.
-        long otherBytes = slots.sumUnacknowledgedBytes() - progress.transfer.getUnacknowledgedBytes();
-        return progress.transfer.advance(customer, move, settings.getMoveWindowBytes() - otherBytes, batch);
+        long maxWindowBytes = slots.computeWindowShare(progress.transfer, settings.getMoveWindowBytes());
+        return progress.transfer.advance(customer, move, maxWindowBytes, batch);
     }
 
     private TransferSlots getSlots(String destination) {

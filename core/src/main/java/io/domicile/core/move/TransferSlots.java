@@ -52,11 +52,12 @@ final class TransferSlots {
         transfers.remove(transfer);
     }
 
-    long sumUnacknowledgedBytes() {
-        long byteCount = 0;
-        for (Transfer transfer : transfers) {
-            byteCount += transfer.getUnacknowledgedBytes();
+    /** The transfers share a link, and so one window. Each may use what the others leave, and at least an equal part. */
+    long computeWindowShare(Transfer transfer, long windowBytes) {
+        long freeBytes = windowBytes + transfer.getUnacknowledgedBytes();
+        for (Transfer each : transfers) {
+            freeBytes -= each.getUnacknowledgedBytes();
         }
-        return byteCount;
+        return Math.max(freeBytes, windowBytes / transfers.size());
     }
 }
