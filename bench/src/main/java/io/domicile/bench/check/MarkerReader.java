@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -39,9 +40,13 @@ public final class MarkerReader {
     private static final long LOW_BITS = 0x0101_0101_0101_0101L;
     private static final long HIGH_BITS = LOW_BITS << 7;
 
+    /** The pause after a read from the device, as a multiple of its duration. It leaves most of the device's time to commits. */
+    private static final int PAUSE_FACTOR_UNDER_LOAD = 3;
+
     /** Every marker of interest has two known bytes at this offset. Each is repeated in all bytes of its pattern. */
     private final int patternOffset;
 
+    private final int pauseFactor;
     private final long firstPattern;
     private final long secondPattern;
     private final ContentGenerator contents;
@@ -58,15 +63,26 @@ public final class MarkerReader {
 
     /** {@code onMarker} receives the file and the customer index of each marker. */
     public MarkerReader(ContentGenerator contents, ObjIntConsumer<Path> onMarker) {
-        this(contents, onMarker, contents.createMarker(0), 0);
+        this(contents, onMarker, contents.createMarker(0), 0, 0);
     }
 
-    /** Creates a reader that reports all markers of one customer, and skips nearly all others. */
+    /** Creates a reader for nodes under load. It reports all markers of one customer, and skips nearly all others. */
     public MarkerReader(ContentGenerator contents, int customerIndex, ObjIntConsumer<Path> onMarker) {
-        this(contents, onMarker, contents.createMarker(customerIndex), ContentGenerator.MARKER_BYTES - 2);
+        this(
+                contents,
+                onMarker,
+                contents.createMarker(customerIndex),
+                ContentGenerator.MARKER_BYTES - 2,
+                PAUSE_FACTOR_UNDER_LOAD);
     }
 
-    private MarkerReader(ContentGenerator contents, ObjIntConsumer<Path> onMarker, String marker, int patternOffset) {
+    private MarkerReader(
+            ContentGenerator contents,
+            ObjIntConsumer<Path> onMarker,
+            String marker,
+            int patternOffset,
+            int pauseFactor) {
+        this.pauseFactor = pauseFactor;
         this.patternOffset = patternOffset;
         firstPattern = LOW_BITS * marker.charAt(patternOffset);
         secondPattern = LOW_BITS * marker.charAt(patternOffset + 1);
@@ -144,7 +160,9 @@ public final class MarkerReader {
                     channel.read(target, offset);
                 } else {
                     // The page cache would read ahead by several MiB per request, and would keep the data for the node.
+                    long startNanos = System.nanoTime();
                     directFile.read(offset, target);
+                    LockSupport.parkNanos(pauseFactor * (System.nanoTime() - startNanos));
                 }
                 int readCount = target.position() - carriedCount;
                 byteCount += readCount;
