@@ -191,14 +191,14 @@ public final class DomicileClient implements AutoCloseable {
     /** Reads one page, and passes it to {@code listener} without a copy. */
     public void scan(String customerId, ScanQuery query, RequestOptions options, ResultListener listener) {
         ListenerCall call = ListenerCall.acquireCall();
-        Slice request;
+
         try {
-            request = encoder.encodeScan(customerId, query, options, call);
+            call.prepareRequest(encoder.encodeScan(customerId, query, options, call), null);
         } catch (DomicileException e) {
             listener.handleError(e);
             return;
         }
-        sender.sendCall(call, request, listener);
+        sender.sendCall(call, listener);
     }
 
     /** Applies all operations atomically, or none. */
@@ -215,14 +215,14 @@ public final class DomicileClient implements AutoCloseable {
     public void transact(
             String customerId, List<Operation> operations, RequestOptions options, ResultListener listener) {
         ListenerCall call = ListenerCall.acquireCall();
-        Slice request;
+
         try {
-            request = encoder.encodeTransaction(customerId, operations, options, call);
+            encoder.encodeTransaction(customerId, operations, options, call);
         } catch (DomicileException e) {
             listener.handleError(e);
             return;
         }
-        sender.sendCall(call, request, listener);
+        sender.sendCall(call, listener);
     }
 
     /** Makes another region of this jurisdiction the customer's home. No data is copied. */

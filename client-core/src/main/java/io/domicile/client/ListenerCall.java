@@ -1,8 +1,10 @@
 package io.domicile.client;
 
+import com.google.protobuf.ByteString;
 import io.domicile.client.internal.Call;
 import io.domicile.client.internal.ResponseView;
 import io.domicile.client.internal.ShardAddress;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.Slice;
 import io.netty.util.concurrent.FastThreadLocal;
@@ -47,8 +49,16 @@ final class ListenerCall extends Call implements RequestEncoder.WriterSource {
         return writer;
     }
 
-    void prepareCall(Slice request, @Nullable ShardAddress target, ResultDecoder decoder, ResultListener listener) {
+    ListenerCall prepareRequest(Slice request, @Nullable ShardAddress target) {
         setRequest(request, target);
+        return this;
+    }
+
+    void prepareTransaction(Slice request, Digest digest, ByteString issuer, boolean isQuorumRead, boolean isWrite) {
+        setTransaction(request, digest, issuer, isQuorumRead, isWrite);
+    }
+
+    void setListener(ResultDecoder decoder, ResultListener listener) {
         this.decoder = decoder;
         this.listener = listener;
     }

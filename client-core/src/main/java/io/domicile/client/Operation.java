@@ -17,8 +17,11 @@ import static io.domicile.protocol.wire.Operation.VALUE_FIELD_NUMBER;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.RequestValidator;
+import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.OperationType;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** One step of a transaction. Later steps see the effects of earlier ones. Immutable. */
 public final class Operation {
@@ -82,6 +85,24 @@ public final class Operation {
     /** Returns the size of the operation in a request. */
     public int getEncodedBytes() {
         return encodedBytes;
+    }
+
+    boolean isMutation() {
+        return type != OperationType.OPERATION_TYPE_GET && type != OperationType.OPERATION_TYPE_CHECK;
+    }
+
+    int getContentBytes() {
+        return key.size() + value.size();
+    }
+
+    @Nullable
+    Failure findFailure() {
+        return RequestValidator.validateOperation(
+                type,
+                key.size(),
+                value.size(),
+                condition.version().isPresent() || condition.present(),
+                condition.absent());
     }
 
     /** Writes exactly the bytes of protobuf-java, because their hash is stored with an idempotency key. */

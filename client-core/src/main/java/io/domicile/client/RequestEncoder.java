@@ -4,10 +4,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Digester;
-import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.codec.ProtoWriter;
-import io.domicile.protocol.codec.RequestView;
+import io.domicile.protocol.codec.RequestValidator;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.Request;
@@ -16,6 +15,7 @@ import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.Transaction;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the fields of a customer's request that all its attempts share. Every
@@ -44,32 +44,38 @@ final class RequestEncoder {
         digester = ThreadLocal.withInitial(() -> new Digester(clusterSecret));
     }
 
-    Slice encodeTransaction(
-            String customerId, List<Operation> transaction, RequestOptions options, WriterSource writers) {
+    /** Validates a transaction, makes it the request of {@code call}, and returns its bytes. */
+    Slice encodeTransaction(String customerId, List<Operation> transaction, RequestOptions options, ListenerCall call) {
+        Digest digest = computeDigest(customerId);
+        ByteString issuer = getIssuer(customerId);
         // It copies no unmodifiable list. An index then needs no allocation, unlike an iterator.
         List<Operation> operations = List.copyOf(transaction);
-        long byteCount = 0;
+        throwIfFailed(
+                RequestValidator.validateIdempotencyKey(options.idempotencyKey().size()));
+        throwIfFailed(RequestValidator.validateTransactionSize(operations.size(), 0));
+        int byteCount = 0;
+        int contentBytes = 0;
+        boolean isWrite = false;
         for (int index = 0; index < operations.size(); index++) {
-            int size = operations.get(index).getEncodedBytes();
-            byteCount += CodedOutputStream.computeUInt32Size(Transaction.OPERATIONS_FIELD_NUMBER, size) + (long) size;
+            Operation operation = operations.get(index);
+            Failure failure = operation.findFailure();
+            throwIfFailed(failure == null ? null : RequestValidator.addOperationIndex(failure, index));
+            int size = operation.getEncodedBytes();
+            byteCount += CodedOutputStream.computeUInt32Size(Transaction.OPERATIONS_FIELD_NUMBER, size) + size;
+            contentBytes += operation.getContentBytes();
+            isWrite |= operation.isMutation();
         }
-        // The validation of the encoded request names the exact limit for any transaction that is not this large.
-        if (byteCount > Limits.MAX_FRAME_BYTES || operations.size() > RequestView.MAX_DECODED_OPERATIONS) {
-            throw new DomicileException(
-                    ErrorCode.TOO_LARGE,
-                    "the transaction has " + operations.size() + " operations and " + byteCount
-                            + " bytes; the limits are "
-                            + Limits.MAX_OPERATIONS + " operations, " + Limits.MAX_TRANSACTION_BYTES + " bytes, and "
-                            + Limits.MAX_VALUE_BYTES + " bytes per value");
-        }
-        ProtoWriter writer = beginRequest(customerId, options, (int) byteCount, writers);
-        writer.writeLengthPrefix(Request.TRANSACTION_FIELD_NUMBER, (int) byteCount);
+        throwIfFailed(RequestValidator.validateTransactionSize(operations.size(), contentBytes));
+        ProtoWriter writer = beginRequest(digest, issuer, options, byteCount, call);
+        writer.writeLengthPrefix(Request.TRANSACTION_FIELD_NUMBER, byteCount);
         for (int index = 0; index < operations.size(); index++) {
             Operation operation = operations.get(index);
             writer.writeLengthPrefix(Transaction.OPERATIONS_FIELD_NUMBER, operation.getEncodedBytes());
             operation.writeFields(writer);
         }
-        return writer.getSlice();
+        Slice request = writer.getSlice();
+        call.prepareTransaction(request, digest, issuer, options.quorumRead(), isWrite);
+        return request;
     }
 
     Slice encodeScan(String customerId, ScanQuery query, RequestOptions options, WriterSource writers) {
@@ -130,13 +136,19 @@ final class RequestEncoder {
 
     private ProtoWriter beginRequest(
             String customerId, RequestOptions options, int commandBytes, WriterSource writers) {
+        return beginRequest(computeDigest(customerId), getIssuer(customerId), options, commandBytes, writers);
+    }
+
+    private Digest computeDigest(String customerId) {
         Contents.requireWellFormed(customerId);
-        Failure failure = Requests.validateCustomerId(customerId);
+        throwIfFailed(Requests.validateCustomerId(customerId));
+        return digester.get().computeDigest(customerId);
+    }
+
+    private static void throwIfFailed(@Nullable Failure failure) {
         if (failure != null) {
             throw new DomicileException(failure, RequestTrace.NOT_SENT);
         }
-        return beginRequest(
-                digester.get().computeDigest(customerId), getIssuer(customerId), options, commandBytes, writers);
     }
 
     private static ProtoWriter beginRequest(

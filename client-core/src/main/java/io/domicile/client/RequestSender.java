@@ -28,7 +28,8 @@ final class RequestSender {
     <T> CompletableFuture<T> sendRequest(
             Supplier<Slice> requestEncoder, BiFunction<ResponseView, RequestTrace, T> resultFactory) {
         return createFuture(
-                resultFactory, listener -> sendCall(ListenerCall.acquireCall(), requestEncoder.get(), listener));
+                resultFactory,
+                listener -> sendCall(ListenerCall.acquireCall().prepareRequest(requestEncoder.get(), null), listener));
     }
 
     /** Returns the future of the request that {@code sender} sends. If that refuses an argument, the future fails. */
@@ -43,15 +44,15 @@ final class RequestSender {
         return future;
     }
 
-    void sendCall(ListenerCall call, Slice request, ResultListener listener) {
-        call.prepareCall(request, null, decoder, Objects.requireNonNull(listener, "listener"));
+    void sendCall(ListenerCall call, ResultListener listener) {
+        call.setListener(decoder, Objects.requireNonNull(listener, "listener"));
         dispatcher.dispatchCall(call.getPartition(topology), call);
     }
 
     CompletableFuture<Response> sendToShard(ShardAddress target, Request request) {
         return createFuture((response, trace) -> response.toMessage(), listener -> {
             ListenerCall call = ListenerCall.acquireCall();
-            call.prepareCall(new Slice().wrap(request.toByteArray()), target, decoder, listener);
+            call.prepareRequest(new Slice().wrap(request.toByteArray()), target).setListener(decoder, listener);
             dispatcher.dispatchCall(target.shardIndex(), call);
         });
     }

@@ -8,7 +8,9 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.Digester;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.RequestValidator;
 import io.domicile.protocol.codec.RequestView;
+import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Scan;
@@ -29,8 +31,9 @@ class RequestEncoderTest {
     private final SplittableRandom random = new SplittableRandom(1);
 
     @Test
-    void encodesRandomTransactionsExactlyAsProtobufJavaDoes() {
-        for (int count = 0; count < 5_000; count++) {
+    void encodesRandomTransactionsAsProtobufJavaDoesOrRefusesThemAsANodeDoes() {
+        int validCount = 0;
+        for (int count = 0; count < 20_000; count++) {
             Transaction.Builder expected = Transaction.newBuilder();
             List<Operation> operations = new ArrayList<>();
             for (int remaining = random.nextInt(5); remaining > 0; remaining--) {
@@ -38,13 +41,22 @@ class RequestEncoderTest {
             }
             RequestOptions options = drawOptions();
 
-            assertThat(encoder.encodeTransaction(CUSTOMER_ID, operations, options, ProtoWriter::new)
-                            .toByteArray())
-                    .isEqualTo(createRequest(options)
-                            .setTransaction(expected)
-                            .build()
-                            .toByteArray());
+            Request request = createRequest(options).setTransaction(expected).build();
+            Failure failure = RequestValidator.validate(RequestView.copyOf(request));
+
+            if (failure == null) {
+                validCount++;
+                assertThat(encoder.encodeTransaction(CUSTOMER_ID, operations, options, ListenerCall.acquireCall())
+                                .toByteArray())
+                        .isEqualTo(request.toByteArray());
+            } else {
+                assertThatExceptionOfType(DomicileException.class)
+                        .isThrownBy(() ->
+                                encoder.encodeTransaction(CUSTOMER_ID, operations, options, ListenerCall.acquireCall()))
+                        .withMessage(new DomicileException(failure, RequestTrace.NOT_SENT).getMessage());
+            }
         }
+        assertThat(validCount).isBetween(2_000, 18_000);
     }
 
     @Test
@@ -79,7 +91,7 @@ class RequestEncoderTest {
                 Collections.nCopies(RequestView.MAX_DECODED_OPERATIONS + 1, Operation.get("key")))) {
             assertThatExceptionOfType(DomicileException.class)
                     .isThrownBy(() -> encoder.encodeTransaction(
-                            CUSTOMER_ID, operations, RequestOptions.DEFAULT, ProtoWriter::new))
+                            CUSTOMER_ID, operations, RequestOptions.DEFAULT, ListenerCall.acquireCall()))
                     .matches(error -> error.getCode() == ErrorCode.TOO_LARGE);
         }
     }

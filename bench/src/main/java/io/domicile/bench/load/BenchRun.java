@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 /** One run of a workload, from loading the customers to the report. Closing it closes its clients. */
 public final class BenchRun implements AutoCloseable {
     /** An open loop sends and receives in batches, which are this far apart. Both waits count toward the latency. */
-    private static final Duration OPEN_LOOP_CYCLE = Duration.ofNanos(300_000);
+    private static final Duration OPEN_LOOP_CYCLE = Duration.ofNanos(400_000);
 
     /** A lower bound of the model's size, by which a run that cannot fit is refused before it loads anything. */
     private static final long HEAP_BYTES_PER_CUSTOMER = 512;

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 /** Encodes a {@link RequestFrame} in a buffer that all links of a core share. It keeps no contents after a send. */
 final class AttemptWriter {
     private final ProtoWriter frame = new ProtoWriter();
-    private final ProtoWriter attemptFields = new ProtoWriter();
+
     private final long originNanos;
 
     /** Creates a writer whose times are positive from {@code nowNanos} on. */
@@ -17,11 +17,10 @@ final class AttemptWriter {
 
     /** Appends the current attempt of {@code call}. */
     void addAttempt(Call call) {
-        call.writeAttemptFields(attemptFields, originNanos);
-        frame.writeLengthPrefix(RequestFrame.REQUESTS_FIELD_NUMBER, call.getRequestBytes() + attemptFields.getLength());
+        int attemptOffset = frame.beginMessage(RequestFrame.REQUESTS_FIELD_NUMBER);
+        call.writeAttemptFields(frame, originNanos);
+        frame.endMessage(attemptOffset, call.getRequestBytes());
         frame.writeRawBytes(call.getEncodedRequest());
-        frame.writeRawBytes(attemptFields.getSlice());
-        attemptFields.clear();
     }
 
     /** Sends the added attempts. A frame without any is a ping. */

@@ -1,5 +1,6 @@
 package io.domicile.client.internal;
 
+import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
@@ -52,8 +53,7 @@ public abstract class Call {
 
     private Slice encodedRequest = NO_REQUEST;
     private int requestBytes;
-    private int issuerOffset;
-    private int issuerLength;
+    private ByteString issuer = ByteString.EMPTY;
 
     /** The fields of a re-home or a move that only an attempt with a placement version carries; otherwise null. */
     private Request.@Nullable Builder placementFields;
@@ -155,6 +155,20 @@ public abstract class Call {
     /** Creates a call that needs {@link #setRequest} before it is submitted. */
     protected Call() {}
 
+    /** Like {@link #setRequest} for a valid transaction, which need not be decoded again. */
+    protected final void setTransaction(
+            Slice encoded, Digest digest, ByteString issuer, boolean isQuorumRead, boolean isWrite) {
+        digestHigh = digest.high();
+        digestLow = digest.low();
+        command = Request.CommandCase.TRANSACTION;
+        this.isQuorumRead = isQuorumRead;
+        this.isWrite = isWrite;
+        needsResidence = true;
+        encodedRequest = encoded;
+        requestBytes = encoded.getLength();
+        this.issuer = issuer;
+    }
+
     /** Validates the request of a new or a reset call. */
     protected final void setRequest(Slice encoded, @Nullable ShardAddress target) {
         RequestView request = REQUEST_VIEW.get().wrap(encoded);
@@ -178,8 +192,7 @@ public abstract class Call {
         needsResidence = request.needsResidence();
         encodedRequest = encoded;
         requestBytes = encoded.getLength();
-        issuerOffset = request.getIssuer().getOffset();
-        issuerLength = request.getIssuer().getLength();
+        issuer = request.getIssuer().toByteString();
         this.target = target;
         request.clear();
     }
@@ -259,8 +272,8 @@ public abstract class Call {
         return isDone;
     }
 
-    final Slice getIssuer() {
-        return new Slice().wrap(encodedRequest.getArray(), issuerOffset, issuerLength);
+    final ByteString getIssuer() {
+        return issuer;
     }
 
     final Digest getDigest() {

@@ -271,7 +271,7 @@ public final class ClientCore {
         if (call.validationFailure != null || call.command != Request.CommandCase.CREATE_CUSTOMER) {
             return call.validationFailure;
         }
-        String issuer = call.getIssuer().toByteString().toStringUtf8();
+        String issuer = call.getIssuer().toStringUtf8();
         return issuer.equals(jurisdiction)
                 ? null
                 : Failure.newBuilder()

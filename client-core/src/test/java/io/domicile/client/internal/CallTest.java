@@ -2,6 +2,7 @@ package io.domicile.client.internal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.ProbeQuery;
@@ -24,7 +25,8 @@ class CallTest {
             Request.CommandCase.SCAN,
             new ShardAddress(7, 7),
             new Slice(),
-            new RetryBudget());
+            new RetryBudget(),
+            ByteString.copyFromUtf8("7"));
 
     private static final class EmptyCall extends Call {
         @Override

@@ -20,9 +20,9 @@ public final class RequestValidator {
 
     /** Returns why the request's command is malformed or too large, or null. */
     public static @Nullable Failure validate(RequestView request) {
-        int keySize = request.getIdempotencyKey().getLength();
-        if (keySize > Limits.MAX_IDEMPOTENCY_KEY_BYTES) {
-            return reportTooLarge("idempotency key", keySize, Limits.MAX_IDEMPOTENCY_KEY_BYTES);
+        Failure keyFailure = validateIdempotencyKey(request.getIdempotencyKey().getLength());
+        if (keyFailure != null) {
+            return keyFailure;
         }
         Failure regionFailure = validateHome(request.getClientRegion());
         if (regionFailure != null) {
@@ -47,8 +47,14 @@ public final class RequestValidator {
         };
     }
 
-    private static @Nullable Failure validateTransaction(RequestView request) {
-        int count = request.getOperationCount();
+    public static @Nullable Failure validateIdempotencyKey(int byteCount) {
+        return byteCount > Limits.MAX_IDEMPOTENCY_KEY_BYTES
+                ? reportTooLarge("idempotency key", byteCount, Limits.MAX_IDEMPOTENCY_KEY_BYTES)
+                : null;
+    }
+
+    /** {@code byteCount} is the sum of the keys and values of {@code count} operations. */
+    public static @Nullable Failure validateTransactionSize(int count, long byteCount) {
         if (count == 0) {
             return reportInvalid("a transaction needs at least one operation");
         }
@@ -57,21 +63,40 @@ public final class RequestValidator {
                     FailureCode.FAILURE_CODE_TOO_LARGE,
                     "the transaction has " + count + " operations; the limit is " + Limits.MAX_OPERATIONS);
         }
-        long byteCount = 0;
-        for (int index = 0; index < count; index++) {
-            OperationView operation = request.getOperation(index);
-            Failure failure = validateOperation(operation);
-            if (failure != null) {
-                return failure.toBuilder()
-                        .setDetail("operation " + index + ": " + failure.getDetail())
-                        .setOperationIndex(index)
-                        .build();
-            }
-            byteCount += operation.getKey().getLength() + operation.getValue().getLength();
-        }
+
         return byteCount > Limits.MAX_TRANSACTION_BYTES
                 ? reportTooLarge("transaction", byteCount, Limits.MAX_TRANSACTION_BYTES)
                 : null;
+    }
+
+    /** Returns the failure of a transaction whose operation at {@code index} has {@code failure}. */
+    public static Failure addOperationIndex(Failure failure, int index) {
+        return failure.toBuilder()
+                .setDetail("operation " + index + ": " + failure.getDetail())
+                .setOperationIndex(index)
+                .build();
+    }
+
+    private static @Nullable Failure validateTransaction(RequestView request) {
+        int count = request.getOperationCount();
+        long byteCount = 0;
+        for (int index = 0; index < count && count <= Limits.MAX_OPERATIONS; index++) {
+            OperationView operation = request.getOperation(index);
+            Slice key = operation.getKey();
+            int valueBytes = operation.getValue().getLength();
+            Failure failure = validateOperation(
+                    operation.getType(),
+                    key.getLength(),
+                    valueBytes,
+                    operation.hasIfVersion() || operation.getIfPresent(),
+                    operation.getIfAbsent());
+            failure = failure != null ? failure : validateKey("record key", key);
+            if (failure != null) {
+                return addOperationIndex(failure, index);
+            }
+            byteCount += key.getLength() + valueBytes;
+        }
+        return validateTransactionSize(count, byteCount);
     }
 
     private static @Nullable Failure validateRestore(RestoreRecords restore) {
@@ -103,23 +128,25 @@ public final class RequestValidator {
                 : validateCustomerId(restore.getCustomerId());
     }
 
-    private static @Nullable Failure validateOperation(OperationView operation) {
-        if (operation.getType() == OperationType.UNRECOGNIZED) {
+    /** Checks all but the encoding of the key. {@code needsRecord} is set by {@code if_version} and {@code if_present}. */
+    public static @Nullable Failure validateOperation(
+            OperationType type, int keyBytes, int valueBytes, boolean needsRecord, boolean ifAbsent) {
+        if (type == OperationType.UNRECOGNIZED) {
             return reportInvalid("the type is unknown");
         }
-        if (operation.getValue().getLength() > Limits.MAX_VALUE_BYTES) {
-            return reportTooLarge("value", operation.getValue().getLength(), Limits.MAX_VALUE_BYTES);
+        if (valueBytes > Limits.MAX_VALUE_BYTES) {
+            return reportTooLarge("value", valueBytes, Limits.MAX_VALUE_BYTES);
         }
-        boolean needsRecord = operation.hasIfVersion() || operation.getIfPresent();
-        if (needsRecord && operation.getIfAbsent()) {
+        if (needsRecord && ifAbsent) {
             return reportInvalid("if_absent contradicts if_version and if_present");
         }
-        if (operation.getType() == OperationType.OPERATION_TYPE_CHECK && !needsRecord && !operation.getIfAbsent()) {
+        if (type == OperationType.OPERATION_TYPE_CHECK && !needsRecord && !ifAbsent) {
             return reportInvalid("check needs if_version, if_present or if_absent");
         }
-        return operation.getKey().isEmpty()
-                ? reportInvalid("the record key is empty")
-                : validateKey("record key", operation.getKey());
+        if (keyBytes > Limits.MAX_KEY_BYTES) {
+            return reportTooLarge("record key", keyBytes, Limits.MAX_KEY_BYTES);
+        }
+        return keyBytes == 0 ? reportInvalid("the record key is empty") : null;
     }
 
     private static @Nullable Failure validateScan(ScanView scan) {
