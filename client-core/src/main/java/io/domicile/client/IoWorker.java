@@ -102,10 +102,7 @@ final class IoWorker implements ClientNetwork {
     void submitCall(Call call) {
         if (loop.inEventLoop() && !isClosed && core.getOutstandingCount() < maxOutstandingCount) {
             core.submit(call);
-            if (!isLocalFlushQueued) {
-                isLocalFlushQueued = true;
-                loop.execute(localFlush);
-            }
+            queueLocalFlush();
             return;
         }
         if (!inbox.offer(call)) {
@@ -181,7 +178,17 @@ final class IoWorker implements ClientNetwork {
     private void tick() {
         core.tick();
         core.setHostIsolated(isolationCheck.getAsBoolean());
-        core.flush();
+        queueLocalFlush();
+    }
+
+    /** Flushes after the loop's queued tasks, so that the calls that they start share the frames. */
+    private void queueLocalFlush() {
+        if (isClosed || loop.isShuttingDown()) {
+            core.flush();
+        } else if (!isLocalFlushQueued) {
+            isLocalFlushQueued = true;
+            loop.execute(localFlush);
+        }
     }
 
     private void flushLocalCalls() {
@@ -213,7 +220,7 @@ final class IoWorker implements ClientNetwork {
         int callCount = takeCalls(MAX_CALLS_PER_TASK, core::submit);
         boolean isPartialBatch = (callCount > 0 || hasEvents) && callCount < MAX_CALLS_PER_TASK;
         hasEvents = false;
-        core.flush();
+        queueLocalFlush();
         if (isPartialBatch && core.getOutstandingCount() >= MIN_CALLS_FOR_BATCH_INTERVAL) {
             loop.schedule(this::flushBatch, BATCH_INTERVAL_MICROS, TimeUnit.MICROSECONDS);
             return;

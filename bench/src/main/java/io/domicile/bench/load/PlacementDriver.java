@@ -38,6 +38,9 @@ final class PlacementDriver {
     /** A move is polled after this fraction of its age, which bounds the error of its time to done. */
     private static final int POLL_AGE_DIVISOR = 20;
 
+    /** The time of a poll is rounded down to a multiple of this, so that polls share their frames. */
+    private static final long POLL_GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     private final RunContext context;
     private final TaskQueue tasks;
     private final RequestRunner runner;
@@ -358,7 +361,9 @@ final class PlacementDriver {
 
         private void schedulePoll(long nowNanos) {
             long delayNanos = Math.clamp((nowNanos - startNanos) / POLL_AGE_DIVISOR, MIN_POLL_NANOS, MAX_POLL_NANOS);
-            tasks.scheduleTask(delayNanos, this::sendRequest);
+            tasks.scheduleTask(
+                    delayNanos - Math.floorMod(context.clock().getNanos() + delayNanos, POLL_GRID_NANOS),
+                    this::sendRequest);
         }
 
         private void setQueued(boolean isQueued) {
