@@ -56,7 +56,7 @@ class RequestEncoderTest {
                         .withMessage(new DomicileException(failure, RequestTrace.NOT_SENT).getMessage());
             }
         }
-        assertThat(validCount).isBetween(2_000, 18_000);
+        assertThat(validCount).isBetween(5_000, 18_000);
     }
 
     @Test
@@ -98,10 +98,10 @@ class RequestEncoderTest {
 
     /** Returns a random operation, and sets the same fields in {@code expected}. */
     private Operation drawOperation(io.domicile.protocol.wire.Operation.Builder expected) {
-        String key = drawText();
+        String key = drawText(11);
         Condition condition = new Condition(
                 random.nextBoolean() ? OptionalLong.of(drawLong()) : OptionalLong.empty(),
-                random.nextBoolean(),
+                random.nextInt(4) == 0,
                 random.nextBoolean());
         expected.setKey(ByteString.copyFromUtf8(key))
                 .setType(OperationType.forNumber(random.nextInt(5)))
@@ -128,12 +128,16 @@ class RequestEncoderTest {
     }
 
     private RequestOptions drawOptions() {
-        return new RequestOptions(Contents.ofUtf8(drawText()), random.nextBoolean());
+        return new RequestOptions(Contents.ofUtf8(drawText(9)), random.nextBoolean());
     }
 
     /** Returns text whose encoded length is 0, or needs a varint of one to three bytes. */
     private String drawText() {
-        return (random.nextBoolean() ? "k" : "€").repeat(random.nextInt(1 << random.nextInt(15)));
+        return drawText(15);
+    }
+
+    private String drawText(int lengthBitLimit) {
+        return (random.nextBoolean() ? "k" : "€").repeat(random.nextInt(1 << random.nextInt(lengthBitLimit)));
     }
 
     private long drawLong() {
