@@ -10,6 +10,7 @@ import io.domicile.protocol.codec.Slice;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,7 +66,7 @@ final class ListenerCall extends Call implements RequestEncoder.WriterSource {
 
     @Override
     protected int prefetchReceiver() {
-        return listener instanceof ClientFuture ? 1 : 0;
+        return listener instanceof CompletableFuture<?> future ? future.getNumberOfDependents() : 0;
     }
 
     @Override
