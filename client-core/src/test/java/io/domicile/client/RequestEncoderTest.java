@@ -33,7 +33,7 @@ class RequestEncoderTest {
     @Test
     void encodesRandomTransactionsAsProtobufJavaDoesOrRefusesThemAsANodeDoes() {
         int validCount = 0;
-        for (int count = 0; count < 20_000; count++) {
+        for (int count = 0; count < 25_000; count++) {
             Transaction.Builder expected = Transaction.newBuilder();
             List<Operation> operations = new ArrayList<>();
             for (int remaining = random.nextInt(5); remaining > 0; remaining--) {
