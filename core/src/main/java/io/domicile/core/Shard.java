@@ -441,6 +441,10 @@ public final class Shard {
         return heartbeats.isIsolated();
     }
 
+    public boolean isBusy() {
+        return health.isBusy();
+    }
+
     public boolean isLeading() {
         return partitions.getGroups().stream().anyMatch(group -> group.getLeader() != null);
     }

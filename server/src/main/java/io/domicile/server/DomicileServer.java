@@ -244,7 +244,9 @@ public final class DomicileServer implements AutoCloseable {
         listener.durableStarts.acquireUninterruptibly(shards.size());
         directory.markTrusted();
         if (shards.stream().mapToLong(ShardRunner::getInitialLogPosition).sum() >= MIN_LOGGED_RECORDS_FOR_WARM_UP) {
-            WarmUpThread.startThread(running -> shards.forEach(shard -> shard.setWarmingUp(running)));
+            WarmUpThread.startWarmUp(running -> shards.forEach(shard -> shard.setWarmingUp(running)));
+        } else {
+            shards.getFirst().runWhenBusy(WarmUpThread::startProfiling);
         }
     }
 

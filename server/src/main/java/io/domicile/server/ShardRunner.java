@@ -36,6 +36,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,6 +72,7 @@ final class ShardRunner implements ShardInput {
     private final Runnable flushTask = this::flushBatch;
     private final Runnable nextCycleTask = this::requestFlush;
     private long cycleStartNanos;
+    private @Nullable Runnable firstLoadAction;
     private boolean isFlushPending;
     private boolean closed;
 
@@ -161,6 +163,11 @@ final class ShardRunner implements ShardInput {
     /** Completes a handshake now or later. It must be called on the loop. */
     void admitConnection(Connection connection, Runnable activation) {
         startupGate.admit(connection.getHello(), connection.getPeer().role(), activation);
+    }
+
+    /** Runs {@code action} on the loop when the shard is first busy. */
+    void runWhenBusy(Runnable action) {
+        postEvent(() -> firstLoadAction = action);
     }
 
     void setWarmingUp(boolean warmingUp) {
@@ -254,6 +261,10 @@ final class ShardRunner implements ShardInput {
         shard.tick();
         heapReserveBytes.setRelease(shard.getHeapReserveBytes());
         startupGate.tick();
+        if (firstLoadAction != null && shard.isBusy()) {
+            firstLoadAction.run();
+            firstLoadAction = null;
+        }
     }
 
     private void flushBatch() {

@@ -64,6 +64,9 @@ final class Link {
     /** The calls that address the shard itself, such as lease renewals. They do not wait for {@link #maxCallId}. */
     private final ArrayDeque<Call> controlCalls = new ArrayDeque<>(0);
 
+    /** Small calls that are older than those of {@link #smallCalls}, because they have waited for a leader. */
+    private final ArrayDeque<Call> olderCalls = new ArrayDeque<>(0);
+
     private final ArrayDeque<Call> smallCalls = new ArrayDeque<>();
     private final ArrayDeque<Call> largeCalls = new ArrayDeque<>();
 
@@ -181,7 +184,7 @@ final class Link {
     }
 
     boolean hasQueuedCalls() {
-        return !smallCalls.isEmpty() || !largeCalls.isEmpty() || !controlCalls.isEmpty();
+        return hasSmallCalls() || !largeCalls.isEmpty() || !controlCalls.isEmpty();
     }
 
     void enqueueCall(Call call, long nowNanos) {
@@ -195,9 +198,22 @@ final class Link {
         }
         if (maxCallId != UNLIMITED && call.target != null) {
             controlCalls.add(call);
+        } else if (maxCallId != UNLIMITED && mayOvertake(call, nowNanos)) {
+            olderCalls.add(call);
         } else {
             (call.getRequestBytes() < LARGE_REQUEST_BYTES ? smallCalls : largeCalls).add(call);
         }
+    }
+
+    private boolean mayOvertake(Call call, long nowNanos) {
+        return call.getRequestBytes() < LARGE_REQUEST_BYTES
+                && !smallCalls.isEmpty()
+                && call.startNanos - smallCalls.element().startNanos < 0
+                && !call.isOverdue(nowNanos);
+    }
+
+    private boolean hasSmallCalls() {
+        return !smallCalls.isEmpty() || !olderCalls.isEmpty();
     }
 
     void setMaxCallId(long newMaxCallId) {
@@ -210,8 +226,7 @@ final class Link {
 
     boolean canSendFrame() {
         boolean hasSendableCall = !controlCalls.isEmpty()
-                || ((!smallCalls.isEmpty() || findSendableLargeCall() != null)
-                        && attempts.getNextCallId() <= maxCallId);
+                || ((hasSmallCalls() || findSendableLargeCall() != null) && attempts.getNextCallId() <= maxCallId);
         return hasSendableCall && state == State.CONNECTED && network.isWritable(address);
     }
 
@@ -223,9 +238,10 @@ final class Link {
     void sendFrame(long nowNanos) {
         Call largeCall = findSendableLargeCall();
         boolean sendsLarge =
-                largeCall != null && (smallCalls.isEmpty() || overtakingByteCount >= largeCall.getRequestBytes());
+                largeCall != null && (!hasSmallCalls() || overtakingByteCount >= largeCall.getRequestBytes());
         boolean sendsControl = !controlCalls.isEmpty();
-        ArrayDeque<Call> queue = sendsControl ? controlCalls : sendsLarge ? largeCalls : smallCalls;
+        ArrayDeque<Call> smallQueue = olderCalls.isEmpty() ? smallCalls : olderCalls;
+        ArrayDeque<Call> queue = sendsControl ? controlCalls : sendsLarge ? largeCalls : smallQueue;
         long maxCount =
                 sendsControl ? MAX_FRAME_CALLS : Math.min(MAX_FRAME_CALLS, maxCallId - attempts.getNextCallId() + 1);
         boolean sendsNewest = maxCallId != UNLIMITED && queue.element().isOverdue(nowNanos);
@@ -313,6 +329,7 @@ final class Link {
     void tick(long nowNanos, long stalledNanos) {
         retryBudget.tick();
         retryBudget.releaseCalls(nowNanos, rerouter);
+        dropAbandonedCalls(olderCalls);
         dropAbandonedCalls(smallCalls);
         dropAbandonedCalls(largeCalls);
         switch (state) {
@@ -411,11 +428,13 @@ final class Link {
         unreachableSinceNanos = nowNanos;
         List<Call> calls = attempts.removeAllCalls();
         calls.forEach(Call::abandonAttempt);
+        calls.addAll(olderCalls);
         calls.addAll(smallCalls);
         calls.addAll(largeCalls);
         calls.addAll(controlCalls);
 
         controlCalls.clear();
+        olderCalls.clear();
         smallCalls.clear();
         largeCalls.clear();
         calls.forEach(rerouter);

@@ -125,7 +125,7 @@ final class FailbackRamp {
         if (isPaused || (isHostWarmingUp && load.isBusy())) {
             return false;
         }
-        if (nowMillis >= nextGrantMillis && grantedGroups.add(group)) {
+        if (nowMillis >= nextGrantMillis && !yieldsStep(group, allGroups) && grantedGroups.add(group)) {
             lastGrantMillis = nowMillis;
         }
         boolean isGranted = grantedGroups.contains(group);
@@ -135,6 +135,15 @@ final class FailbackRamp {
                     nowMillis + DURATION_MILLIS / listHomeGroups(allGroups).size();
         }
         return isGranted;
+    }
+
+    /** The catalog's group relieves no leader, so it comes last. */
+    private boolean yieldsStep(RaftGroup group, List<RaftGroup> allGroups) {
+        return group.getPartition() == localShard.getTopology().getCatalogPartition()
+                && listHomeGroups(allGroups).stream()
+                        .anyMatch(other -> !other.equals(group)
+                                && other.getRemoteLeader() != null
+                                && !grantedGroups.contains(other));
     }
 
     private static boolean isBehind(RaftGroup group) {

@@ -133,7 +133,7 @@ public final class Heartbeats {
         this.groups = groups;
         this.session = session;
         this.listener = listener;
-        balancer = new TakeoverBalancer(localShard, clock, counters);
+        balancer = new TakeoverBalancer(localShard, clock, counters, peers);
         load = new RequestLoad(settings.busyRequestRate());
         failbackRamp = new FailbackRamp(localShard, clock, load);
     }
@@ -181,6 +181,7 @@ public final class Heartbeats {
             round++;
             load.sampleLocalRate(nowMillis, counters.getCount(Counter.REQUESTS));
             failbackRamp.observeGroups(groups.getGroups());
+            balancer.observeGroups(groups.getGroups());
             arePeersSilent = checkPeersSilent();
             links.forEach((peer, link) -> {
                 if (link.sharesPartition || peer.isInContact() || nowMillis < link.answerUntilMillis) {

@@ -1,6 +1,7 @@
 package io.domicile.core.lease;
 
 import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.Peers;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
@@ -22,6 +23,10 @@ final class TakeoverBalancer {
     private static final int MIN_UTILIZATION_PERCENT = 60;
 
     private static final int MIN_DIFFERENCE_PERCENT = 5;
+    private static final int MIN_PREDICTED_PERCENT = 80;
+
+    /** After this time, the utilization includes the requests of a new group. */
+    private static final long UTILIZATION_DELAY_MILLIS = 1_000;
 
     /** Longer than a handover, so that the next decision counts the group at its new leader. */
     private static final long INTERVAL_MILLIS = 400;
@@ -29,17 +34,38 @@ final class TakeoverBalancer {
     private final LocalShard localShard;
     private final LocalClock clock;
     private final Counters counters;
+    private final Peers peers;
+    private int measuredGroupCount;
+    private long measuredMillis;
+    private int growthPercent;
     private long nextTransferMillis;
 
-    TakeoverBalancer(LocalShard localShard, LocalClock clock, Counters counters) {
+    TakeoverBalancer(LocalShard localShard, LocalClock clock, Counters counters, Peers peers) {
+        this.peers = peers;
         this.localShard = localShard;
         this.clock = clock;
         this.counters = counters;
     }
 
-    /** Starts at most one transfer to {@code peer}, of a group whose home is the third region. */
+    /** Notes by how much this shard's leaderships have grown since its utilization was measured. */
+    void observeGroups(List<RaftGroup> groups) {
+        int ledCount = 0;
+        for (RaftGroup group : groups) {
+            ledCount += group.getLeader() != null ? 1 : 0;
+        }
+        if (ledCount <= measuredGroupCount || clock.getNowMillis() - measuredMillis >= UTILIZATION_DELAY_MILLIS) {
+            measuredGroupCount = ledCount;
+            measuredMillis = clock.getNowMillis();
+        }
+        growthPercent = 100 * ledCount / Math.max(1, measuredGroupCount);
+    }
+
+    /** Starts transfers to {@code peer} of groups whose home is the third region, and is down. */
     void balanceGroups(List<RaftGroup> groups, Peer peer, int localPercent, int peerPercent) {
-        if (localPercent < Math.max(MIN_UTILIZATION_PERCENT, peerPercent + MIN_DIFFERENCE_PERCENT)
+        // Just after a takeover, the groups should move before the requests that have waited for it arrive.
+        int predictedPercent = localPercent * growthPercent / 100;
+        int percent = predictedPercent >= MIN_PREDICTED_PERCENT ? predictedPercent : localPercent;
+        if (percent < Math.max(MIN_UTILIZATION_PERCENT, peerPercent + MIN_DIFFERENCE_PERCENT)
                 || peer.getRegion() == localShard.getRegion()
                 || clock.getNowMillis() < nextTransferMillis) {
             return;
@@ -48,16 +74,22 @@ final class TakeoverBalancer {
         int peerGroupCount = 0;
         for (RaftGroup group : groups) {
             Replica voter = isHomedElsewhere(group, peer) ? findVoter(group, peer) : null;
-            if (voter != null && group.getLeader() != null) {
+            if (voter != null && group.getLeader() != null && !isHomeHealthy(group)) {
                 ledGroups.add(group);
             } else if (voter != null && voter.equals(group.getRemoteLeader())) {
                 peerGroupCount++;
             }
         }
-        if (ledGroups.size() > peerGroupCount + 1) {
-            // The failback takes the groups in order, so handing over every second one keeps it balanced too.
-            tryTransfer(ledGroups.get(peerGroupCount + 1), peer);
+        // The failback takes the groups in order, so handing over every second one keeps it balanced too.
+        for (int index = 1; index < ledGroups.size() - peerGroupCount; index += 2) {
+            tryTransfer(ledGroups.get(index), peer);
         }
+    }
+
+    private boolean isHomeHealthy(RaftGroup group) {
+        return group.listOtherVoters().stream()
+                .anyMatch(voter -> voter.region() == group.getHome()
+                        && peers.get(voter.nodeId()).isHealthy());
     }
 
     /** Starts to transfer the last of this region's own groups, if this shard is saturated and {@code peer} is not. */

@@ -229,6 +229,8 @@ final class Replicator {
         }
         if (reply.getAccepted()) {
             if (!reply.getRecovering()) {
+                // A new leader need not wait for its first sample of the lag.
+                caughtUp |= quorumIndex == 0 && reply.getIndex() >= sampledLastIndex;
                 quorumIndex = Math.max(quorumIndex, reply.getIndex());
             }
             if (reply.getIndex() > matchIndex || (probing && reply.getIndex() == matchIndex)) {

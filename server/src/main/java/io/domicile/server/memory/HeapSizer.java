@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -43,10 +44,13 @@ public final class HeapSizer {
     private static final double MAX_HEAP_FRACTION = 0.8;
 
     private static final long MIN_INITIAL_BYTES = 256 << 20;
-    private static final long MAX_INITIAL_BYTES = 3L << 30;
+    private static final long MAX_INITIAL_BYTES = 4L << 30;
 
     /** The collector gives a large array new memory even above the soft limit. This much of that is ready for it. */
     private static final long SPARE_BYTES = 32 << 20;
+
+    private static final int INITIAL_COLLECTION_COUNT = 3;
+    private static final Duration INITIAL_COLLECTIONS_TIMEOUT = Duration.ofMillis(800);
 
     private static final String SOFT_LIMIT_OPTION = "SoftMaxHeapSize";
 
@@ -72,14 +76,14 @@ public final class HeapSizer {
         long initialBytes = readOption("InitialHeapSize");
         maxBytes = Math.min(readOption(SOFT_LIMIT_OPTION), Math.max(initialBytes, (long)
                 ((double) runtime.maxMemory() * MAX_HEAP_FRACTION)));
-        setSoftLimit(Math.min(
-                maxBytes, Math.max(initialBytes, Math.clamp(dataBytes, MIN_INITIAL_BYTES, MAX_INITIAL_BYTES))));
+        softLimitBytes = Math.min(
+                maxBytes, Math.max(initialBytes, Math.clamp(2 * dataBytes, MIN_INITIAL_BYTES, MAX_INITIAL_BYTES)));
     }
 
     /**
      * Starts the sizing for the rest of the process's life. It does nothing with another collector than ZGC.
      *
-     * <p>The heap at once gets the size of the files in {@code dataDirectory}, up to 3 GiB. The recovery needs memory,
+     * <p>The heap at once gets twice the size of the files in {@code dataDirectory}, up to 4 GiB. The recovery needs memory,
      * and that of the previous process is cheap to touch until a hypervisor has reclaimed it.
      */
     public static void startSizing(Path dataDirectory) throws IOException {
@@ -123,7 +127,30 @@ public final class HeapSizer {
         return totalBytes;
     }
 
+    /**
+     * ZGC runs three major collections to learn their duration, once a tenth of the soft limit is used. They take a few
+     * milliseconds now, but would halve the speed of the recovery.
+     */
+    private void finishInitialCollections() {
+        options.setVMOption(SOFT_LIMIT_OPTION, Long.toString(Math.min(softLimitBytes, MIN_FREE_BYTES)));
+        long deadlineNanos = System.nanoTime() + INITIAL_COLLECTIONS_TIMEOUT.toNanos();
+        for (long bytes = SPARE_BYTES;
+                countCollections() < INITIAL_COLLECTION_COUNT && System.nanoTime() - deadlineNanos < 0;
+                bytes += SPARE_BYTES) {
+            file.populatePrefix(Math.min(bytes, softLimitBytes));
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(bytes < softLimitBytes ? 0 : 10));
+        }
+        setSoftLimit(softLimitBytes);
+    }
+
+    private long countCollections() {
+        return collectors.stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+                .sum();
+    }
+
     private void runSizing() {
+        finishInitialCollections();
         while (true) {
             file.populatePrefix(Math.max(softLimitBytes, runtime.totalMemory() + SPARE_BYTES));
             LockSupport.parkNanos(INTERVAL.toNanos());

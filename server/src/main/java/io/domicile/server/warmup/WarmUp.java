@@ -15,10 +15,11 @@ import java.util.stream.IntStream;
  * path, so the first real requests of a restarted node would otherwise run in the interpreter.
  */
 public final class WarmUp implements AutoCloseable {
-    /** A round ends with a takeover, and the next begins with the failback. */
+    /** A round has one takeover and one failback. */
     static final int CYCLES_PER_ROUND = 1_500;
 
-    private static final int OUTAGE_CYCLES = 300;
+    private static final int OUTAGE_START_CYCLE = 550;
+    private static final int OUTAGE_END_CYCLE = 850;
 
     /** The shards run on a virtual clock, so every path is reached sooner, however slow the first cycles are. */
     private static final long CYCLE_MILLIS = 2;
@@ -48,7 +49,8 @@ public final class WarmUp implements AutoCloseable {
 
     void runCycle() {
         boolean isTickDue = cycleCount * CYCLE_MILLIS % Shard.TICK_MILLIS == 0;
-        nodes.getFirst().setIsolated(cycleCount % CYCLES_PER_ROUND >= CYCLES_PER_ROUND - OUTAGE_CYCLES);
+        long roundCycle = cycleCount % CYCLES_PER_ROUND;
+        nodes.getFirst().setIsolated(roundCycle >= OUTAGE_START_CYCLE && roundCycle < OUTAGE_END_CYCLE);
         for (long count = cycleCount++ % MAX_REQUESTS_PER_CYCLE; count > 0; count--) {
             traffic.addRequest(batches);
         }

@@ -1,8 +1,10 @@
 package io.domicile.server.warmup;
 
 import io.domicile.protocol.wire.Response;
+import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -17,7 +19,9 @@ public final class WarmUpThread {
     /** The log omits what the core reports on this thread. */
     public static final String THREAD_NAME = "warm-up";
 
-    private static final long MAX_SYNTHETIC_MILLIS = 30_000;
+    private static final String OPTIMIZING_COMPILER_THREAD_NAME = "C2 CompilerThre";
+    private static final long MAX_WARM_UP_MILLIS = 30_000;
+    private static final int PROFILING_ROUND_COUNT = 1;
     private static final long MAX_MONITORED_MILLIS = 90_000;
     private static final long MIN_PAUSE_NANOS = 100_000;
     private static final long MAX_PAUSE_NANOS = 1_000_000;
@@ -31,15 +35,14 @@ public final class WarmUpThread {
 
     private WarmUpThread() {}
 
-    /** Starts the thread, unless the process has no core or memory to spare. */
-    public static void startThread(Consumer<Boolean> warmingUpListener) {
-        Runtime runtime = Runtime.getRuntime();
-        if (runtime.availableProcessors() >= MIN_PROCESSOR_COUNT && runtime.maxMemory() >= MIN_HEAP_BYTES) {
+    /** Starts the warm-up of a process that is about to take its groups back. */
+    public static void startWarmUp(Consumer<Boolean> warmingUpListener) {
+        if (hasSpareResources()) {
             warmingUpListener.accept(true);
             Thread.ofPlatform().name(THREAD_NAME).daemon().start(() -> {
                 try {
                     WarmUpThread thread = new WarmUpThread();
-                    thread.runUntilCompiled();
+                    thread.runUntilCompiled(Integer.MAX_VALUE);
                     thread.monitorCompilers(warmingUpListener);
                 } finally {
                     warmingUpListener.accept(false);
@@ -48,14 +51,35 @@ public final class WarmUpThread {
         }
     }
 
-    private void runUntilCompiled() {
+    /**
+     * Starts a short run in a process that already serves. The compiler omits the branches that have never run, so the
+     * first real takeover would otherwise discard the code of the request path.
+     */
+    public static void startProfiling() {
+        if (hasSpareResources()) {
+            Thread.ofPlatform()
+                    .name(THREAD_NAME)
+                    .daemon()
+                    .start(() -> new WarmUpThread().runUntilCompiled(PROFILING_ROUND_COUNT));
+        }
+    }
+
+    private static boolean hasSpareResources() {
+        Runtime runtime = Runtime.getRuntime();
+        return runtime.availableProcessors() >= MIN_PROCESSOR_COUNT && runtime.maxMemory() >= MIN_HEAP_BYTES;
+    }
+
+    private void runUntilCompiled(int maxRoundCount) {
         try (WarmUp warmUp = new WarmUp()) {
-            for (long cycleCount = 1; getElapsedMillis() < MAX_SYNTHETIC_MILLIS; cycleCount++) {
+            ThreadPriorities.lowerPriorities(Set.of(THREAD_NAME, OPTIMIZING_COMPILER_THREAD_NAME));
+            for (long cycleCount = 1; getElapsedMillis() < MAX_WARM_UP_MILLIS; cycleCount++) {
                 long cycleStartNanos = System.nanoTime();
                 warmUp.runCycle();
                 LockSupport.parkNanos(
                         Math.clamp(System.nanoTime() - cycleStartNanos, MIN_PAUSE_NANOS, MAX_PAUSE_NANOS));
-                if (cycleCount % WarmUp.CYCLES_PER_ROUND == 0 && !monitor.checkBusy(getElapsedMillis())) {
+                if (cycleCount % WarmUp.CYCLES_PER_ROUND == 0
+                        && (cycleCount / WarmUp.CYCLES_PER_ROUND == maxRoundCount
+                                || !monitor.checkBusy(getElapsedMillis()))) {
                     break;
                 }
             }
@@ -64,7 +88,7 @@ public final class WarmUpThread {
                     getElapsedMillis(),
                     warmUp.getResultCount(Response.ResultCase.TRANSACTION),
                     compilers.getTotalCompilationTime());
-        } catch (RuntimeException e) {
+        } catch (IOException | RuntimeException e) {
             LOG.warn("The warm-up failed, so the first requests may be slow", e);
         }
     }

@@ -3,10 +3,29 @@ package io.domicile.server.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.protocol.wire.Response.ResultCase;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class WarmUpTest {
+    @Test
+    void lowersThePriorityOfOnlyTheNamedThread() throws Exception {
+        int initialNiceValue = readNiceValue();
+        FutureTask<Integer> task = new FutureTask<>(() -> {
+            ThreadPriorities.lowerPriorities(Set.of("low-priority"));
+            return readNiceValue();
+        });
+        Thread.ofPlatform().name("low-priority").start(task);
+
+        assertThat(task.get()).isGreaterThanOrEqualTo(ThreadPriorities.NICE_VALUE);
+        assertThat(readNiceValue()).isEqualTo(initialNiceValue);
+    }
+
     @Test
     void compilersAreBusyUntilASampleShowsLessThanHalfACore() {
         long[] compilationMillis = {9_000};
@@ -24,21 +43,23 @@ class WarmUpTest {
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void servesMostRequestsThroughATakeoverAndAFailback() {
         try (WarmUp warmUp = new WarmUp()) {
-            while (warmUp.getResultCount(ResultCase.TRANSACTION) < 5_000) {
-                warmUp.runCycle();
-            }
+            IntStream.range(0, WarmUp.CYCLES_PER_ROUND / 3).forEach(_ -> warmUp.runCycle());
             long electionCount = warmUp.sumCounter("elections_won");
+            IntStream.range(0, WarmUp.CYCLES_PER_ROUND / 3).forEach(_ -> warmUp.runCycle());
             long handoverCount = warmUp.sumCounter("handovers_won");
+            IntStream.range(0, WarmUp.CYCLES_PER_ROUND / 3).forEach(_ -> warmUp.runCycle());
 
-            while (warmUp.sumCounter("elections_won") == electionCount
-                    || warmUp.sumCounter("handovers_won") == handoverCount) {
-                warmUp.runCycle();
-            }
-
+            assertThat(warmUp.sumCounter("elections_won")).isGreaterThan(electionCount);
+            assertThat(warmUp.sumCounter("handovers_won")).isGreaterThan(handoverCount);
             assertThat(warmUp.getResultCount(ResultCase.TRANSACTION))
                     .isGreaterThan(2 * warmUp.getResultCount(ResultCase.FAILURE));
             assertThat(warmUp.getResultCount(ResultCase.SCAN)).isGreaterThan(500);
             assertThat(warmUp.sumCounter("entries_applied")).isGreaterThan(3_000);
         }
+    }
+
+    private static int readNiceValue() throws IOException {
+        String status = Files.readString(Path.of("/proc/thread-self/stat"));
+        return Integer.parseInt(status.substring(status.lastIndexOf(')')).split(" ", -1)[17]);
     }
 }

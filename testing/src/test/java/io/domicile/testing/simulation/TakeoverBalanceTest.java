@@ -4,6 +4,7 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.PARTITION_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,6 +36,23 @@ class TakeoverBalanceTest {
             assertThat(script.read(EU, "key")).isEqualTo("old");
             script.getNode(EU, 0).release();
             script.waitUntilSettled();
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"35, 0", "45, 3"})
+    void survivorThatWillBeBusyHandsGroupsOverRightAfterTheElection(int percent, int expectedCount) {
+        FaultScript.run(script -> {
+            script.cluster.listNodes(EU).forEach(node -> node.findShard(0).setUtilization(percent));
+            script.runForMillis(2_000);
+
+            script.getNode(EU, 0).machine.pause();
+            script.runForMillis(600);
+
+            assertThat(List.of(
+                            countTakenGroups(script, script.getNode(EU, 1)),
+                            countTakenGroups(script, script.getNode(EU, 2))))
+                    .containsExactlyInAnyOrder((long) expectedCount, (long) PARTITION_COUNT - expectedCount);
         });
     }
 
