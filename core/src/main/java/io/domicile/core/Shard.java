@@ -52,6 +52,7 @@ import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.runtime.SteadyClock;
+import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.scrub.Scrubber;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
@@ -145,6 +146,7 @@ public final class Shard {
         clock = new LocalClock(host.clock(), random);
         counters = new Counters();
         loopScheduler = new LoopScheduler(clock, counters);
+        store.setCacheFillExecutor(loopScheduler.createExecutor(WorkClass.CACHE_FILL));
         placementFeed = new PlacementFeed(random);
         durability = new Durability(log, () -> counters.count(Counter.LOG_SYNCS));
         incarnations = new Incarnations(durability);

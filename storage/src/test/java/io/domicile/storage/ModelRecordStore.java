@@ -91,6 +91,9 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public void setCacheFillExecutor(Executor executor) {}
+
+    @Override
     public CacheCounts getCacheCounts() {
         return new CacheCounts(0, 0, 0);
     }

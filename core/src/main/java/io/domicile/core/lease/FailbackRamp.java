@@ -15,7 +15,7 @@ import java.util.Set;
  */
 final class FailbackRamp {
     /** The time for all groups, without pauses and handovers. */
-    private static final long DURATION_MILLIS = 4_000;
+    private static final long DURATION_MILLIS = 6_000;
 
     /** The home region is the best leader for its clients, so a shard that stays busy gets its groups all the same. */
     private static final long MAX_PAUSE_MILLIS = 60_000;
@@ -29,8 +29,11 @@ final class FailbackRamp {
     /** How long a returned group stays away, and how long after the last step one can be returned. */
     private static final long REWIND_MILLIS = 4_000;
 
-    /** Short cycles keep a shard 70% busy long before it is saturated. */
-    private static final int MIN_PAUSE_UTILIZATION_PERCENT = 80;
+    /** A new group can saturate the shard for this long, until its records are cached. */
+    private static final long MIN_LEADING_MILLIS = 1_500;
+
+    /** Leaves room for the cache misses of the next group. */
+    private static final int MIN_PAUSE_UTILIZATION_PERCENT = 70;
 
     /** Longer than the interval of heartbeats. */
     private static final long MAX_CALL_INTERVAL_MILLIS = 500;
@@ -93,7 +96,10 @@ final class FailbackRamp {
 
     /** Returns whether the shard may still return a group that it has taken. */
     boolean mayRewind() {
-        return !grantedGroups.isEmpty() && load.isLoaded() && pausedMillis < MAX_PAUSE_MILLIS;
+        return !grantedGroups.isEmpty()
+                && load.isLoaded()
+                && pausedMillis < MAX_PAUSE_MILLIS
+                && clock.getNowMillis() - lastGrantMillis >= MIN_LEADING_MILLIS;
     }
 
     /** Postpones {@code group} again, after the shard has returned it. */

@@ -96,7 +96,8 @@ final class TakeoverBalancer {
     Optional<RaftGroup> tryReturnGroup(List<RaftGroup> groups, Peer peer, int localPercent, int peerPercent) {
         if (localPercent < Utilization.SATURATED_PERCENT
                 || peerPercent > localPercent - MIN_DIFFERENCE_PERCENT
-                || clock.getNowMillis() < nextTransferMillis) {
+                || clock.getNowMillis() < nextTransferMillis
+                || leadsMostRemoteGroups(groups, peer)) {
             return Optional.empty();
         }
         for (RaftGroup group : groups.reversed()) {
@@ -105,6 +106,17 @@ final class TakeoverBalancer {
             }
         }
         return Optional.empty();
+    }
+
+    private static boolean leadsMostRemoteGroups(List<RaftGroup> groups, Peer peer) {
+        int surplusCount = 0;
+        for (RaftGroup group : groups) {
+            Replica leader = group.getRemoteLeader();
+            if (leader != null) {
+                surplusCount += leader.nodeId() == peer.getNodeId() ? 1 : -1;
+            }
+        }
+        return surplusCount > 0;
     }
 
     private boolean isCatalog(RaftGroup group) {

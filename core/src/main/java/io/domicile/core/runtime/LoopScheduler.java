@@ -1,9 +1,12 @@
 package io.domicile.core.runtime;
 
 import io.domicile.core.time.LocalClock;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.Queue;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 
 /**
@@ -128,6 +131,19 @@ public final class LoopScheduler {
     /** Returns a sleeping task. */
     public Task createTask(WorkClass workClass, Step step) {
         return new Task(workClass, step);
+    }
+
+    /** Returns an executor that runs each action as one step, in order. Its caller bounds the waiting actions. */
+    public Executor createExecutor(WorkClass workClass) {
+        Queue<Runnable> actions = new ArrayDeque<>();
+        Task task = createTask(workClass, () -> {
+            actions.remove().run();
+            return !actions.isEmpty();
+        });
+        return action -> {
+            actions.add(action);
+            task.wakeTask();
+        };
     }
 
     /** Sets how far a class is behind: from 0, where it gets its minimum share, to 1, where it gets half of the loop. */

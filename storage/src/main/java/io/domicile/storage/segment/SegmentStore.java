@@ -43,6 +43,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -186,6 +187,11 @@ public final class SegmentStore implements RecordStore {
     @Override
     public long getCustomerCount() {
         return writer.getCustomerCount();
+    }
+
+    @Override
+    public void setCacheFillExecutor(Executor executor) {
+        readAhead.setFillExecutor(executor);
     }
 
     @Override

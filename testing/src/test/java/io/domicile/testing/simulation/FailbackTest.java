@@ -52,7 +52,7 @@ class FailbackTest {
             home.findShard(0).setUtilization(90);
             runUnderLoad(script, home, 15_000);
             assertThat(script.countLedGroups(home)).isEqualTo(1);
-            runUnderLoad(script, home, 42_000);
+            runUnderLoad(script, home, 44_000);
             assertThat(script.countLedGroups(home)).isEqualTo(HOME_GROUP_COUNT);
         });
     }
@@ -64,7 +64,9 @@ class FailbackTest {
             runUntilLeading(script, home, home, 4);
 
             home.findShard(0).setUtilization(100);
-            runUnderLoad(script, home, 2_000);
+            runUnderLoad(script, home, 1_000);
+            assertThat(script.countLedGroups(home)).isEqualTo(4);
+            runUnderLoad(script, home, 2_500);
             assertThat(script.countLedGroups(home)).isZero();
 
             home.findShard(0).setUtilization(30);
@@ -153,7 +155,7 @@ class FailbackTest {
     private static void assertGradualFailback(FaultScript script, SimulatedNode home, SimulatedNode loadedNode) {
         runUntilLeading(script, home, loadedNode, 1);
         for (int groupCount = 2; groupCount <= HOME_GROUP_COUNT; groupCount++) {
-            assertThat(runUntilLeading(script, home, loadedNode, groupCount)).isBetween(400L, 1_200L);
+            assertThat(runUntilLeading(script, home, loadedNode, groupCount)).isBetween(700L, 1_500L);
         }
     }
 

@@ -14,6 +14,7 @@ import io.domicile.storage.RecordStore;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -90,6 +91,11 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     @Override
     public long getCustomerCount() {
         return delegate.getCustomerCount();
+    }
+
+    @Override
+    public void setCacheFillExecutor(Executor executor) {
+        delegate.setCacheFillExecutor(executor);
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.domicile.storage.segment.run.ExtentSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /**
  * After the first cache miss of a small customer, reads on another thread what it would miss next. A takeover, a failback or a
@@ -35,6 +36,9 @@ public final class ReadAhead implements AutoCloseable {
 
     private static final int CACHE_BYTES_PER_SAMPLED_READ = 16 << 10;
 
+    /** Lets the first misses of a takeover wait until the shard's thread has spare time. */
+    private static final int WAITING_CUSTOMERS_PER_SAMPLED_READ = 64;
+
     /** A sample is replaced after this many first misses. */
     private static final int MISSES_PER_SAMPLE = 16_384;
 
@@ -52,6 +56,7 @@ public final class ReadAhead implements AutoCloseable {
     /** It does not change once it is complete, so batches share it. */
     private AccessSample sample = new AccessSample();
 
+    private Executor fillExecutor = Runnable::run;
     private int missingReadCount;
     private int firstMissCount;
     private int runningBatchCount;
@@ -78,12 +83,17 @@ public final class ReadAhead implements AutoCloseable {
         missingReadCount = sampleSize;
     }
 
+    /** Makes finished batches wait for {@code executor}, which runs actions in order on the shard's thread. */
+    public void setFillExecutor(Executor executor) {
+        fillExecutor = executor;
+    }
+
     /** Runs {@code action} once no batch holds anything that it has read before this call. */
     public void runAfterBatches(Runnable action) {
         if (runningBatchCount == 0) {
             action.run();
         } else {
-            queue.execute(() -> {}, action);
+            queue.execute(() -> {}, () -> fillExecutor.execute(action));
         }
     }
 
@@ -127,7 +137,7 @@ public final class ReadAhead implements AutoCloseable {
             restartSample();
         }
         if ((isSampling() || sample.predictsSeveralMisses())
-                && waitingCustomers.size() < sampleSize
+                && waitingCustomers.size() < sampleSize * WAITING_CUSTOMERS_PER_SAMPLED_READ
                 && isSmall(customer)) {
             waitingCustomers.add(customer);
         }
@@ -145,13 +155,17 @@ public final class ReadAhead implements AutoCloseable {
             }
             AccessSample batchSample = sample;
             runningBatchCount++;
-            queue.execute(() -> batch.readRuns(files, reader, batchSample), () -> {
-                runningBatchCount--;
-                cachedCustomerCount += batch.cacheRecords(cache, lookups, buffer, batchSample);
-                idleBatches.add(batch);
-                submitBatches();
-            });
+            queue.execute(
+                    () -> batch.readRuns(files, reader, batchSample),
+                    () -> fillExecutor.execute(() -> finishBatch(batch, batchSample)));
         }
+    }
+
+    private void finishBatch(ReadAheadBatch batch, AccessSample batchSample) {
+        runningBatchCount--;
+        cachedCustomerCount += batch.cacheRecords(cache, lookups, buffer, batchSample);
+        idleBatches.add(batch);
+        submitBatches();
     }
 
     private static boolean isSmall(Customer customer) {

@@ -66,7 +66,7 @@ final class ReadAheadBatch {
         customers.add(new LoadedRuns(customer));
     }
 
-    /** LoadedRuns in the background. It never waits for the device, and leaves damage to the read that needs the bytes. */
+    /** Runs in the background. It never waits for the device, and leaves damage to the read that needs the bytes. */
     void readRuns(SegmentFiles files, ExtentReader reader, AccessSample sample) {
         for (LoadedRuns runs : customers) {
             limitBytes = usedBytes + MAX_COPIED_BYTES;
