@@ -1,0 +1,87 @@
+# The return of a region
+
+## Problem
+
+After a restart under load, a region led again after 60 to 78 s. In the first 20 s, the write p99 of all jurisdictions rose.
+A node with 2 M customers led again after 19.8 s.
+
+Unless a row says otherwise, a figure is one run on an 8-core virtual machine. "By node" means that the three nodes of one run
+had different settings.
+
+## Why other jurisdictions were slow
+
+We suspected the shared disk, and the host's page faults. Neither freeing nor touching gigabytes delayed a sync of another
+process. In the traces of nine nodes, the time that loops and log threads waited for a core followed the compilers' running
+time, at about a third of it. So a node now has three compiler threads, and they and the warm-up run at nice 10.
+
+## Heap
+
+The heap was touched in small pages and then converted, so the host supplied each byte twice. ZGC's heap is a memory file.
+`HeapFile` writes one byte per 2 MiB into that file and collapses it before ZGC commits the range.
+
+| Preparing 2 GiB | Seconds |
+|---|---|
+| Touch, then collapse | 6.2 to 7.3 |
+| Collapse a sparse range | 3.05 |
+
+The rest is the host's: a fresh huge page costs 1.5 to 3 s per GiB, and one that the guest has just freed 0.045 s.
+The JVM starts with 32 MiB and touches nothing in advance.
+
+## Restart with 2 M customers
+
+`bench --workload restart`, nine nodes with `-Xmx4g -XX:ActiveProcessorCount=4`; three restarts after SIGKILL.
+
+| Build | Leads again after, s |
+|---|---|
+| With `HeapFile` | 12.0, 10.1, 8.2 |
+| Also: classes linked in the background, placements decoded by hand, the failback's delay counted from the first contact | 8.3, 8.0, 7.9 |
+
+Without load, the logs of three restarts showed: files opened from 2.0-2.2 s, listening at 4.1-4.8 s, leading at 5.4-6.1 s.
+
+**JDK 25's AOT cache is not used.** It took 62 MB, and needs a training run for each build and JDK. Two restarts each, without load:
+
+| Seconds | With | Without |
+|---|---|---|
+| Opens its files | 1.2, 1.6 | 2.3, 2.1 |
+| Leads | 5.3, 5.6 | 6.3, 5.5 |
+| Compilation until the warm-up ends | 11.1, 12.7 | 13.2, 12.2 |
+
+## Warm-up and ramp
+
+The warm-up spent most of its 35 s waiting for timers. With a virtual clock it takes 11 s beside eight loaded nodes, and 7 s on
+an idle machine. The ramp took 30 s only to outlast the compiler, so it now waits for the compiler and then takes about 7 s.
+
+With a ramp of 4 s at 500,000 operations/s, the node twice returned a group whose cache misses had saturated it, and each
+transfer cost a window of 165 to 240 ms. A group now stays for at least 1.5 s.
+
+## Deoptimization at a takeover
+
+Compiled code omits branches that were never taken, and a takeover takes many for the first time.
+
+| Change, by node | Deoptimizations | µs per read | Decision |
+|---|---|---|---|
+| Default trap limits | | 7.8 | |
+| `PerMethodTrapLimit=1`, `PerBytecodeTrapLimit=1` | About half | 7.6 | Kept |
+| Both 0 | | 8.9 | Not used |
+| One round of the warm-up at the first heavy load, against none; another run | 11 against 37 in the takeover's first second; 6 against 19 at the return | 5.4 against 5.6 | Kept |
+
+## Cold record cache
+
+Read-ahead on the loop had lost (`record-cache.md`). Another thread now reads the runs, for about 45 µs per customer, and the
+loop only inserts the result, for about 9 µs. The loop's time in cache misses fell from 12% to 4.2% in the outage, and from 5% to
+2.6% before it.
+
+At 500,000 operations/s the insertions still took 25 to 33% of a survivor's loop in the second of its backlog. They now run in
+its spare time, with a minimum share of 3%.
+
+## Sharing the groups
+
+The nearer survivor wins every election. It handed over one group per 400 ms, once its measured utilization had risen, so it met
+the whole backlog alone. It now predicts its utilization from the number of groups, and hands half of them over at once.
+
+The support time stays at 400 ms. An outage of 400 ms would need about 250, and a pause of 300 ms would then cause an election.
+
+## A node without peers
+
+The HTTP gateway's client retried until its deadline. It now asks the shard whether a peer is healthy. With both peers paused,
+requests in progress ended after 0.55 to 0.70 s, and later ones got 503 in 25 ms, including the TLS handshake.
