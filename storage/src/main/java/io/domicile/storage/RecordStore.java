@@ -14,7 +14,6 @@ import io.domicile.protocol.wire.StoredRecord;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -247,7 +246,7 @@ public interface RecordStore extends AutoCloseable {
     CacheCounts getCacheCounts();
 
     /** Makes the store cache what it has read ahead through {@code executor}, which runs actions in order on the shard's thread. */
-    void setCacheFillExecutor(Executor executor);
+    void setCacheFillExecutor(Consumer<Runnable> executor);
 
     /** Returns the number of customers with a header. */
     long getCustomerCount();

@@ -91,7 +91,7 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
-    public void setCacheFillExecutor(Executor executor) {}
+    public void setCacheFillExecutor(Consumer<Runnable> executor) {}
 
     @Override
     public CacheCounts getCacheCounts() {

@@ -45,7 +45,7 @@ public final class BenchCommand implements Callable<Integer> {
             paramLabel = "FILE",
             defaultValue = "bank",
             description =
-                    "A workload file, or a built-in one: bank (default), bank-steady, bank-moves, merchant or kv.")
+                    "A workload file, or a built-in one, such as bank (default), bank-steady, merchant, kv or restart.")
     private String workload;
 
     @Option(names = "--customers", paramLabel = "N", description = "Overrides the workload's customer count.")

@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.TreeSet;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -134,7 +134,7 @@ public final class LoopScheduler {
     }
 
     /** Returns an executor that runs each action as one step, in order. Its caller bounds the waiting actions. */
-    public Executor createExecutor(WorkClass workClass) {
+    public Consumer<Runnable> createExecutor(WorkClass workClass) {
         Queue<Runnable> actions = new ArrayDeque<>();
         Task task = createTask(workClass, () -> {
             actions.remove().run();

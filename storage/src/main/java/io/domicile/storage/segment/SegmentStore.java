@@ -43,7 +43,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -190,7 +189,7 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
-    public void setCacheFillExecutor(Executor executor) {
+    public void setCacheFillExecutor(Consumer<Runnable> executor) {
         readAhead.setFillExecutor(executor);
     }
 

@@ -14,7 +14,6 @@ import io.domicile.storage.RecordStore;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -94,7 +93,7 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
-    public void setCacheFillExecutor(Executor executor) {
+    public void setCacheFillExecutor(Consumer<Runnable> executor) {
         delegate.setCacheFillExecutor(executor);
     }
 

@@ -14,7 +14,7 @@ import io.domicile.storage.segment.run.ExtentSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * After the first cache miss of a small customer, reads on another thread what it would miss next. A takeover, a failback or a
@@ -56,7 +56,7 @@ public final class ReadAhead implements AutoCloseable {
     /** It does not change once it is complete, so batches share it. */
     private AccessSample sample = new AccessSample();
 
-    private Executor fillExecutor = Runnable::run;
+    private Consumer<Runnable> fillExecutor = Runnable::run;
     private int missingReadCount;
     private int firstMissCount;
     private int runningBatchCount;
@@ -84,7 +84,7 @@ public final class ReadAhead implements AutoCloseable {
     }
 
     /** Makes finished batches wait for {@code executor}, which runs actions in order on the shard's thread. */
-    public void setFillExecutor(Executor executor) {
+    public void setFillExecutor(Consumer<Runnable> executor) {
         fillExecutor = executor;
     }
 
@@ -93,7 +93,7 @@ public final class ReadAhead implements AutoCloseable {
         if (runningBatchCount == 0) {
             action.run();
         } else {
-            queue.execute(() -> {}, () -> fillExecutor.execute(action));
+            queue.execute(() -> {}, () -> fillExecutor.accept(action));
         }
     }
 
@@ -157,7 +157,7 @@ public final class ReadAhead implements AutoCloseable {
             runningBatchCount++;
             queue.execute(
                     () -> batch.readRuns(files, reader, batchSample),
-                    () -> fillExecutor.execute(() -> finishBatch(batch, batchSample)));
+                    () -> fillExecutor.accept(() -> finishBatch(batch, batchSample)));
         }
     }
 
