@@ -337,7 +337,7 @@ public final class Shard {
     }
 
     /** Runs the timers. The host calls it every {@link #TICK_MILLIS}. */
-    public void tick() {
+    public void tick() { peers.flushDelayedAppends();
         partitions.applyDeferredEntries();
         durability.checkProgress(clock.getNowMillis());
         heartbeats.recordTick();

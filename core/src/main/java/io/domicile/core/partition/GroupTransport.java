@@ -35,13 +35,13 @@ final class GroupTransport implements Transport {
     }
 
     @Override
-    public void sendAppend(Replica to, Append.Builder header, EntryReader entries, long throughIndex) {
+    public void sendAppend(Replica to, Append.Builder header, EntryReader entries, long throughIndex, int maxDelayMillis) {
         int entryBytes = 0;
         for (long index = header.getPreviousIndex() + 1; index <= throughIndex; index++) {
             int sizeBytes = entries.readEntry(index, entry).getLength();
             entryBytes += CodedOutputStream.computeUInt32Size(Append.ENTRIES_FIELD_NUMBER, sizeBytes) + sizeBytes;
         }
-        ProtoWriter frame = replicas.resolve(to).beginAppend(home, header, entryBytes);
+        ProtoWriter frame = replicas.resolve(to).beginAppend(home, header, entryBytes, maxDelayMillis);
         for (long index = header.getPreviousIndex() + 1; frame != null && index <= throughIndex; index++) {
             frame.writeOptionalBytes(Append.ENTRIES_FIELD_NUMBER, entries.readEntry(index, entry));
         }

@@ -1,5 +1,6 @@
 package io.domicile.core.peer;
 
+import io.domicile.core.runtime.Counter;
 import io.domicile.core.host.Network;
 import io.domicile.core.host.Network.Lane;
 import io.domicile.core.host.ShardSettings;
@@ -26,11 +27,14 @@ import java.util.Set;
 public final class Peer {
     public static final long CONTACT_MILLIS = 3_000;
 
+    private static final long DUE_NOW = Long.MIN_VALUE;
+    private static final long NOT_DUE = Long.MAX_VALUE;
+
     private final LocalShard localShard;
     private final ShardSettings settings;
     private final LocalClock clock;
 
-    private final Network network;
+    private final Counters counters; private final Network network;
     private final WriteAheadLog log;
     private final Durability durability;
     private final Incarnations incarnations;
@@ -61,6 +65,9 @@ public final class Peer {
     private boolean healthy;
     private boolean hasCapacity;
 
+    /** When the replication frame must be sent: {@link #DUE_NOW}, a time, or {@link #NOT_DUE} if it is empty. */
+    private long frameDueMillis = NOT_DUE;
+
     public Peer(
             LocalShard localShard,
             ShardSettings settings,
@@ -76,7 +83,7 @@ public final class Peer {
         this.settings = settings;
         this.clock = clock;
 
-        this.network = network;
+        this.counters = counters; this.network = network;
         this.log = log;
         this.durability = durability;
         this.incarnations = incarnations;
@@ -254,7 +261,7 @@ public final class Peer {
 
     public void send(PeerMessage.Builder message) {
         if (session != 0) {
-            replicationOutbox.addMessage(message.build());
+            replicationOutbox.addMessage(message.build()); frameDueMillis = DUE_NOW;
         }
     }
 
@@ -280,7 +287,10 @@ public final class Peer {
     }
 
     /** Returns the frame to which the caller adds a message of about {@code sizeBytes}. It needs an established session. */
-    ProtoWriter reserveMessage(int sizeBytes) {
+    ProtoWriter reserveMessage(int sizeBytes, int maxDelayMillis) {
+ if (maxDelayMillis == 0) { frameDueMillis = DUE_NOW; } else if (frameDueMillis == NOT_DUE) {
+   counters.count(Counter.PEER_FRAMES_DELAYED);
+   frameDueMillis = clock.getNowMillis() + maxDelayMillis; }
         return replicationOutbox.reserveMessage(sizeBytes);
     }
 
@@ -289,11 +299,12 @@ public final class Peer {
         return deferredMessages.reserveMessage(localSession.getId(), log.getLastPosition());
     }
 
-    void flush() {
-        if (!deferredMessages.isEmpty()) {
-            deferredMessages.releaseMessages(localSession.getId(), log.getDurablePosition(), replicationOutbox);
-        }
-        replicationOutbox.flush();
+    /** Sends the replication frame even if all its messages may wait. */
+ void flushReplication() { frameDueMillis = NOT_DUE; replicationOutbox.flush(); }
+
+ void flush() {
+  boolean hasReleasedMessages = !deferredMessages.isEmpty() && deferredMessages.releaseMessages(localSession.getId(), log.getDurablePosition(), replicationOutbox);
+  if (hasReleasedMessages || frameDueMillis == DUE_NOW || (frameDueMillis != NOT_DUE && clock.getNowMillis() >= frameDueMillis)) { flushReplication(); }
         bulkOutbox.flush();
     }
 

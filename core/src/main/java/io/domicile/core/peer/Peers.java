@@ -69,7 +69,10 @@ public final class Peers {
         }
     }
 
-    public Collection<Peer> getAll() {
+    /** Sends the appends that wait for other messages, so that {@link Network#getPendingMillis} covers their contents. */
+ public void flushDelayedAppends() { for (int index = 0; index < peers.size(); index++) { peers.get(index).flushReplication(); } }
+
+ public Collection<Peer> getAll() {
         return peers;
     }
 

@@ -316,7 +316,7 @@ public final class Leader {
             syncRequestedIndex = lastIndex;
             state.awaitDurability(syncListener);
         }
-        replicators.flushAll(announceCommit);
+        replicators.flushAll(announceCommit, node.isBusy() && !announceCommit && !transfer.isInProgress());
         announceCommit = false;
         Replicator transferee = transfer.findReadyTransferee();
         if (transferee != null) {

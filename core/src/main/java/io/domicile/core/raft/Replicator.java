@@ -81,6 +81,11 @@ final class Replicator {
     private long healthySinceMillis = NOT_READY;
     private boolean warmingUp;
 
+ /** By how much the follower's appends, and again its syncs, may be late without delaying a commit. */
+ private int slackMillis;
+
+ private boolean batchesAppends;
+
     Replicator(
             Replica replica,
             long term,
@@ -128,7 +133,12 @@ final class Replicator {
         return roundTrip.getMillis();
     }
 
-    boolean isReachable() {
+    void setSlackMillis(int newSlackMillis) { slackMillis = newSlackMillis; }
+
+ /** Sets whether the next appends may use the slack, so that several cycles share a frame. */
+ void setBatchesAppends(boolean batches) { batchesAppends = batches; }
+
+ boolean isReachable() {
         return transport.isReachable(replica);
     }
 
@@ -335,7 +345,7 @@ final class Replicator {
                 nextIndex++;
             } while (nextIndex <= log.getLastIndex()
                     && log.countBytes(append.getPreviousIndex(), nextIndex) <= chunkBytes);
-            transport.sendAppend(replica, append, log, nextIndex - 1);
+            transport.sendAppend(replica, append, log, nextIndex - 1, batchesAppends ? slackMillis : 0);
             sentBytes += log.countBytes(append.getPreviousIndex(), nextIndex - 1);
         }
         return sentBytes;
@@ -353,7 +363,7 @@ final class Replicator {
     }
 
     private void sendEmptyAppend() {
-        transport.sendAppend(replica, prepareAppend(), log, nextIndex - 1);
+        transport.sendAppend(replica, prepareAppend(), log, nextIndex - 1, 0);
     }
 
     private void sendProbe() {

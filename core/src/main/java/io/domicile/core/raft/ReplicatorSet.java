@@ -70,9 +70,9 @@ final class ReplicatorSet {
         return false;
     }
 
-    void flushAll(boolean announceCommit) {
+    void flushAll(boolean announceCommit, boolean batchesAppends) {
         for (int index = 0; index < replicators.size(); index++) {
-            replicators.get(index).flush(announceCommit);
+            replicators.get(index).setBatchesAppends(batchesAppends); replicators.get(index).flush(announceCommit);
         }
     }
 

@@ -15,8 +15,13 @@ public interface Transport {
     /** Sends once all records of the {@link LogStorage} so far are durable, unless the session ends first. */
     void sendWhenDurable(Replica to, PeerMessage.Builder message);
 
-    /** Sends the {@code entries} after the previous index of {@code header}, up to {@code throughIndex}. The caller reuses {@code header}. */
-    void sendAppend(Replica to, Append.Builder header, EntryReader entries, long throughIndex);
+    /**
+     * Sends the {@code entries} after the previous index of {@code header}, up to {@code throughIndex}. The caller reuses
+     * {@code header}.
+     *
+     * @param maxDelayMillis how long the append may wait for other messages to the same node
+     */
+    void sendAppend(Replica to, Append.Builder header, EntryReader entries, long throughIndex, int maxDelayMillis);
 
     /** Like {@link #sendWhenDurable}, for a {@code reply} that the caller reuses. */
     void acknowledgeWhenDurable(Replica to, AppendReply.Builder reply);

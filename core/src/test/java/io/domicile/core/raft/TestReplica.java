@@ -249,7 +249,7 @@ final class TestReplica
     }
 
     @Override
-    public void sendAppend(Replica to, Append.Builder header, EntryReader log, long throughIndex) {
+    public void sendAppend(Replica to, Append.Builder header, EntryReader log, long throughIndex, int maxDelayMillis) {
         List<LogEntry> entries = LongStream.rangeClosed(header.getPreviousIndex() + 1, throughIndex)
                 .mapToObj(index -> (LogEntry) TestEntry.readEntry(log, index))
                 .toList();
