@@ -105,7 +105,7 @@ final class PeerInbox {
         } else if (partition != null && body.hasReleaseReply()) {
             holders.receiveRelease(partition, body.getFromReplicaId(), from.getDiskId(), body.getReleaseReply());
         } else if (partition != null && partition.getReplicas().getLocalId() == message.getToReplicaId()) {
-            RaftGroup group = partition.getGroups().get(message.getHome());
+            RaftGroup group = partition.getGroup(message.getHome());
             Topology.Replica sender = partition.getReplicas().describeReplica(message.getFromReplicaId(), from);
             switch (message.getBodyCase()) {
                 case APPEND -> {

@@ -337,8 +337,9 @@ public final class Shard {
     }
 
     /** Runs the timers. The host calls it every {@link #TICK_MILLIS}. */
-    public void tick() { peers.flushDelayedAppends();
-        partitions.applyDeferredEntries();
+    public void tick() {
+        peers.flushDelayedAppends();
+        partitions.tick();
         durability.checkProgress(clock.getNowMillis());
         heartbeats.recordTick();
         loopScheduler.tick();

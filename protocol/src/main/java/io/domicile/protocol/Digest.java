@@ -46,6 +46,17 @@ public record Digest(long high, long low) implements Comparable<Digest> {
         return high != other.high ? Long.compareUnsigned(high, other.high) : Long.compareUnsigned(low, other.low);
     }
 
+    // The generated methods of a record go through method handles, which are slow unless they are inlined.
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Digest digest && low == digest.low && high == digest.high;
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * Long.hashCode(high) + Long.hashCode(low);
+    }
+
     @Override
     public String toString() {
         return HexFormat.of().toHexDigits(high) + HexFormat.of().toHexDigits(low);

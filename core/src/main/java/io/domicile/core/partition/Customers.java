@@ -13,6 +13,7 @@ import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,10 @@ public final class Customers {
     private final RecordStore store;
     private final SteadyClock steadyClock;
     private final Map<Digest, List<ChangeObserver>> observers = new HashMap<>();
+
+    /** The number of keys of {@link #observers} by the low half of the digest. Each change searches this one array. */
+    private final Long2IntOpenHashMap observedCounts = new Long2IntOpenHashMap();
+
     private final Map<Digest, Damage> damages = new HashMap<>();
     private final Map<Digest, OpenImport> imports = new HashMap<>();
 
@@ -175,6 +180,9 @@ public final class Customers {
         List<ChangeObserver> open = observers.get(digest);
         if (open != null && open.remove(observer) && open.isEmpty()) {
             observers.remove(digest);
+            if (observedCounts.addTo(digest.low(), -1) == 1) {
+                observedCounts.remove(digest.low());
+            }
         }
     }
 
@@ -265,7 +273,7 @@ public final class Customers {
                 discardImport(digest);
             }
         } else {
-            if (observers.containsKey(digest)) {
+            if (observedCounts.containsKey(change.getDigestLow())) {
                 notifyObservers(digest, change.toMessage());
             }
             Damage damage = findDamage(digest);
@@ -291,6 +299,9 @@ public final class Customers {
     }
 
     private <T extends ChangeObserver> T addObserver(Digest digest, T observer) {
+        if (!observers.containsKey(digest)) {
+            observedCounts.addTo(digest.low(), 1);
+        }
         observers.computeIfAbsent(digest, _ -> new ArrayList<>()).add(observer);
         return observer;
     }

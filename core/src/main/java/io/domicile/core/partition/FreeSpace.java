@@ -5,6 +5,7 @@ import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.DiskCapacity;
 import io.domicile.core.raft.Quorums;
+import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.wire.Membership;
@@ -23,8 +24,10 @@ final class FreeSpace implements DiskCapacity {
     private final ShardHealth health;
     private final ReplicaSet replicas;
 
-    /** Allocated once, since every write evaluates it. */
     private final IntToLongFunction storingVoters = this::countStoringVoter;
+
+    /** A bit for each home whose group has had a quorum with space since the last tick. */
+    private int admittingHomes;
 
     FreeSpace(ShardHealth health, ReplicaSet replicas) {
         this.health = health;
@@ -32,8 +35,16 @@ final class FreeSpace implements DiskCapacity {
     }
 
     /** Returns whether the group's leader, which is this replica, may propose contents. */
-    boolean admitsContents(Membership membership) {
-        return health.hasCapacity() && !blocksCommit(membership);
+    boolean admitsContents(int home, RaftGroup group) {
+        if ((admittingHomes & (1 << home)) == 0 && blocksCommit(group.getMembership())) {
+            return false;
+        }
+        admittingHomes |= 1 << home;
+        return health.hasCapacity();
+    }
+
+    void tick() {
+        admittingHomes = 0;
     }
 
     /** Returns whether too few reachable voters have space, so that no other leader would admit contents either. */

@@ -37,8 +37,9 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     private final LoopScheduler.Task backlogTask;
     private boolean isFlushQueued;
 
-    /** All entries from this index on were received from a leader, and are small changes of records only. */
-    private long firstDeferrableIndex = Long.MAX_VALUE;
+    // The unapplied entries outside this range were received from a leader, and are small changes of records only.
+    private long firstUrgentIndex;
+    private long lastUrgentIndex = Long.MAX_VALUE;
 
     private long lastDeferredIndex;
 
@@ -136,7 +137,7 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
         boolean isLeader = group.getLeader() != null;
         boolean mayDefer = isLeader
                 ? partition.getProposals(group).startsAt(processedIndex + 1)
-                : processedIndex + 1 >= firstDeferrableIndex;
+                : processedIndex >= lastUrgentIndex || group.getCommitIndex() < firstUrgentIndex;
         boolean isUnlimited = getMaxBatchBytes() == Long.MAX_VALUE;
         if (mayDefer && isUnlimited && group.getCommitIndex() - processedIndex <= ApplyQueue.BATCH_ENTRY_COUNT) {
             partitions
@@ -161,18 +162,22 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     @Override
     public @Nullable LogEntry filterEntry(LogEntry logEntry) {
         PartitionEntry entry = PartitionEntry.from(logEntry);
+        if (lastUrgentIndex == Long.MAX_VALUE) {
+            lastUrgentIndex = getGroup().getLastIndex();
+        }
         if (!entry.hasChange()
                 || entry.getChange().getHeader().hasPlacement()
                 || entry.getSizeBytes() > MAX_DEFERRED_ENTRY_BYTES) {
-            firstDeferrableIndex = Long.MAX_VALUE;
-        } else if (firstDeferrableIndex == Long.MAX_VALUE) {
-            firstDeferrableIndex = getGroup().getLastIndex() + 1;
+            long index = getGroup().getLastIndex() + 1;
+            firstUrgentIndex = partition.getProcessedIndex(getGroup()) >= lastUrgentIndex ? index : firstUrgentIndex;
+            lastUrgentIndex = index;
         }
         return partition.filterErased(entry);
     }
 
     @Override
     public void notifyTruncation(long index) {
+        markAllEntriesUrgent();
         RaftGroup group = getGroup();
         PartitionEntry entry = new PartitionEntry();
         for (long each = Math.max(index, group.getBaseIndex() + 1); each <= group.getLastIndex(); each++) {
@@ -247,6 +252,7 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     public void notifyStepDown() {
         LOG.info("{}: stops leading group {} in term {}", localShard, getGroup(), getTerm());
         partition.notifyStepDown(getGroup());
+        markAllEntriesUrgent();
     }
 
     @Override
@@ -267,8 +273,13 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
                 });
     }
 
+    private void markAllEntriesUrgent() {
+        firstUrgentIndex = 0;
+        lastUrgentIndex = Long.MAX_VALUE;
+    }
+
     private RaftGroup getGroup() {
-        return partition.getGroups().get(home);
+        return partition.getGroup(home);
     }
 
     private long getTerm() {

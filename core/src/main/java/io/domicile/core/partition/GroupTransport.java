@@ -35,7 +35,8 @@ final class GroupTransport implements Transport {
     }
 
     @Override
-    public void sendAppend(Replica to, Append.Builder header, EntryReader entries, long throughIndex, int maxDelayMillis) {
+    public void sendAppend(
+            Replica to, Append.Builder header, EntryReader entries, long throughIndex, int maxDelayMillis) {
         int entryBytes = 0;
         for (long index = header.getPreviousIndex() + 1; index <= throughIndex; index++) {
             int sizeBytes = entries.readEntry(index, entry).getLength();

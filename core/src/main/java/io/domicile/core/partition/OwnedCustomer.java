@@ -34,6 +34,10 @@ public final class OwnedCustomer {
 
     private final HeaderView nextHeader = new HeaderView();
     private boolean hasNextHeader;
+
+    /** A lookup since {@link #readState} has found no proposal. */
+    private boolean hasNoProposal;
+
     private boolean needsNextStep;
 
     @SuppressWarnings("NullAway.Init") // The router calls readState and tryAcquire before it passes the object on.
@@ -46,10 +50,11 @@ public final class OwnedCustomer {
         partition = newPartition;
         customers = newCustomers;
         customers.readHeader(digestHigh, digestLow, header);
-        group = partition.getGroups().get(header.getPlacement().getHome());
+        group = partition.getGroup(header.getPlacement().getHome());
         appliedHeader = null;
         recordsLost = false;
         hasNextHeader = false;
+        hasNoProposal = false;
     }
 
     /** Returns false while a change of the customer's placement is pending, or any of its changes is held. */
@@ -175,7 +180,7 @@ public final class OwnedCustomer {
 
     /** Returns whether this shard and a quorum of the owning group have disk space for a change with contents. */
     public boolean admitsContents() {
-        return partition.getFreeSpace().admitsContents(group.getMembership());
+        return partition.getFreeSpace().admitsContents(getPlacement().getHome(), group);
     }
 
     /** Returns whether too few reachable voters have space, so that no other leader would admit contents either. */
@@ -219,10 +224,13 @@ public final class OwnedCustomer {
         }
         getProposals().add(leader.propose(entry), change, completion);
         entry.clear();
+        hasNoProposal = false;
     }
 
     private Proposals.@Nullable Proposal findLastProposal() {
-        return getProposals().findLast(digestHigh, digestLow);
+        Proposals.Proposal last = hasNoProposal ? null : getProposals().findLast(digestHigh, digestLow);
+        hasNoProposal = last == null;
+        return last;
     }
 
     private Proposals getProposals() {

@@ -19,6 +19,7 @@ import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.storage.RecordStore;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -49,8 +50,13 @@ public final class Partition {
     private final Customers customers;
     private final WaitList waitList;
     private final PartitionListener listener;
+    private final RaftGroup[] groupsByHome = new RaftGroup[Topology.REGION_COUNT];
     private final List<RaftGroup> groups = new ArrayList<>();
-    private final List<Proposals> proposals = new ArrayList<>();
+    private final Proposals[] proposals = new Proposals[Topology.REGION_COUNT];
+
+    /** Pairs of a replica id and a disk id that all three holder sets have listed as live since they last changed. */
+    private final LongArrayList liveHolders = new LongArrayList();
+
     private final FreeSpace freeSpace;
 
     /** The applied entries of one batch after which the log is compacted. */
@@ -101,8 +107,10 @@ public final class Partition {
         for (int home = 0; home < Topology.REGION_COUNT; home++) {
             RaftGroup group = groupFactory.createGroup(this, home, freeSpace);
             groups.add(group);
-            proposals.add(
-                    new Proposals(entryIndex -> readEntry(group, entryIndex).getChange()));
+            groupsByHome[home] = group;
+            group.setHolderListener(liveHolders::clear);
+            proposals[home] =
+                    new Proposals(entryIndex -> readEntry(group, entryIndex).getChange());
         }
     }
 
@@ -125,6 +133,10 @@ public final class Partition {
 
     public List<RaftGroup> getGroups() {
         return groups;
+    }
+
+    public RaftGroup getGroup(int home) {
+        return groupsByHome[home];
     }
 
     public RaftGroup getOwner(CustomerHeader header) {
@@ -271,7 +283,7 @@ public final class Partition {
             if (entry.hasChange()) {
                 processChange(group, entryIndex, entry.getChange());
             }
-            proposals.get(home).complete(entryIndex);
+            proposals[home].complete(entryIndex);
             if (appliedBytes > compactionBytes) {
                 // After a start, one batch is the whole log. The store copies it, and two copies may not fit in memory.
                 counters.count(Counter.LOG_COMPACTIONS_DURING_APPLY);
@@ -310,13 +322,24 @@ public final class Partition {
 
     /** Returns whether the replica's disk is in the holder set of all three groups, so that it may receive data. */
     public boolean isHolder(RemoteReplica replica) {
+        long diskId = replica.peer().getDiskId();
+        for (int position = 0; position < liveHolders.size(); position += 2) {
+            if (liveHolders.getLong(position) == replica.id() && liveHolders.getLong(position + 1) == diskId) {
+                return true;
+            }
+        }
+        boolean isListed = true;
         for (int home = 0; home < groups.size(); home++) {
-            Holder holder =
-                    groups.get(home).findHolder(replica.id(), replica.peer().getDiskId());
+            Holder holder = groups.get(home).findHolder(replica.id(), diskId);
             // A restarted leader may not know that a holder entry is committed, and needs that holder to find out.
             if (holder == null ? !replica.peer().isConfirmedHolder(replica) : !HolderSet.isLive(holder)) {
                 return false;
             }
+            isListed &= holder != null;
+        }
+        if (isListed) {
+            liveHolders.add(replica.id());
+            liveHolders.add(diskId);
         }
         return true;
     }
@@ -353,7 +376,7 @@ public final class Partition {
     }
 
     Proposals getProposals(RaftGroup group) {
-        return proposals.get(group.getHome());
+        return proposals[group.getHome()];
     }
 
     /** Returns a view for a proposal, which is valid until the partition reads or applies an entry. */

@@ -140,6 +140,13 @@ public final class Partitions implements Heartbeats.Groups {
         followerApplyQueue.applyEntries();
     }
 
+    public void tick() {
+        applyDeferredEntries();
+        for (int index = 0; index < partitions.size(); index++) {
+            partitions.get(index).getFreeSpace().tick();
+        }
+    }
+
     ApplyQueue getApplyQueue(boolean isLeader) {
         return isLeader ? leaderApplyQueue : followerApplyQueue;
     }

@@ -27,7 +27,7 @@ final class DeferredMessages {
     }
 
     /** Moves the messages that wait for at most {@code durablePosition} to {@code outbox}, or returns false. */
- boolean releaseMessages(long currentSessionId, long durablePosition, Outbox outbox) {
+    boolean releaseMessages(long currentSessionId, long durablePosition, Outbox outbox) {
         followSession(currentSessionId);
         int releasedBytes = 0;
         reader.wrap(queue.getSlice());
@@ -41,7 +41,8 @@ final class DeferredMessages {
             outbox.reserveMessage(message.getLength()).writeOptionalBytes(PeerFrame.MESSAGES_FIELD_NUMBER, message);
             releasedBytes = reader.getPosition();
         }
-        queue.removePrefix(releasedBytes); return releasedBytes > 0;
+        queue.removePrefix(releasedBytes);
+        return releasedBytes > 0;
     }
 
     void discardMessages() {

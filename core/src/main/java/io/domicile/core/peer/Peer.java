@@ -1,9 +1,9 @@
 package io.domicile.core.peer;
 
-import io.domicile.core.runtime.Counter;
 import io.domicile.core.host.Network;
 import io.domicile.core.host.Network.Lane;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Durability;
 import io.domicile.core.runtime.Incarnations;
@@ -34,7 +34,8 @@ public final class Peer {
     private final ShardSettings settings;
     private final LocalClock clock;
 
-    private final Counters counters; private final Network network;
+    private final Counters counters;
+    private final Network network;
     private final WriteAheadLog log;
     private final Durability durability;
     private final Incarnations incarnations;
@@ -83,7 +84,8 @@ public final class Peer {
         this.settings = settings;
         this.clock = clock;
 
-        this.counters = counters; this.network = network;
+        this.counters = counters;
+        this.network = network;
         this.log = log;
         this.durability = durability;
         this.incarnations = incarnations;
@@ -261,7 +263,8 @@ public final class Peer {
 
     public void send(PeerMessage.Builder message) {
         if (session != 0) {
-            replicationOutbox.addMessage(message.build()); frameDueMillis = DUE_NOW;
+            replicationOutbox.addMessage(message.build());
+            frameDueMillis = DUE_NOW;
         }
     }
 
@@ -288,9 +291,12 @@ public final class Peer {
 
     /** Returns the frame to which the caller adds a message of about {@code sizeBytes}. It needs an established session. */
     ProtoWriter reserveMessage(int sizeBytes, int maxDelayMillis) {
- if (maxDelayMillis == 0) { frameDueMillis = DUE_NOW; } else if (frameDueMillis == NOT_DUE) {
-   counters.count(Counter.PEER_FRAMES_DELAYED);
-   frameDueMillis = clock.getNowMillis() + maxDelayMillis; }
+        if (maxDelayMillis == 0) {
+            frameDueMillis = DUE_NOW;
+        } else if (frameDueMillis == NOT_DUE) {
+            counters.count(Counter.PEER_FRAMES_DELAYED);
+            frameDueMillis = clock.getNowMillis() + maxDelayMillis;
+        }
         return replicationOutbox.reserveMessage(sizeBytes);
     }
 
@@ -300,11 +306,19 @@ public final class Peer {
     }
 
     /** Sends the replication frame even if all its messages may wait. */
- void flushReplication() { frameDueMillis = NOT_DUE; replicationOutbox.flush(); }
+    void flushReplication() {
+        frameDueMillis = NOT_DUE;
+        replicationOutbox.flush();
+    }
 
- void flush() {
-  boolean hasReleasedMessages = !deferredMessages.isEmpty() && deferredMessages.releaseMessages(localSession.getId(), log.getDurablePosition(), replicationOutbox);
-  if (hasReleasedMessages || frameDueMillis == DUE_NOW || (frameDueMillis != NOT_DUE && clock.getNowMillis() >= frameDueMillis)) { flushReplication(); }
+    void flush() {
+        boolean hasReleasedMessages = !deferredMessages.isEmpty()
+                && deferredMessages.releaseMessages(localSession.getId(), log.getDurablePosition(), replicationOutbox);
+        if (hasReleasedMessages
+                || frameDueMillis == DUE_NOW
+                || (frameDueMillis != NOT_DUE && clock.getNowMillis() >= frameDueMillis)) {
+            flushReplication();
+        }
         bulkOutbox.flush();
     }
 

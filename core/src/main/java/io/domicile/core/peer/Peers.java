@@ -70,9 +70,13 @@ public final class Peers {
     }
 
     /** Sends the appends that wait for other messages, so that {@link Network#getPendingMillis} covers their contents. */
- public void flushDelayedAppends() { for (int index = 0; index < peers.size(); index++) { peers.get(index).flushReplication(); } }
+    public void flushDelayedAppends() {
+        for (int index = 0; index < peers.size(); index++) {
+            peers.get(index).flushReplication();
+        }
+    }
 
- public Collection<Peer> getAll() {
+    public Collection<Peer> getAll() {
         return peers;
     }
 

@@ -50,8 +50,9 @@ final class EntryArena {
         entry.copyTo(getChunk(address), getOffset(address));
     }
 
-    void writeLong(long address, long value) {
-        LONGS.set(getChunk(address), getOffset(address), value);
+    /** Writes to {@code chunk}, which is the result of {@link #getChunk} for {@code address}. */
+    static void writeLong(byte[] chunk, long address, long value) {
+        LONGS.set(chunk, getOffset(address), value);
     }
 
     long readLong(long address) {
@@ -127,7 +128,7 @@ final class EntryArena {
         }
     }
 
-    private byte[] getChunk(long address) {
+    byte[] getChunk(long address) {
         return requireNonNull(chunks[getRingIndex(address, chunks.length)]);
     }
 

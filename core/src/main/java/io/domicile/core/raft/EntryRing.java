@@ -33,6 +33,13 @@ final class EntryRing {
     private long lastIndex;
     private long lastRow;
 
+    // Copies from the newest rows, which spare most calls the cache misses of reading one.
+    private long lastEndOffset;
+    private long lastTerm;
+
+    /** The entries from this index on have {@link #lastTerm}. */
+    private long lastTermIndex = Long.MAX_VALUE;
+
     long getBaseIndex() {
         return baseIndex;
     }
@@ -42,7 +49,7 @@ final class EntryRing {
     }
 
     long getTerm(long index) {
-        return readField(index, TERM);
+        return index >= lastTermIndex && index > baseIndex && index <= lastIndex ? lastTerm : readField(index, TERM);
     }
 
     long getOwnerKey(long index) {
@@ -50,6 +57,9 @@ final class EntryRing {
     }
 
     long getEndOffset(long index) {
+        if (index == lastIndex) {
+            return lastEndOffset;
+        }
         return index <= baseIndex ? baseOffset : readField(index, END_OFFSET);
     }
 
@@ -62,18 +72,24 @@ final class EntryRing {
             splitBuckets();
         }
         int sizeBytes = entry.getSizeBytes();
-        long endOffset = getEndOffset(lastIndex) + sizeBytes;
+        lastEndOffset += sizeBytes;
         long address = payloads.allocateBytes(sizeBytes);
         payloads.writeEntry(address, entry);
         lastRow = rows.allocateBytes(ROW_BYTES);
         lastIndex++;
-        int bucket = getBucket(entry.getOwnerKey());
-        rows.writeLong(lastRow + TERM, entry.getTerm());
-        rows.writeLong(lastRow + END_OFFSET, endOffset);
-        rows.writeLong(lastRow + ADDRESS, address);
-        rows.writeLong(lastRow + SIZE_BYTES, sizeBytes);
-        rows.writeLong(lastRow + OWNER_KEY, entry.getOwnerKey());
-        rows.writeLong(lastRow + PREVIOUS_INDEX, lastIndexesByBucket[bucket]);
+        if (entry.getTerm() != lastTerm || lastTermIndex > lastIndex) {
+            lastTerm = entry.getTerm();
+            lastTermIndex = lastIndex;
+        }
+        long ownerKey = entry.getOwnerKey();
+        int bucket = getBucket(ownerKey);
+        byte[] chunk = rows.getChunk(lastRow);
+        EntryArena.writeLong(chunk, lastRow + TERM, lastTerm);
+        EntryArena.writeLong(chunk, lastRow + END_OFFSET, lastEndOffset);
+        EntryArena.writeLong(chunk, lastRow + ADDRESS, address);
+        EntryArena.writeLong(chunk, lastRow + SIZE_BYTES, sizeBytes);
+        EntryArena.writeLong(chunk, lastRow + OWNER_KEY, ownerKey);
+        EntryArena.writeLong(chunk, lastRow + PREVIOUS_INDEX, lastIndexesByBucket[bucket]);
         lastIndexesByBucket[bucket] = lastIndex;
     }
 
@@ -82,7 +98,7 @@ final class EntryRing {
         Slice bytes = readEntry(index, new Slice());
         Arrays.fill(bytes.getArray(), bytes.getOffset() + replacement.getSizeBytes(), bytes.getEndOffset(), (byte) 0);
         payloads.writeEntry(readField(index, ADDRESS), replacement);
-        rows.writeLong(getRow(index) + SIZE_BYTES, replacement.getSizeBytes());
+        EntryArena.writeLong(rows.getChunk(getRow(index)), getRow(index) + SIZE_BYTES, replacement.getSizeBytes());
     }
 
     /** Visits the index of each entry that has {@code ownerKey}, newest first. */
@@ -103,6 +119,8 @@ final class EntryRing {
             }
         }
         long row = getRow(index);
+        lastEndOffset = getEndOffset(index - 1);
+        lastTermIndex = Long.MAX_VALUE;
         payloads.removeFrom(readField(index, ADDRESS));
         rows.removeFrom(row);
         lastRow = row - ROW_BYTES;
@@ -130,6 +148,7 @@ final class EntryRing {
     void resetBase(long index) {
         removeThrough(lastIndex);
         baseIndex = index;
+        lastTermIndex = Long.MAX_VALUE;
         lastIndex = index;
         rebuildBuckets(MIN_BUCKET_COUNT);
     }
@@ -144,7 +163,8 @@ final class EntryRing {
         lastIndexesByBucket = new long[bucketCount];
         for (long index = baseIndex + 1; index <= lastIndex; index++) {
             int bucket = getBucket(readField(index, OWNER_KEY));
-            rows.writeLong(getRow(index) + PREVIOUS_INDEX, lastIndexesByBucket[bucket]);
+            EntryArena.writeLong(
+                    rows.getChunk(getRow(index)), getRow(index) + PREVIOUS_INDEX, lastIndexesByBucket[bucket]);
             lastIndexesByBucket[bucket] = index;
         }
     }

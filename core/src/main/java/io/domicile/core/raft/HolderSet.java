@@ -12,13 +12,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HolderSet {
     private final List<Holder> holders = new ArrayList<>();
+    private Runnable changeListener = () -> {};
 
     /** Returns whether the holder's disk is neither destroyed nor erased. */
     public static boolean isLive(Holder holder) {
         return !holder.getRetired() && !holder.hasRelease();
     }
 
+    void setChangeListener(Runnable listener) {
+        changeListener = listener;
+    }
+
     void merge(Holder holder) {
+        changeListener.run();
         Holder existing = find(holder.getReplicaId(), holder.getDiskId());
         if (existing == null) {
             holders.add(holder);

@@ -151,6 +151,11 @@ public final class RaftGroup implements EntryReader {
         return state.getHolders();
     }
 
+    /** Sets the action that runs whenever a result of {@link #findHolder} may change. */
+    public void setHolderListener(Runnable holderListener) {
+        log.getHolders().setChangeListener(holderListener);
+    }
+
     public @Nullable Holder findHolder(int replicaId, long diskId) {
         return log.getHolders().find(replicaId, diskId);
     }

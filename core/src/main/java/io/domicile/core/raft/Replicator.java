@@ -81,10 +81,10 @@ final class Replicator {
     private long healthySinceMillis = NOT_READY;
     private boolean warmingUp;
 
- /** By how much the follower's appends, and again its syncs, may be late without delaying a commit. */
- private int slackMillis;
+    /** By how much the follower's appends, and again its syncs, may be late without delaying a commit. */
+    private int slackMillis;
 
- private boolean batchesAppends;
+    private boolean batchesAppends;
 
     Replicator(
             Replica replica,
@@ -133,12 +133,16 @@ final class Replicator {
         return roundTrip.getMillis();
     }
 
-    void setSlackMillis(int newSlackMillis) { slackMillis = newSlackMillis; }
+    void setSlackMillis(int newSlackMillis) {
+        slackMillis = newSlackMillis;
+    }
 
- /** Sets whether the next appends may use the slack, so that several cycles share a frame. */
- void setBatchesAppends(boolean batches) { batchesAppends = batches; }
+    /** Sets whether the next appends may use the slack, so that several cycles share a frame. */
+    void setBatchesAppends(boolean batches) {
+        batchesAppends = batches;
+    }
 
- boolean isReachable() {
+    boolean isReachable() {
         return transport.isReachable(replica);
     }
 

@@ -72,7 +72,8 @@ final class ReplicatorSet {
 
     void flushAll(boolean announceCommit, boolean batchesAppends) {
         for (int index = 0; index < replicators.size(); index++) {
-            replicators.get(index).setBatchesAppends(batchesAppends); replicators.get(index).flush(announceCommit);
+            replicators.get(index).setBatchesAppends(batchesAppends);
+            replicators.get(index).flush(announceCommit);
         }
     }
 

@@ -18,6 +18,7 @@ public final class ProtoWriter {
 
     private static final int INITIAL_CAPACITY_BYTES = 256;
 
+    private static final int MAX_ONE_BYTE_FIELD_NUMBER = 15;
     private static final int MAX_PADDED_LENGTH = (1 << 28) - 1;
 
     /** A tag and a varint. */
@@ -60,8 +61,9 @@ public final class ProtoWriter {
             array = new byte[INITIAL_CAPACITY_BYTES];
             length = 0;
             slice.clear();
+        } else if (length > 0) {
+            truncate(0);
         }
-        truncate(0);
     }
 
     /** Zeroes and removes the bytes after the first {@code newLength}. */
@@ -203,6 +205,10 @@ public final class ProtoWriter {
     }
 
     private int putTag(int fieldNumber, int wireType) {
+        if (fieldNumber <= MAX_ONE_BYTE_FIELD_NUMBER) {
+            array[length] = (byte) ((fieldNumber << 3) | wireType);
+            return length + 1;
+        }
         return putVarint(length, ((long) fieldNumber << 3) | wireType);
     }
 

@@ -27,7 +27,10 @@ public final class Slice {
     }
 
     public Slice wrap(Slice other) {
-        return wrap(other.array, other.offset, other.length);
+        array = other.array;
+        offset = other.offset;
+        length = other.length;
+        return this;
     }
 
     public Slice wrap(byte[] array, int offset, int length) {
@@ -40,7 +43,9 @@ public final class Slice {
 
     /** Makes the slice empty, and drops the reference to its array. */
     public void clear() {
-        wrap(EMPTY_ARRAY);
+        array = EMPTY_ARRAY;
+        offset = 0;
+        length = 0;
     }
 
     public byte[] getArray() {
