@@ -90,9 +90,9 @@ final class RegionMap {
         return routes.liveRegions[region];
     }
 
-    /** Returns the region in which the clients of {@code region} continue while only it is down. */
-    int findStandIn(int region) {
-        return findNearestPeer(region, new BitSet());
+    /** Returns the region in which the clients of {@code region} continue while it and {@code downRegions} are down. */
+    int findStandIn(int region, BitSet downRegions) {
+        return findNearestPeer(region, downRegions);
     }
 
     int findLiveRegion(int jurisdiction, int home) {
