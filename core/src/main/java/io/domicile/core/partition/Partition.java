@@ -70,6 +70,9 @@ public final class Partition {
     /** By home: the last leadership that the listener was told of. */
     private final @Nullable Leader[] announcedLeaders = new Leader[Topology.REGION_COUNT];
 
+    /** By home: the last leadership that has woken the waiting tasks. */
+    private final @Nullable Leader[] confirmedLeaders = new Leader[Topology.REGION_COUNT];
+
     private final PartitionEntry entryView = new PartitionEntry();
     private final Slice entryBytes = new Slice();
     private final HeaderView storedHeader = new HeaderView();
@@ -356,7 +359,9 @@ public final class Partition {
 
     void notifyLeadershipChange(RaftGroup group) {
         Leader leader = group.getLeader();
-        if (leader == null || leader.isServing()) {
+        // Until its first commit, a leader's later heartbeat rounds enable no waiting write.
+        if (leader == null || leader.isServing() || !leader.equals(confirmedLeaders[group.getHome()])) {
+            confirmedLeaders[group.getHome()] = leader;
             waitList.wake(group);
         }
         if (leader != null && leader.isServing() && !leader.equals(announcedLeaders[group.getHome()])) {

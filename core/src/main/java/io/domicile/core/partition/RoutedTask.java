@@ -65,6 +65,11 @@ public abstract class RoutedTask {
         return true;
     }
 
+    /** Returns whether the task can run at a leader that may not propose yet. */
+    protected boolean readsOnlyRecords() {
+        return false;
+    }
+
     /** Runs the task, or returns false to wait for the customer's next change. */
     protected abstract boolean execute(OwnedCustomer customer);
 

@@ -116,7 +116,7 @@ public final class Router {
             if (electing || !task.redirect(partition, customer.getAppliedHeader(), knownLeader)) {
                 deferTask(task, group);
             }
-        } else if (!leader.isServing() || !confirmLeadership(task, leader)) {
+        } else if ((!leader.isServing() && !mayReadEarly(task, leader)) || !confirmLeadership(task, leader)) {
             deferTask(task, group);
         } else if (!isLoaded(task)) {
             deferTask(task, task);
@@ -127,6 +127,17 @@ public final class Router {
         } else {
             deferTask(task, task.getDigest());
         }
+    }
+
+    /** The first commit takes seconds if it needs a follower with a backlog. */
+    private boolean mayReadEarly(RoutedTask task, Leader leader) {
+        OwnedCustomer customer = task.customer;
+        boolean mayRead = task.readsOnlyRecords()
+                && Customers.isResident(customer.getPlacement())
+                && leader.mayReadBeforeCommit(
+                        customer.getPartition().getProcessedIndex(customer.getGroup()), task.digestLow);
+        counters.count(Counter.READS_BEFORE_FIRST_COMMIT, mayRead && leader.hasLease() ? 1 : 0);
+        return mayRead;
     }
 
     private void deferStep(RoutedTask task) {

@@ -112,6 +112,15 @@ final class EntryRing {
         }
     }
 
+    /** Returns whether an entry after {@code afterIndex}, which is at least the base, has {@code ownerKey}. */
+    boolean hasEntryAfter(long afterIndex, long ownerKey) {
+        long index = lastIndexesByBucket[getBucket(ownerKey)];
+        while (index > afterIndex && readField(index, OWNER_KEY) != ownerKey) {
+            index = readField(index, PREVIOUS_INDEX);
+        }
+        return index > afterIndex;
+    }
+
     void removeFrom(long index) {
         for (int bucket = 0; bucket < lastIndexesByBucket.length; bucket++) {
             while (lastIndexesByBucket[bucket] >= index) {

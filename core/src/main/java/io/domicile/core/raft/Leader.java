@@ -106,6 +106,14 @@ public final class Leader {
         return reconciled && mayPropose();
     }
 
+    /**
+     * Returns whether this leader, which awaits its first commit, knows the latest state of one owner. Its log has every
+     * committed entry, so that holds if none after {@code appliedIndex} has {@code ownerKey}.
+     */
+    public boolean mayReadBeforeCommit(long appliedIndex, long ownerKey) {
+        return log.getCommitIndex() < firstIndex && !log.isReconciling() && !log.hasEntryAfter(appliedIndex, ownerKey);
+    }
+
     /** Returns whether no other replica can have been elected. */
     public boolean hasLease() {
         return !steppedDown && lease.isValid();

@@ -178,6 +178,10 @@ final class RaftLog implements EntryReader {
         entries.forEachIndex(ownerKey, visitor);
     }
 
+    boolean hasEntryAfter(long afterIndex, long ownerKey) {
+        return entries.hasEntryAfter(afterIndex, ownerKey);
+    }
+
     /** Overwrites the entry at {@code index} with the result of {@link StateMachine#filterEntry}. */
     void replaceFiltered(long index, LogEntry filtered) {
         long term = getTerm(index);

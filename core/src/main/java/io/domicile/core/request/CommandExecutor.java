@@ -222,7 +222,8 @@ public final class CommandExecutor {
     private boolean followTraffic(OwnedCustomer customer, RequestView request) {
         if (!request.hasClientRegion()
                 || !request.needsResidence()
-                || !homeAdvisor.observeRequest(customer, request.getClientRegion())) {
+                || !homeAdvisor.observeRequest(customer, request.getClientRegion())
+                || !customer.getLeader().isServing()) {
             return false;
         }
         counters.count(Counter.HOMES_FOLLOWED);

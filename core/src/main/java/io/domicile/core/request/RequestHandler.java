@@ -287,6 +287,11 @@ public final class RequestHandler {
         }
 
         @Override
+        protected boolean readsOnlyRecords() {
+            return !request.isWrite() && (request.hasTransaction() || request.hasScan());
+        }
+
+        @Override
         protected boolean execute(OwnedCustomer customer) {
             return executor.execute(customer, request, responder);
         }

@@ -40,6 +40,8 @@ enum PlantedBug {
             Invariant.HISTORY),
     OLD_DISK_UNDETECTED(
             "core.lease.Heartbeats", "peer.isStale(newSession, reply)", "false", Invariant.ONE_HOME, Invariant.HISTORY),
+    READ_IGNORES_INHERITED_ENTRY(
+            "core.raft.Leader", "!log.hasEntryAfter(appliedIndex, ownerKey)", "true", Invariant.HISTORY),
     SERVICE_BEFORE_FIRST_COMMIT(
             "core.raft.Leader",
             "log.getCommitIndex() >= firstIndex && !transfer.isInProgress()",
