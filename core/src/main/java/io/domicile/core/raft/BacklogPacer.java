@@ -6,10 +6,10 @@ final class BacklogPacer {
      * The follower gets this multiple of each new entry's size. That spreads the work as evenly as the writes, and all logs
      * of a partition replay the missed time at one speed, so few re-homed customers meet a gap.
      */
-    private static final double CATCH_UP_SPEED = 3;
+    private static final double CATCH_UP_SPEED = 2.5;
 
     /** The follower has its backlog after this time, however few new entries there are. */
-    private static final long MAX_DURATION_MILLIS = 30_000;
+    private static final long MAX_DURATION_MILLIS = 40_000;
 
     /** An append has this fraction of a chunk: each also costs a reply and two frames, and a larger one delays requests. */
     private static final int APPEND_DIVISOR = 12;
