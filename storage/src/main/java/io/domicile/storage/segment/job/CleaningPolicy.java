@@ -16,6 +16,9 @@ public final class CleaningPolicy {
     /** The further dead bytes, per live byte, at which the cleaner no longer pauses. */
     private static final double DEBT_LIMIT_RATIO = 0.3;
 
+    /** The work of reclaiming a segment besides copying its live bytes, per byte of its size. */
+    private static final double FIXED_WORK_RATIO = 0.05;
+
     private static final int MAX_DEAD_ENTRIES_RATIO = 2;
     private static final int ALLOWED_DEAD_SEGMENTS = 2;
     /** The dead entries that are always allowed are those of segments filled with items of this size. */
@@ -75,12 +78,18 @@ public final class CleaningPolicy {
         return excessEntryCount > 0 ? findMostProfitable(Segment::getDeadEntryCount) : null;
     }
 
-    /** Maximizes the gain per byte of work, which is to copy the live data and to overwrite the file. */
+    /**
+     * Maximizes the gain per byte of work, weighted by age: the runs of a new segment are still being merged away, so
+     * cleaning it later is cheaper. The age is limited, so that it cannot make up for a negligible gain.
+     */
     private @Nullable Segment findMostProfitable(ToDoubleFunction<Segment> gain) {
         Segment best = null;
         double bestScore = 0;
         for (Segment segment : log.getSegments()) {
-            double score = gain.applyAsDouble(segment) / (double) (segment.sizeBytes + 2 * segment.liveBytes);
+            long age = Math.min(log.getHeadId() - segment.id, log.getSegments().size());
+            double score = gain.applyAsDouble(segment)
+                    * (double) age
+                    / ((double) segment.liveBytes + FIXED_WORK_RATIO * segment.sizeBytes);
             if (score > bestScore && isEligible(segment)) {
                 best = segment;
                 bestScore = score;
