@@ -8,6 +8,7 @@ public enum BackgroundWork {
     DEFERRED_ERASURE(256),
     CHECKPOINT(4),
     LOG_MAINTENANCE(64),
+    LOG_SHRINKING(8),
     CLEANING(8),
     RUN_MERGE(32),
     SCRUB(64);

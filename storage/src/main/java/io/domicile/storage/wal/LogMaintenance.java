@@ -80,24 +80,20 @@ final class LogMaintenance {
      * Does the next step of a truncation. The manifest changes first, so recovery removes the rest after a crash, and
      * never mistakes it for corruption.
      *
-     * @param recycleLimitOffset removed segments are appended to the log while it ends before this offset, and are
-     *     otherwise zeroed and deleted
+     * @param recycleLimitOffset removed segments are appended to the log while it ends before this offset. Unless the truncation erases,
+     *     it leaves the others to {@link #continueShrinking}.
      */
     Progress continueTruncation(Truncation truncation, long recycleLimitOffset) {
         writeManifest(manifest.withStart(
                 truncation.streamIndex,
                 new Manifest.StreamStart(truncation.startOffset, truncation.startPosition, false)));
-        indexes.stale()
-                .headMap(settings.getSegmentStart(frontier.getDurableOffset()))
-                .clear();
-
         // The sectors of older formats would not be recognized as stale.
-        boolean zeroesAll = truncation.erases || removedOffset < manifest.legacyEndOffset();
-        long startOffset = manifest.getStartOffset();
-        long targetOffset = zeroesAll ? startOffset : settings.getSegmentStart(startOffset);
-        if (!zeroesAll) {
-            recycleStaleSegments(targetOffset, recycleLimitOffset);
+        if (!truncation.erases && removedOffset >= manifest.legacyEndOffset()) {
+            recycleStaleSegments(recycleLimitOffset);
+            return new Progress(0, true);
         }
+        removeOverwrittenIndexes();
+        long targetOffset = manifest.getStartOffset();
         long zeroedBytes = 0;
         if (removedOffset < targetOffset) {
             zeroedBytes = zeroRemovedRange(targetOffset, truncation.erases, recycleLimitOffset);
@@ -113,7 +109,23 @@ final class LogMaintenance {
         return new Progress(zeroedBytes, isComplete);
     }
 
-    private void recycleStaleSegments(long targetOffset, long recycleLimitOffset) {
+    /** Does the next step of recycling or deleting the segments that truncations have left over. */
+    Progress continueShrinking(long recycleLimitOffset) {
+        recycleStaleSegments(recycleLimitOffset);
+        long targetOffset = settings.getSegmentStart(manifest.getStartOffset());
+        long zeroedBytes = removedOffset < targetOffset ? zeroRemovedRange(targetOffset, false, recycleLimitOffset) : 0;
+        return new Progress(zeroedBytes, removedOffset >= targetOffset);
+    }
+
+    private void removeOverwrittenIndexes() {
+        indexes.stale()
+                .headMap(settings.getSegmentStart(frontier.getDurableOffset()))
+                .clear();
+    }
+
+    private void recycleStaleSegments(long recycleLimitOffset) {
+        removeOverwrittenIndexes();
+        long targetOffset = settings.getSegmentStart(manifest.getStartOffset());
         long endOffset = manifest.endOffset();
         for (; removedOffset < targetOffset && endOffset < recycleLimitOffset; endOffset += settings.segmentBytes()) {
             long segmentOffset = settings.getSegmentStart(removedOffset);

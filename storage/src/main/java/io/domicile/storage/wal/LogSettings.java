@@ -15,7 +15,7 @@ public record LogSettings(
         int sectorBytes, int blockBytes, int segmentBytes, long reserveBytes, long headroomBytes, long maxSpareBytes) {
     private static final int MIN_SECTOR_BYTES = 64;
 
-    public static final LogSettings DEFAULT = new LogSettings(512, 4096, 4 << 20, 8 << 20, 16 << 20, 320 << 20);
+    public static final LogSettings DEFAULT = new LogSettings(512, 4096, 4 << 20, 8 << 20, 16 << 20, 96 << 20);
 
     /** Small enough for many simulated nodes, and for every run to cross segment boundaries. */
     public static final LogSettings SIMULATION = new LogSettings(64, 128, 8192, 8192, 8192, 32_768);

@@ -62,6 +62,9 @@ public final class SegmentedLog implements WriteAheadLog {
     /** The previous step was not the last of its erasure or truncation, which must not delay an allocation. */
     private boolean stepYields;
 
+    /** A truncation may have left segments that are neither recycled nor deleted. */
+    private boolean shrinking;
+
     private boolean allocationFailed;
     private int flushesUntilAllocation;
     private @Nullable Truncation truncation;
@@ -164,7 +167,9 @@ public final class SegmentedLog implements WriteAheadLog {
         boolean needsSpace = getSpareBytes() < requestedBytes + settings.reserveBytes() + settings.headroomBytes();
         boolean allocatesFirst = stepYields && needsSpace && flushesUntilAllocation == 0;
         stepYields = false;
-        if (allocatesFirst) {
+        if (needsSpace && shrinking) {
+            startShrinkingStep();
+        } else if (allocatesFirst) {
             startAllocation();
         } else if (erasure != null && getDurablePosition() >= erasure.awaitedPosition) {
             startErasureStep(erasure);
@@ -177,6 +182,8 @@ public final class SegmentedLog implements WriteAheadLog {
             startAllocation();
         } else if (!deferredErasures.isEmpty()) {
             startErasureStep(deferredErasures.element());
+        } else if (shrinking && scheduler.mayStartStep(BackgroundWork.LOG_SHRINKING)) {
+            startShrinkingStep();
         } else if (needsSpace) {
             flushesUntilAllocation--;
         }
@@ -202,8 +209,17 @@ public final class SegmentedLog implements WriteAheadLog {
             if (progress.isComplete()) {
                 stream.rollsByPosition.headMap(request.startPosition).clear();
                 truncation = null;
+                shrinking = true;
                 request.onCompleted.run();
             }
+        });
+    }
+
+    private void startShrinkingStep() {
+        long recycleLimitOffset = estimateEndOffset() + requestedBytes + settings.maxSpareBytes();
+        submitStep(maintenance -> maintenance.continueShrinking(recycleLimitOffset), progress -> {
+            scheduler.recordStep(BackgroundWork.LOG_SHRINKING, progress.zeroedBytes());
+            shrinking = !progress.isComplete();
         });
     }
 

@@ -302,6 +302,19 @@ class SegmentedLogTest {
     }
 
     @Test
+    void truncationCompletesBeforeTheLogHasShrunk() {
+        commitRecords(200);
+        long usedBytes = device.getUsedBytes();
+        List<Long> usedBytesAtCompletion = new ArrayList<>();
+
+        log.truncate(log.roll(), () -> usedBytesAtCompletion.add(device.getUsedBytes()));
+        flushUntilIdle();
+
+        assertThat(usedBytesAtCompletion).containsExactly(usedBytes);
+        assertThat(device.getUsedBytes()).isLessThan(SETTINGS.maxSpareBytes() + 2L * SETTINGS.segmentBytes());
+    }
+
+    @Test
     void failedSyncIsFatalAndAcknowledgesNothing() {
         // After this commit the next one triggers no allocation, so the sync that fails is the commit's.
         commitRecords(1);
