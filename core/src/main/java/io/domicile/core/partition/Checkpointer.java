@@ -248,7 +248,10 @@ public final class Checkpointer {
         long threshold = computeCheckpointBytes();
         boolean needsTruncation = !truncationWaiters.isEmpty() || !log.hasCapacity() || log.getSizeBytes() >= threshold;
         boolean requested = !checkpointWaiters.isEmpty() || (truncates && needsTruncation);
-        return store.getDirtyBytes() >= threshold || (requested && clock.getNowMillis() >= nextCheckpointMillis);
+        boolean hasOldMark = truncates && !marks.isEmpty() && log.getSizeBytes() >= threshold;
+        return store.getDirtyBytes() >= threshold
+                || hasOldMark
+                || (requested && clock.getNowMillis() >= nextCheckpointMillis);
     }
 
     /** After a restart this is the whole log, until a leader has confirmed its entries. */
