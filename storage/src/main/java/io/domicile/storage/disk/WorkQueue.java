@@ -22,6 +22,9 @@ public interface WorkQueue extends AutoCloseable {
                 Runnable::run);
     }
 
+    /** Hints that another task follows the submitted ones within milliseconds, and that it may start a millisecond late. */
+    default void expectNextTask() {}
+
     /** Waits for the running task, and discards the queued tasks and all undelivered completions. */
     @Override
     void close();

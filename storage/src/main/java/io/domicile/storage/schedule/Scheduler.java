@@ -98,6 +98,11 @@ public final class Scheduler {
         return isPaced(getAccount(work), device.getNowNanos());
     }
 
+    /** Returns whether {@code work} is paced, at a lower rate than {@code bytesPerSecond}. */
+    public boolean isPacedBelow(BackgroundWork work, double bytesPerSecond) {
+        return getAccount(work).bytesPerSecond < bytesPerSecond && isPaced(work);
+    }
+
     public boolean mayStartStep(BackgroundWork work) {
         return isDue(getAccount(work), device.getNowNanos());
     }

@@ -20,6 +20,9 @@ public final class Pipeline implements AutoCloseable {
     /** A paced step is this fraction of a full one. It counts as at least that fraction of itself, for its reads. */
     private static final int STEP_DIVISOR = 4;
 
+    /** Up to this rate, the pause after a step is longer than the time for which a polling thread delays the next. */
+    private static final int MAX_POLLED_BYTES_PER_SECOND = 128 << 20;
+
     private record Outcome(Runnable publication, boolean written) {}
 
     private final WorkQueue queue;
@@ -67,6 +70,9 @@ public final class Pipeline implements AutoCloseable {
             if (step != null) {
                 lastJobIndex = jobIndex;
                 submitStep(step);
+                if (scheduler.isPacedBelow(job.getKind(), MAX_POLLED_BYTES_PER_SECOND)) {
+                    queue.expectNextTask();
+                }
                 return;
             }
         }
