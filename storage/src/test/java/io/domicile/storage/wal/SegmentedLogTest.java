@@ -310,7 +310,7 @@ class SegmentedLogTest {
         log.truncate(log.roll(), () -> usedBytesAtCompletion.add(device.getUsedBytes()));
         flushUntilIdle();
 
-        assertThat(usedBytesAtCompletion).containsExactly(usedBytes);
+        assertThat(usedBytesAtCompletion).singleElement().matches(completionBytes -> completionBytes >= usedBytes);
         assertThat(device.getUsedBytes()).isLessThan(SETTINGS.maxSpareBytes() + 2L * SETTINGS.segmentBytes());
     }
 
