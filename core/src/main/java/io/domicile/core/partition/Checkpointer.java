@@ -85,6 +85,7 @@ public final class Checkpointer {
     private final List<Runnable> truncationWaiters = new ArrayList<>();
 
     private boolean checkpointRunning;
+    private boolean lastCheckpointTruncated = true;
 
     /** Something waits for the running checkpoint. */
     private boolean checkpointAwaited;
@@ -166,7 +167,9 @@ public final class Checkpointer {
         if (!checkpointRunning
                 && isCheckpointDue(truncates)
                 && (!truncates || log.reserveSpace(countUnappliedBytes()))) {
-            startCheckpoint(truncates);
+            // A mark would use up the log's reserve for nothing while the store cannot be saved, so that is tried
+            // first.
+            startCheckpoint(truncates && (log.hasCapacity() || !lastCheckpointTruncated));
         } else if (truncates && isMarkDue()) {
             addMark();
         }
@@ -263,6 +266,7 @@ public final class Checkpointer {
 
     private void startCheckpoint(boolean truncates) {
         checkpointRunning = true;
+        lastCheckpointTruncated = truncates;
         nextCheckpointMillis = clock.getNowMillis() + MIN_INTERVAL_MILLIS;
         counters.count(Counter.CHECKPOINTS);
         List<Runnable> waiters = new ArrayList<>(checkpointWaiters);
