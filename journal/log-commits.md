@@ -23,7 +23,7 @@ A C program commits 12 KiB per log on a timer. Ranges cover three alternating ru
 The inode write remains. This ext4 has no journal, and writes the inode when the modification time has changed, in about
 one commit of six. The only way around it that I found is to flush the device through another file, which no file system
 promises to be sufficient. `io_submit` would save 0.2 cores, but needs file descriptors and error handling outside the JDK,
-and is not built. Commits that shards share are not built either, because `bank` runs one shard per node.
+and is not built. Shards [share a log](shared-log.md).
 
 ## Starting at a flush
 
@@ -37,6 +37,20 @@ every 0.65 ms on average; three alternating runs of 10 s:
 | Every flush | 0.88; 0.82; 0.78 | 2.2; 2.1; 1.9 | 26,600-27,300 |
 
 The last row is the fastest, but takes 0.3 to 0.4 more cores and exceeds the budget of 22,000 requests.
+
+## Syncs that no write waits for
+
+A commit waits only for the nearest follower, yet all three replicas synced every millisecond. The leader and the farther
+follower now delay their syncs by half of their slack, at most 5 ms. A longer interval for every log (the first table) saves as
+much, but adds to each write's latency. Nine nodes at 500,000 operations/s on 32 cores then made 6,300 commits/s, of at most 9,000.
+The change was not timed alone.
+
+## The tail
+
+In that run a commit took 0.64 ms at the median and 3.2 ms at p99, against a budget of 2. **Wrong guess:** that background writes
+cause the tail. In the C program, an even 450 MB/s had no clear effect, in chunks of 64 KiB to 1 MiB, direct or into fresh blocks.
+In a block trace, the slow commits were single small writes that took 2 to 14 ms, in clusters, with a nearly empty queue and no
+discards. The host is the likely cause; we could not observe it.
 
 ## The commit thread's time slice
 

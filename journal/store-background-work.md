@@ -60,6 +60,41 @@ The rate is a feedback loop on bytes, because no fixed rate suits both a light l
 80,000 operations/s, the busiest 0.1 s of a 5 s window wrote 1.2 to 2.3 times the window's mean outside the catch-up.
 Checkpoints for which a catch-up waited ran without pauses at first, and nine nodes then wrote 450 MB/s instead of 220.
 
+## Rolling checkpoints and deferred erasures
+
+A checkpoint saved all changes at once, so a customer stayed unsaved for half a checkpoint size on average, and the store's
+writes came in phases. Now the log is marked eight times per checkpoint size, and each checkpoint saves only up to the oldest mark.
+
+`done` of a move sporadically took 5 to 8 s. Purges were serial, and one busy customer with thousands of log entries delayed all
+later ones. In a block trace, 9,000 of 21,000 requests a second were the log's erasures. A purge now defers such a customer.
+
+Nine nodes on 32 cores, `bank-steady`, one run each. The changes were measured together, with the
+[shared log](shared-log.md) and [delayed syncs](log-commits.md#syncs-that-no-write-waits-for).
+
+| | Before, 300,000/s | After, 500,000/s |
+|---|---|---|
+| Device bytes per write: whole run; last windows | 5.1; 6.3 KB | 4.4; 5.2 KB in 100 s. 5.0; 5.8 KB in 180 s with a catch-up |
+| `done`, p99 | 5.2-5.4 s | 2.9; 3.2 s |
+
+A truncation after a catch-up zeroed and deleted its surplus segments at the checkpoint's rate. That now follows at 8 MiB/s.
+It is the suspected cause of a write p99 of 11 to 16 ms for 18 s after a catch-up; we did not confirm that.
+
+## Merge and cleaning policies, again
+
+A model of the store's runs and segments, without I/O, compared policies under rolling checkpoints.
+
+| Policy | Written per write and replica, B | Runs per read |
+|---|---|---|
+| Victims by gain per work | 1,243 | 2.07 |
+| **Weighted by age** | 1,130 | 2.09 |
+| Weighted by the square root of age | 1,153 | |
+| Age, and separate segments for hot and cold runs | 1,068 | |
+| 40% dead bytes | 1,185 | |
+| The oldest run is merged when the newer ones reach its size | 989 | 2.34 |
+| Every run is | 898 | 2.63 |
+
+Age had gained nothing with whole checkpoints (above). Its gain here is modelled only. The last two rows slow down reads.
+
 ## Start
 
 | 2 M customers with dead footer entries | CPU time of the open, s |
