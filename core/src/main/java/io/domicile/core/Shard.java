@@ -487,7 +487,7 @@ public final class Shard {
                 executor,
                 responses,
                 relay,
-                new HotCustomers(settings, clock, loopScheduler),
+                new HotCustomers(settings, clock, health, loopScheduler),
                 placementFeed,
                 operatorCommands::execute);
     }

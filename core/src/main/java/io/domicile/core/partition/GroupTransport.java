@@ -35,14 +35,23 @@ final class GroupTransport implements Transport {
     }
 
     @Override
-    public void sendAppend(
-            Replica to, Append.Builder header, EntryReader entries, long throughIndex, int maxDelayMillis) {
+    public void sendAppend(Replica to, Append.Builder header, EntryReader entries, long throughIndex, int maxDelayMillis) {
+        writeAppend(to, header, entries, throughIndex, maxDelayMillis, false);
+    }
+
+    @Override
+    public void sendBulkAppend(Replica to, Append.Builder header, EntryReader entries, long throughIndex) {
+        writeAppend(to, header, entries, throughIndex, 0, true);
+    }
+
+    private void writeAppend(
+            Replica to, Append.Builder header, EntryReader entries, long throughIndex, int maxDelayMillis, boolean isBulk) {
         int entryBytes = 0;
         for (long index = header.getPreviousIndex() + 1; index <= throughIndex; index++) {
             int sizeBytes = entries.readEntry(index, entry).getLength();
             entryBytes += CodedOutputStream.computeUInt32Size(Append.ENTRIES_FIELD_NUMBER, sizeBytes) + sizeBytes;
         }
-        ProtoWriter frame = replicas.resolve(to).beginAppend(home, header, entryBytes, maxDelayMillis);
+        ProtoWriter frame = replicas.resolve(to).beginAppend(home, header, entryBytes, maxDelayMillis, isBulk);
         for (long index = header.getPreviousIndex() + 1; frame != null && index <= throughIndex; index++) {
             frame.writeOptionalBytes(Append.ENTRIES_FIELD_NUMBER, entries.readEntry(index, entry));
         }

@@ -300,6 +300,10 @@ public final class Peer {
         return replicationOutbox.reserveMessage(sizeBytes);
     }
 
+    ProtoWriter reserveBulkMessage(int sizeBytes) {
+        return bulkOutbox.reserveMessage(sizeBytes);
+    }
+
     /** Like {@link #reserveMessage}. It is sent once the log is durable up to its present end, unless either session ends. */
     ProtoWriter reserveDeferredMessage() {
         return deferredMessages.reserveMessage(localSession.getId(), log.getLastPosition());

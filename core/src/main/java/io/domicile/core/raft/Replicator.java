@@ -22,6 +22,9 @@ final class Replicator {
     /** The windows of all lagging groups together. A link drops frames at twice that, and votes queue behind them. */
     private static final int SHARED_WINDOW_CHUNKS = 32;
 
+    /** A larger entry is sent as bulk traffic, so that the appends of other groups do not wait behind it. */
+    private static final int LARGE_ENTRY_CHUNKS = 2;
+
     private static final long NOT_READY = Long.MAX_VALUE;
 
     /** A follower that has acknowledged what the leader held this long ago counts as caught up. */
@@ -51,6 +54,9 @@ final class Replicator {
 
     /** The entries after this index count against the window. */
     private long windowBaseIndex;
+
+    /** The last large entry that was sent. */
+    private long largeEntryIndex;
 
     private long lastHintIndex = -1;
 
@@ -343,13 +349,23 @@ final class Replicator {
         while (nextIndex <= log.getLastIndex()
                 && sentBytes < limitBytes
                 && log.countBytes(windowBaseIndex, nextIndex - 1) < windowBytes) {
+            boolean isLarge =
+                    log.countBytes(nextIndex - 1, nextIndex) > (long) LARGE_ENTRY_CHUNKS * settings.chunkBytes();
+            if (!isLarge && isLargeEntryInFlight()) {
+                break;
+            }
             long chunkBytes = Math.min(Math.min(settings.chunkBytes(), windowBytes), limitBytes - sentBytes);
             Append.Builder append = prepareAppend();
             do {
                 nextIndex++;
             } while (nextIndex <= log.getLastIndex()
                     && log.countBytes(append.getPreviousIndex(), nextIndex) <= chunkBytes);
-            transport.sendAppend(replica, append, log, nextIndex - 1, batchesAppends ? slackMillis : 0);
+            if (isLarge) {
+                largeEntryIndex = nextIndex - 1;
+                transport.sendBulkAppend(replica, append, log, nextIndex - 1);
+            } else {
+                transport.sendAppend(replica, append, log, nextIndex - 1, batchesAppends ? slackMillis : 0);
+            }
             sentBytes += log.countBytes(append.getPreviousIndex(), nextIndex - 1);
         }
         return sentBytes;
@@ -366,7 +382,16 @@ final class Replicator {
                 : windowBytes;
     }
 
+    /** Until the follower has acknowledged a large entry, an ordinary append could overtake it, and would be rejected. */
+    private boolean isLargeEntryInFlight() {
+        return matchIndex < largeEntryIndex && largeEntryIndex < nextIndex;
+    }
+
     private void sendEmptyAppend() {
+        if (isLargeEntryInFlight()) {
+            transport.sendBulkAppend(replica, prepareAppend(), log, nextIndex - 1);
+            return;
+        }
         transport.sendAppend(replica, prepareAppend(), log, nextIndex - 1, 0);
     }
 

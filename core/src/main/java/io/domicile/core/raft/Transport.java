@@ -23,6 +23,11 @@ public interface Transport {
      */
     void sendAppend(Replica to, Append.Builder header, EntryReader entries, long throughIndex, int maxDelayMillis);
 
+    /** Like {@link #sendAppend}, but later messages of the other methods may overtake it. */
+    default void sendBulkAppend(Replica to, Append.Builder header, EntryReader entries, long throughIndex) {
+        sendAppend(to, header, entries, throughIndex, 0);
+    }
+
     /** Like {@link #sendWhenDurable}, for a {@code reply} that the caller reuses. */
     void acknowledgeWhenDurable(Replica to, AppendReply.Builder reply);
 

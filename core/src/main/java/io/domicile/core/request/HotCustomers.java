@@ -2,6 +2,7 @@ package io.domicile.core.request;
 
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.runtime.LoopScheduler;
+import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.codec.RequestView;
@@ -51,6 +52,7 @@ public final class HotCustomers {
 
     private final ShardSettings settings;
     private final LocalClock clock;
+    private final ShardHealth health;
     private final Slot[] slots;
 
     /** Bit {@code n} is set while the customer of slot {@code n} is hot. */
@@ -58,7 +60,8 @@ public final class HotCustomers {
 
     private int requestsUntilSample = SAMPLE_INTERVAL;
 
-    public HotCustomers(ShardSettings settings, LocalClock clock, LoopScheduler scheduler) {
+    public HotCustomers(ShardSettings settings, LocalClock clock, ShardHealth health, LoopScheduler scheduler) {
+        this.health = health;
         this.settings = settings;
         this.clock = clock;
         slots = Stream.generate(() -> new Slot(scheduler)).limit(Long.SIZE).toArray(Slot[]::new);
@@ -88,6 +91,7 @@ public final class HotCustomers {
         WaitingRequest oldest = slot.waitingRequests.peek();
         long nowMillis = clock.getNowMillis();
         if (slot.waitingRequests.size() >= settings.maxPendingRequests()
+                || (request.isWrite() && health.isCheckpointLagging())
                 || (oldest != null && nowMillis - oldest.queuedMillis() >= MAX_WAIT_MILLIS)) {
             return false;
         }

@@ -67,7 +67,7 @@ public final class ShardHealth {
         return store.getDirtyBytes() > BACKLOG_CHECKPOINTS * checkpointBytes;
     }
 
-    /** Returns whether bulk copies must wait for the running checkpoint. */
+    /** Returns whether bulk copies and the writes of hot customers must wait for the running checkpoint. */
     public boolean isCheckpointLagging() {
         return store.getDirtyBytes() > BULK_CHECKPOINTS * checkpointBytes;
     }
