@@ -21,6 +21,9 @@ public final class HotCustomers {
     private static final int READ_COST = 1 << 10;
     private static final int WRITE_COST = 8 << 10;
 
+    /** With its replication, its application and its response, a write takes this many times as long as its evaluation. */
+    private static final int WRITE_COST_FACTOR = 3;
+
     /** Smaller requests are sampled. */
     private static final int MIN_EXACT_BYTES = 8 << 10;
 
@@ -37,22 +40,24 @@ public final class HotCustomers {
         long digestLow;
         long cost;
 
-        Slot(LoopScheduler scheduler) {
+        Slot() {
             task = scheduler.createTask(WorkClass.HOT_CUSTOMERS, this::runNextRequest);
         }
 
         private boolean runNextRequest() {
             WaitingRequest request = waitingRequests.remove();
+            scheduler.multiplyStepCost(request.isWrite() ? WRITE_COST_FACTOR : 1);
             request.action().accept(clock.getNowMillis() - request.queuedMillis());
             return !waitingRequests.isEmpty();
         }
     }
 
-    private record WaitingRequest(long queuedMillis, LongConsumer action) {}
+    private record WaitingRequest(long queuedMillis, boolean isWrite, LongConsumer action) {}
 
     private final ShardSettings settings;
     private final LocalClock clock;
     private final ShardHealth health;
+    private final LoopScheduler scheduler;
     private final Slot[] slots;
 
     /** Bit {@code n} is set while the customer of slot {@code n} is hot. */
@@ -62,9 +67,10 @@ public final class HotCustomers {
 
     public HotCustomers(ShardSettings settings, LocalClock clock, ShardHealth health, LoopScheduler scheduler) {
         this.health = health;
+        this.scheduler = scheduler;
         this.settings = settings;
         this.clock = clock;
-        slots = Stream.generate(() -> new Slot(scheduler)).limit(Long.SIZE).toArray(Slot[]::new);
+        slots = Stream.generate(Slot::new).limit(Long.SIZE).toArray(Slot[]::new);
     }
 
     boolean isHot(RequestView request) {
@@ -95,7 +101,7 @@ public final class HotCustomers {
                 || (oldest != null && nowMillis - oldest.queuedMillis() >= MAX_WAIT_MILLIS)) {
             return false;
         }
-        slot.waitingRequests.add(new WaitingRequest(nowMillis, action));
+        slot.waitingRequests.add(new WaitingRequest(nowMillis, request.isWrite(), action));
         slot.task.wakeTask();
         return true;
     }

@@ -120,6 +120,7 @@ public final class LoopScheduler {
             new TreeSet<>(Comparator.<Task>comparingLong(task -> task.dueMillis).thenComparingLong(task -> task.id));
     private long taskCount;
     private int readyCount;
+    private int stepCostFactor;
     private long previousSliceNanos;
     private double virtualNanos;
 
@@ -150,6 +151,11 @@ public final class LoopScheduler {
     public void setDebt(WorkClass workClass, double debt) {
         double minShare = workClass.getMinShare();
         getAccount(workClass).share = minShare + Math.clamp(debt, 0, 1) * Math.max(0, DEBT_LIMIT_SHARE - minShare);
+    }
+
+    /** Charges the running step {@code factor} times its duration, because it causes work outside the scheduler. */
+    public void multiplyStepCost(int factor) {
+        stepCostFactor = factor;
     }
 
     public boolean hasReadyTasks() {
@@ -227,9 +233,10 @@ public final class LoopScheduler {
         Task task = account.readyTasks.getFirst();
         task.dequeueTask();
         long startNanos = clock.getNowNanos();
+        stepCostFactor = 1;
         if (task.step.runStep()) {
             task.wakeTask();
         }
-        return Math.max(clock.getNowNanos() - startNanos, MIN_STEP_NANOS);
+        return Math.max(stepCostFactor * (clock.getNowNanos() - startNanos), MIN_STEP_NANOS);
     }
 }

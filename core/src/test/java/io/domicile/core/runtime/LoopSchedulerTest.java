@@ -41,6 +41,18 @@ class LoopSchedulerTest implements Clock {
     }
 
     @Test
+    void chargesAStepForTheWorkThatItCauses() {
+        LoopScheduler.Step step = () -> {
+            scheduler.multiplyStepCost(5);
+            nowNanos += STEP_NANOS;
+            return true;
+        };
+        scheduler.createTask(WorkClass.HOT_CUSTOMERS, step).wakeTask();
+        scheduler.runSlice(10 * STEP_NANOS);
+        assertThat(nowNanos).isEqualTo(2 * STEP_NANOS);
+    }
+
+    @Test
     void dividesAllSpareTimeByShares() {
         startEndlessTask(WorkClass.CATCH_UP, STEP_NANOS);
         startEndlessTask(WorkClass.MOVE, STEP_NANOS / 4);
