@@ -301,6 +301,7 @@ public final class Peer {
     }
 
     ProtoWriter reserveBulkMessage(int sizeBytes) {
+        counters.count(Counter.BULK_APPENDS_SENT);
         return bulkOutbox.reserveMessage(sizeBytes);
     }
 
