@@ -35,7 +35,8 @@ final class GroupTransport implements Transport {
     }
 
     @Override
-    public void sendAppend(Replica to, Append.Builder header, EntryReader entries, long throughIndex, int maxDelayMillis) {
+    public void sendAppend(
+            Replica to, Append.Builder header, EntryReader entries, long throughIndex, int maxDelayMillis) {
         writeAppend(to, header, entries, throughIndex, maxDelayMillis, false);
     }
 
@@ -45,7 +46,12 @@ final class GroupTransport implements Transport {
     }
 
     private void writeAppend(
-            Replica to, Append.Builder header, EntryReader entries, long throughIndex, int maxDelayMillis, boolean isBulk) {
+            Replica to,
+            Append.Builder header,
+            EntryReader entries,
+            long throughIndex,
+            int maxDelayMillis,
+            boolean isBulk) {
         int entryBytes = 0;
         for (long index = header.getPreviousIndex() + 1; index <= throughIndex; index++) {
             int sizeBytes = entries.readEntry(index, entry).getLength();

@@ -302,6 +302,8 @@ public final class Peer {
 
     ProtoWriter reserveBulkMessage(int sizeBytes) {
         counters.count(Counter.BULK_APPENDS_SENT);
+        // The message must not overtake a delayed append.
+        flushReplication();
         return bulkOutbox.reserveMessage(sizeBytes);
     }
 

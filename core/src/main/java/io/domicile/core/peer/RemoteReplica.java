@@ -46,11 +46,13 @@ public record RemoteReplica(int partition, int localId, int id, int region, Peer
      *
      * @param entryBytes the size of the entries with their tags and lengths
      */
-    public @Nullable ProtoWriter beginAppend(int home, Append.Builder header, int entryBytes, int maxDelayMillis, boolean isBulk) {
+    public @Nullable ProtoWriter beginAppend(
+            int home, Append.Builder header, int entryBytes, int maxDelayMillis, boolean isBulk) {
         if (getSession() == 0) {
             return null;
         }
-        ProtoWriter frame = isBulk ? peer.reserveBulkMessage(entryBytes) : peer.reserveMessage(entryBytes, maxDelayMillis);
+        ProtoWriter frame =
+                isBulk ? peer.reserveBulkMessage(entryBytes) : peer.reserveMessage(entryBytes, maxDelayMillis);
         int messageOffset = beginMessage(frame, home);
         int appendOffset = frame.beginMessage(PeerMessage.APPEND_FIELD_NUMBER);
         AppendCodec.writeHeader(header, frame);
