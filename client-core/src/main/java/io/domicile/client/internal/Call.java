@@ -377,6 +377,14 @@ public abstract class Call {
         isInFlight = true;
         sentNanos = nowNanos;
         attemptCount++;
+        endThrottling();
+    }
+
+    /** From now on, a timeout no longer reports that the call was held back. */
+    final void endThrottling() {
+        if (lastFailure != null && lastFailure.equals(OverloadControl.THROTTLED)) {
+            lastFailure = null;
+        }
     }
 
     /** Returns the fields of the {@link Request} that all attempts share. */

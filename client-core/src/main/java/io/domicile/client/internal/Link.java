@@ -437,6 +437,7 @@ final class Link {
         olderCalls.clear();
         smallCalls.clear();
         largeCalls.clear();
+        calls.forEach(Call::endThrottling);
         calls.forEach(rerouter);
     }
 }

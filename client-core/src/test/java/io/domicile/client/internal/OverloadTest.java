@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.client.internal.ScriptedCluster.RecordedCall;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ResponseFrame;
 import java.util.ArrayList;
@@ -73,6 +74,17 @@ class OverloadTest {
         extendWindow(1);
 
         assertThat(calls).map(RecordedCall::hasSucceeded).containsExactly(true, true, false, true);
+    }
+
+    @Test
+    void reportsNoOverloadForACallThatWaitedAndThenGotNoResponse() {
+        extendWindow(0);
+        cluster.answerRequests(attempt -> null);
+        RecordedCall call = cluster.runCall(createRead(1));
+        extendWindow(1);
+        cluster.advanceMillis(TIMEOUT_MILLIS);
+
+        assertThat(call.getFailureCode()).isEqualTo(FailureCode.FAILURE_CODE_UNAVAILABLE);
     }
 
     @Test

@@ -130,13 +130,14 @@ public final class MemoryBudget {
         }
 
         /**
-         * Returns whether the user may start work that adds large responses, after evicting its stalled accounts if necessary.
+         * Returns whether the user may start work that adds large responses, after evicting stalled accounts if necessary:
+         * its own, or any if it holds nothing.
          * It may while it holds fewer bytes than are free, so each user leaves about half of the rest to the next.
          */
         public boolean ensureFairShare() {
             synchronized (MemoryBudget.this) {
                 while (bytesByUser.getOrDefault(user, 0L) >= maxBytes - usedBytes) {
-                    if (!evictStalledAccount(this, true) && !evictStalledAccount(this, bytesByUser.containsKey(user))) {
+                    if (!evictStalledAccount(this, bytesByUser.containsKey(user))) {
                         return false;
                     }
                 }
