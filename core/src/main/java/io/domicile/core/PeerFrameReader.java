@@ -1,5 +1,7 @@
 package io.domicile.core;
 
+import io.domicile.protocol.codec.MutationCursor;
+import java.util.stream.Stream;
 import static io.domicile.protocol.codec.ProtoReader.FIXED64;
 import static io.domicile.protocol.codec.ProtoReader.LENGTH_DELIMITED;
 import static io.domicile.protocol.codec.ProtoReader.VARINT;
@@ -21,23 +23,40 @@ import java.util.Iterator;
 
 /**
  * Reads one peer frame at a time, in two passes. The first checks the whole frame, before any of it takes effect. The
- * second yields its messages. Appends and their replies are read in place, and all other messages as objects.
+ * second yields its messages. Appends and their replies are read in place, and all other messages as objects. The
+ * first messages and entries of a frame keep their views, so only the rest of a large frame is decoded twice.
  */
 final class PeerFrameReader {
     private static final int MESSAGE_TAG = (PeerFrame.MESSAGES_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
 
-    private final FrameValidator validator;
+    private static final int KEPT_VIEW_COUNT = 64;
+
+ private final FrameValidator validator;
     private final ProtoReader reader = new ProtoReader();
     private final Slice field = new Slice();
     private final PeerFrame.Builder envelope = PeerFrame.newBuilder();
-    private final PeerMessageView message = new PeerMessageView();
-    private final PartitionEntry entry = new PartitionEntry();
+    private final MutationCursor mutations = new MutationCursor();
+
+ // The last element serves all indexes from KEPT_VIEW_COUNT on.
+ private final PeerMessageView[] messageViews = Stream.generate(PeerMessageView::new).limit(KEPT_VIEW_COUNT + 1).toArray(PeerMessageView[]::new);
+ private final PartitionEntry[] entryViews = Stream.generate(PartitionEntry::new).limit(KEPT_VIEW_COUNT + 1).toArray(PartitionEntry[]::new);
+
+
     private final Iterator<PartitionEntry> entries = new EntryIterator();
     private final ArrayDeque<PeerMessage> parsedMessages = new ArrayDeque<>();
     private final LongList changedCustomers = new LongArrayList();
     private PeerMessage parsedMessage = PeerMessage.getDefaultInstance();
 
-    PeerFrameReader(FrameValidator validator) {
+    private PeerMessageView message = messageViews[0];
+ private int messageCount;
+ private int entryCount;
+
+ // The position of the second pass, counted from the start of the frame.
+ private int nextMessageIndex;
+ private int nextEntryIndex;
+ private int endEntryIndex;
+
+ PeerFrameReader(FrameValidator validator) {
 
         this.validator = validator;
     }
@@ -61,8 +80,10 @@ final class PeerFrameReader {
         reader.clear();
         field.clear();
         envelope.clear();
-        message.clear();
-        entry.clear();
+        mutations.clear();
+ for (int index = 0; index < Math.min(messageCount, messageViews.length); index++) { messageViews[index].clear(); }
+ for (int index = 0; index < Math.min(entryCount, entryViews.length); index++) { entryViews[index].clear(); }
+ messageCount = 0; entryCount = 0; nextMessageIndex = 0; endEntryIndex = 0;
         parsedMessages.clear();
         changedCustomers.clear();
         parsedMessage = PeerMessage.getDefaultInstance();
@@ -83,8 +104,11 @@ final class PeerFrameReader {
         while (reader.hasRemaining()) {
             int tag = reader.readTag();
             if (tag == MESSAGE_TAG) {
-                message.wrap(reader.readBytes(field));
-                parsedMessage = message.isAppendOrReply() ? PeerMessage.getDefaultInstance() : parsedMessages.remove();
+                reader.readBytes(field);
+ message = messageViews[Math.min(nextMessageIndex, KEPT_VIEW_COUNT)];
+ if (nextMessageIndex++ < KEPT_VIEW_COUNT) { message.rewindEntries(); } else { message.wrap(field); }
+ nextEntryIndex = endEntryIndex; endEntryIndex += message.getEntryCount();
+ parsedMessage = message.isAppendOrReply() ? PeerMessage.getDefaultInstance() : parsedMessages.remove();
                 return true;
             }
             reader.skipField(tag);
@@ -124,7 +148,7 @@ final class PeerFrameReader {
     }
 
     private void checkMessage(int fromNodeId) {
-        message.wrap(reader.readBytes(field));
+        message = messageViews[Math.min(messageCount++, KEPT_VIEW_COUNT)]; message.wrap(reader.readBytes(field));
         boolean isValid = validator.hasValidAddress(message);
         if (!message.isAppendOrReply()) {
             parsedMessages.add(field.parseMessage(PeerMessage.parser()));
@@ -135,9 +159,9 @@ final class PeerFrameReader {
                     + message.getPartition() + " from node id " + fromNodeId);
         }
 
-        while (entries.hasNext()) {
-            if (entries.next().hasChange()) {
-                entry.getChange().validateMutations();
+        while (message.hasNextEntry()) {
+ PartitionEntry entry = entryViews[Math.min(entryCount++, KEPT_VIEW_COUNT)];
+ if (entry.wrap(message.readNextEntry(field)).hasChange()) { mutations.validateMutations(entry.getChange().getEncodedMutations());
                 changedCustomers.add(entry.getChange().getDigestLow());
             }
         }
@@ -151,7 +175,7 @@ final class PeerFrameReader {
 
         @Override
         public PartitionEntry next() {
-            return entry.wrap(message.readNextEntry(field));
+            message.readNextEntry(field); return nextEntryIndex < KEPT_VIEW_COUNT ? entryViews[nextEntryIndex++] : entryViews[KEPT_VIEW_COUNT].wrap(field);
         }
     }
 }

@@ -10,7 +10,7 @@ import io.domicile.protocol.wire.AppendReply;
 
 /** Encodes and decodes the fields of appends and their replies from and into reused builders, without allocation. */
 final class AppendCodec {
-    static final int ENTRY_TAG = (Append.ENTRIES_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
+    static final int NO_ENTRY = -1; static final int ENTRY_TAG = (Append.ENTRIES_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
 
     private AppendCodec() {}
 
@@ -24,12 +24,9 @@ final class AppendCodec {
         writer.writeBool(Append.TRUNCATED_FIELD_NUMBER, header.getTruncated());
     }
 
-    /** Reads every field except the entries, and returns their number. */
-    static int readHeader(ProtoReader reader, Append.Builder header) {
-        header.clear();
-        int entryCount = 0;
-        while (reader.hasRemaining()) {
-            int tag = reader.readTag();
+    /** Reads the fields up to the next entry, and skips that. Returns the offset of its tag, or {@link #NO_ENTRY}. */
+ static int readHeaderFields(ProtoReader reader, Append.Builder header) {
+ while (reader.hasRemaining()) { int tagOffset = reader.getPosition(); int tag = reader.readTag();
             switch (tag) {
                 case (Append.TERM_FIELD_NUMBER << 3) | VARINT -> header.setTerm(reader.readVarint());
                 case (Append.PREVIOUS_INDEX_FIELD_NUMBER << 3) | VARINT -> header.setPreviousIndex(reader.readVarint());
@@ -37,13 +34,10 @@ final class AppendCodec {
                 case (Append.COMMIT_INDEX_FIELD_NUMBER << 3) | VARINT -> header.setCommitIndex(reader.readVarint());
                 case (Append.LAST_INDEX_FIELD_NUMBER << 3) | VARINT -> header.setLastIndex(reader.readVarint());
                 case (Append.TRUNCATED_FIELD_NUMBER << 3) | VARINT -> header.setTruncated(reader.readBool());
-                default -> {
-                    entryCount += tag == ENTRY_TAG ? 1 : 0;
-                    reader.skipField(tag);
-                }
+                case ENTRY_TAG -> { reader.exitMessage(reader.enterMessage()); return tagOffset; } default -> reader.skipField(tag);
             }
         }
-        return entryCount;
+        return NO_ENTRY;
     }
 
     static void writeReply(AppendReply.Builder reply, ProtoWriter writer) {

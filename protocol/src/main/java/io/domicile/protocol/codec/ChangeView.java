@@ -24,7 +24,7 @@ public final class ChangeView {
     private int mutationsOffset;
     private int mutationsEndOffset;
     private boolean clear;
-    private boolean scrubbed;
+    private boolean scrubbed; private boolean isCursorOpen;
 
     public static ChangeView copyOf(Change change) {
         return new ChangeView().wrap(new Slice().wrap(change.toByteArray()));
@@ -67,7 +67,7 @@ public final class ChangeView {
         encoded.clear();
         part.clear();
         reader.clear();
-        mutations.clear();
+        if (isCursorOpen) { isCursorOpen = false; mutations.clear(); }
     }
 
     public Slice getEncoded() {
@@ -114,20 +114,14 @@ public final class ChangeView {
 
     /** Starts an iteration. The result is valid until the next mutation is read, and null if there is none. */
     public @Nullable RecordView readFirstMutation() {
-        return mutations.readFirstMutation(getEncodedMutations());
+        isCursorOpen = true; return mutations.readFirstMutation(getEncodedMutations());
     }
 
     public @Nullable RecordView readNextMutation() {
         return mutations.readNextMutation();
     }
 
-    /** Throws {@link MalformedMessageException} unless every mutation decodes. */
-    public void validateMutations() {
-        RecordView mutation = readFirstMutation();
-        while (mutation != null) {
-            mutation = readNextMutation();
-        }
-    }
+    
 
     /** Writes the fields of this change as scrubbed. If it has mutations, the result is no longer than the original. */
     public void writeWithoutContents(ProtoWriter writer) {

@@ -24,7 +24,10 @@ public final class MutationCursor {
         return mutation;
     }
 
-    /** Drops the references to the viewed array. */
+    /** Throws {@link MalformedMessageException} unless every mutation decodes. */
+ public void validateMutations(Slice encodedMutations) { reader.wrap(encodedMutations); while (reader.hasRemaining()) { readNextMutation(); } }
+
+ /** Drops the references to the viewed array. */
     public void clear() {
         reader.clear();
         mutation.clear();

@@ -59,8 +59,7 @@ public final class RecordView {
 
     /** Replaces this record by the remaining fields of {@code reader}. */
     public RecordView readFields(ProtoReader reader) {
-        key.wrap(key.getArray(), 0, 0);
-        value.wrap(value.getArray(), 0, 0);
+        key.clearLength(); value.clearLength();
         setMetadata(0, false, 0);
         while (reader.hasRemaining()) {
             int tag = reader.readTag();

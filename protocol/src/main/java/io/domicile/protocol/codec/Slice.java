@@ -48,7 +48,10 @@ public final class Slice {
         length = 0;
     }
 
-    public byte[] getArray() {
+    /** Makes the slice empty. Unlike {@link #clear}, it stores no reference, which needs a barrier of the collector. */
+ void clearLength() { length = 0; }
+
+ public byte[] getArray() {
         return array;
     }
 

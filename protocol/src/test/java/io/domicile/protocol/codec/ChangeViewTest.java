@@ -56,7 +56,7 @@ class ChangeViewTest {
             bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
             bytes = round % 4 == 0 ? Arrays.copyOf(bytes, random.nextInt(bytes.length)) : bytes;
             try {
-                view.wrap(embedBytes(bytes)).validateMutations();
+                new MutationCursor().validateMutations(view.wrap(embedBytes(bytes)).getEncodedMutations());
             } catch (MalformedMessageException e) {
                 rejectedCount++;
                 continue;
