@@ -122,7 +122,9 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
         partition.announceEntries(getGroup());
     }
 
-    void applyDeferredEntries() {
+    void announceCacheUpdates() { partition.announceCacheUpdates(getGroup()); }
+
+ void applyDeferredEntries() {
         partition.applyCommitted(getGroup());
     }
 

@@ -144,7 +144,7 @@ public final class Peer {
 
     /** Returns whether messages have recently passed in both directions. */
     public boolean isReachable() {
-        return session != 0 && getSilenceMillis() <= settings.supportMillis();
+        return session != 0 && clock.getRecentMillis() - lastReplyMillis <= settings.supportMillis();
     }
 
     public boolean isHealthy() {

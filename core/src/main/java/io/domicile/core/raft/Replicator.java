@@ -244,7 +244,7 @@ final class Replicator {
 
     void receiveAppendReply(AppendReplyOrBuilder reply) {
         if (reply.getMerging() || (reply.getAccepted() && reply.getIndex() > matchIndex)) {
-            retainUntilMillis = clock.getNowMillis() + RETENTION_MILLIS;
+            retainUntilMillis = clock.getRecentMillis() + RETENTION_MILLIS;
             merging = reply.getMerging() || (merging && !caughtUp);
         }
         if (reply.getAccepted()) {
@@ -260,7 +260,7 @@ final class Replicator {
                 if (probing) {
                     setProbing(false);
                 }
-                replyTimer.start(clock.getNowMillis(), ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
+                replyTimer.start(clock.getRecentMillis(), ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
             }
         } else if (reply.getIndex() > matchIndex && (!probing || reply.getIndex() == nextIndex - 1)) {
             setProbing(true);
@@ -341,8 +341,7 @@ final class Replicator {
             sendProbe();
             return 0;
         }
-        if (windowBaseIndex == nextIndex - 1) {
-            replyTimer.start(clock.getNowMillis(), ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
+        if (windowBaseIndex == nextIndex - 1) { replyTimer.start(clock.getRecentMillis(), ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
         }
         long sentBytes = 0;
         long windowBytes = getWindowBytes();

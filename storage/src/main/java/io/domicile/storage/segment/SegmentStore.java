@@ -178,7 +178,9 @@ public final class SegmentStore implements RecordStore {
         prefetcher.announceHeader(digestLow);
     }
 
-    @Override
+    @Override public boolean mayHaveCachedRecords(long digestLow) { Customer customer = index.guessCustomer(digestLow); return customer != null && cache.mayHaveEntries(customer); }
+
+ @Override
     public void prefetchChanges() {
         prefetcher.prefetchChanges();
     }

@@ -87,6 +87,8 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
         delegate.prefetchChanges();
     }
 
+ @Override public boolean mayHaveCachedRecords(long digestLow) { return delegate.mayHaveCachedRecords(digestLow); }
+
     @Override
     public long getCustomerCount() {
         return delegate.getCustomerCount();

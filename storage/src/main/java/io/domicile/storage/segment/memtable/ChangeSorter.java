@@ -34,10 +34,7 @@ public final class ChangeSorter {
             }
             for (int index = 0; index < byteCounts.length; index++) {
                 if (byteCounts[index] > 0) {
-                    ring.readMutations(lastPositions[index], nodeMutations);
-                    for (int offset = nodeMutations.getLength() - 1; offset > 0; offset -= CACHE_LINE_BYTES) {
-                        sum += nodeMutations.getByte(offset);
-                    }
+                    sum += prefetchMutations(lastPositions[index]);
                     byteCounts[index] -= ring.getNodeBytes(lastPositions[index]);
                     lastPositions[index] = ring.getPreviousPosition(lastPositions[index]);
                 }
@@ -56,10 +53,15 @@ public final class ChangeSorter {
         nodeMutations.clear();
     }
 
-    private void pushPositions(long lastPosition, int byteCount) {
+    /** Loads the rest of a node while the processor waits for the next link. Returns a value that depends on the loads. */
+ private long prefetchMutations(long position) { long sum = 0; ring.readMutations(position, nodeMutations);
+  for (int offset = nodeMutations.getLength() - 1; offset > 0; offset -= CACHE_LINE_BYTES) { sum += nodeMutations.getByte(offset); }
+  nodeMutations.clear(); return sum; }
+
+ private void pushPositions(long lastPosition, int byteCount) {
         long position = lastPosition;
         for (int remainingBytes = byteCount; remainingBytes > 0; position = ring.getPreviousPosition(position)) {
-            positions.add(position);
+            positions.add(position); prefetchSink += prefetchMutations(position);
             remainingBytes -= ring.getNodeBytes(position);
         }
     }
