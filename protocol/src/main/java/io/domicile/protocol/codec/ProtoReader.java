@@ -17,8 +17,6 @@ public final class ProtoReader {
 
     static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private static final int MIN_TAG = 1 << 3;
-    private static final long CONTINUATION_BITS = 0x8080_8080_8080_8080L;
     private static final byte[] EMPTY_ARRAY = new byte[0];
 
     private byte[] array = EMPTY_ARRAY;
@@ -49,9 +47,6 @@ public final class ProtoReader {
     }
 
     public int readTag() {
-        if (position < limit && array[position] >= MIN_TAG) {
-            return array[position++];
-        }
         int tag = (int) readVarint();
         if (tag >>> 3 == 0) {
             throw new MalformedMessageException("a tag has field number 0");
@@ -125,29 +120,7 @@ public final class ProtoReader {
         return offset;
     }
 
-    /** Decodes up to eight bytes without a branch on their number, which the processor could not predict. */
     private long readLongVarint() {
-        if (position > array.length - Long.BYTES) {
-            return readVarintBytes();
-        }
-        long word = (long) LONGS.get(array, position);
-        long endBits = ~word & CONTINUATION_BITS;
-        int endOffset = position + Long.numberOfTrailingZeros(endBits) / Byte.SIZE + 1;
-        if (endBits == 0 || endOffset > limit) {
-            return readVarintBytes();
-        }
-        position = endOffset;
-        return packGroups(word & (endBits ^ (endBits - 1)) & ~CONTINUATION_BITS);
-    }
-
-    /** Concatenates the low seven bits of each byte. */
-    private static long packGroups(long bytes) {
-        long pairs = (bytes & 0x007F_007F_007F_007FL) | ((bytes & 0x7F00_7F00_7F00_7F00L) >>> 1);
-        long halves = (pairs & 0x0000_3FFF_0000_3FFFL) | ((pairs & 0x3FFF_0000_3FFF_0000L) >>> 2);
-        return (halves & 0x0FFF_FFFFL) | ((halves >>> Integer.SIZE) << 28);
-    }
-
-    private long readVarintBytes() {
         long value = 0;
         for (int shift = 0, offset = position; shift < Long.SIZE && offset < limit; shift += 7) {
             byte next = array[offset++];
