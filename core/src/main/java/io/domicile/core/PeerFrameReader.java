@@ -1,7 +1,5 @@
 package io.domicile.core;
 
-import io.domicile.protocol.codec.MutationCursor;
-import java.util.stream.Stream;
 import static io.domicile.protocol.codec.ProtoReader.FIXED64;
 import static io.domicile.protocol.codec.ProtoReader.LENGTH_DELIMITED;
 import static io.domicile.protocol.codec.ProtoReader.VARINT;
@@ -9,6 +7,7 @@ import static io.domicile.protocol.codec.ProtoReader.VARINT;
 import io.domicile.core.partition.PartitionEntry;
 import io.domicile.core.peer.PeerMessageView;
 import io.domicile.protocol.codec.MalformedMessageException;
+import io.domicile.protocol.codec.MutationCursor;
 import io.domicile.protocol.codec.ProtoReader;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Heartbeat;
@@ -20,6 +19,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.stream.Stream;
 
 /**
  * Reads one peer frame at a time, in two passes. The first checks the whole frame, before any of it takes effect. The
@@ -31,16 +31,17 @@ final class PeerFrameReader {
 
     private static final int KEPT_VIEW_COUNT = 64;
 
- private final FrameValidator validator;
+    private final FrameValidator validator;
     private final ProtoReader reader = new ProtoReader();
     private final Slice field = new Slice();
     private final PeerFrame.Builder envelope = PeerFrame.newBuilder();
     private final MutationCursor mutations = new MutationCursor();
 
- // The last element serves all indexes from KEPT_VIEW_COUNT on.
- private final PeerMessageView[] messageViews = Stream.generate(PeerMessageView::new).limit(KEPT_VIEW_COUNT + 1).toArray(PeerMessageView[]::new);
- private final PartitionEntry[] entryViews = Stream.generate(PartitionEntry::new).limit(KEPT_VIEW_COUNT + 1).toArray(PartitionEntry[]::new);
-
+    // The last element serves all indexes from KEPT_VIEW_COUNT on.
+    private final PeerMessageView[] messageViews =
+            Stream.generate(PeerMessageView::new).limit(KEPT_VIEW_COUNT + 1).toArray(PeerMessageView[]::new);
+    private final PartitionEntry[] entryViews =
+            Stream.generate(PartitionEntry::new).limit(KEPT_VIEW_COUNT + 1).toArray(PartitionEntry[]::new);
 
     private final Iterator<PartitionEntry> entries = new EntryIterator();
     private final ArrayDeque<PeerMessage> parsedMessages = new ArrayDeque<>();
@@ -48,15 +49,15 @@ final class PeerFrameReader {
     private PeerMessage parsedMessage = PeerMessage.getDefaultInstance();
 
     private PeerMessageView message = messageViews[0];
- private int messageCount;
- private int entryCount;
+    private int messageCount;
+    private int entryCount;
 
- // The position of the second pass, counted from the start of the frame.
- private int nextMessageIndex;
- private int nextEntryIndex;
- private int endEntryIndex;
+    // The position of the second pass, counted from the start of the frame.
+    private int nextMessageIndex;
+    private int nextEntryIndex;
+    private int endEntryIndex;
 
- PeerFrameReader(FrameValidator validator) {
+    PeerFrameReader(FrameValidator validator) {
 
         this.validator = validator;
     }
@@ -81,9 +82,16 @@ final class PeerFrameReader {
         field.clear();
         envelope.clear();
         mutations.clear();
- for (int index = 0; index < Math.min(messageCount, messageViews.length); index++) { messageViews[index].clear(); }
- for (int index = 0; index < Math.min(entryCount, entryViews.length); index++) { entryViews[index].clear(); }
- messageCount = 0; entryCount = 0; nextMessageIndex = 0; endEntryIndex = 0;
+        for (int index = 0; index < Math.min(messageCount, messageViews.length); index++) {
+            messageViews[index].clear();
+        }
+        for (int index = 0; index < Math.min(entryCount, entryViews.length); index++) {
+            entryViews[index].clear();
+        }
+        messageCount = 0;
+        entryCount = 0;
+        nextMessageIndex = 0;
+        endEntryIndex = 0;
         parsedMessages.clear();
         changedCustomers.clear();
         parsedMessage = PeerMessage.getDefaultInstance();
@@ -105,10 +113,15 @@ final class PeerFrameReader {
             int tag = reader.readTag();
             if (tag == MESSAGE_TAG) {
                 reader.readBytes(field);
- message = messageViews[Math.min(nextMessageIndex, KEPT_VIEW_COUNT)];
- if (nextMessageIndex++ < KEPT_VIEW_COUNT) { message.rewindEntries(); } else { message.wrap(field); }
- nextEntryIndex = endEntryIndex; endEntryIndex += message.getEntryCount();
- parsedMessage = message.isAppendOrReply() ? PeerMessage.getDefaultInstance() : parsedMessages.remove();
+                message = messageViews[Math.min(nextMessageIndex, KEPT_VIEW_COUNT)];
+                if (nextMessageIndex++ < KEPT_VIEW_COUNT) {
+                    message.rewindEntries();
+                } else {
+                    message.wrap(field);
+                }
+                nextEntryIndex = endEntryIndex;
+                endEntryIndex += message.getEntryCount();
+                parsedMessage = message.isAppendOrReply() ? PeerMessage.getDefaultInstance() : parsedMessages.remove();
                 return true;
             }
             reader.skipField(tag);
@@ -148,7 +161,8 @@ final class PeerFrameReader {
     }
 
     private void checkMessage(int fromNodeId) {
-        message = messageViews[Math.min(messageCount++, KEPT_VIEW_COUNT)]; message.wrap(reader.readBytes(field));
+        message = messageViews[Math.min(messageCount++, KEPT_VIEW_COUNT)];
+        message.wrap(reader.readBytes(field));
         boolean isValid = validator.hasValidAddress(message);
         if (!message.isAppendOrReply()) {
             parsedMessages.add(field.parseMessage(PeerMessage.parser()));
@@ -160,8 +174,9 @@ final class PeerFrameReader {
         }
 
         while (message.hasNextEntry()) {
- PartitionEntry entry = entryViews[Math.min(entryCount++, KEPT_VIEW_COUNT)];
- if (entry.wrap(message.readNextEntry(field)).hasChange()) { mutations.validateMutations(entry.getChange().getEncodedMutations());
+            PartitionEntry entry = entryViews[Math.min(entryCount++, KEPT_VIEW_COUNT)];
+            if (entry.wrap(message.readNextEntry(field)).hasChange()) {
+                mutations.validateMutations(entry.getChange().getEncodedMutations());
                 changedCustomers.add(entry.getChange().getDigestLow());
             }
         }
@@ -175,7 +190,10 @@ final class PeerFrameReader {
 
         @Override
         public PartitionEntry next() {
-            message.readNextEntry(field); return nextEntryIndex < KEPT_VIEW_COUNT ? entryViews[nextEntryIndex++] : entryViews[KEPT_VIEW_COUNT].wrap(field);
+            message.readNextEntry(field);
+            return nextEntryIndex < KEPT_VIEW_COUNT
+                    ? entryViews[nextEntryIndex++]
+                    : entryViews[KEPT_VIEW_COUNT].wrap(field);
         }
     }
 }

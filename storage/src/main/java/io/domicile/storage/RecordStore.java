@@ -136,8 +136,10 @@ public interface RecordStore extends AutoCloseable {
     /** Like {@link #prefetchRequests}, for the announced changes. */
     default void prefetchChanges() {}
 
- /** Returns a hint whether {@link #announceChange} is useful for a customer whose header was just prefetched. */
- default boolean mayHaveCachedRecords(long digestLow) { return true; }
+    /** Returns a hint whether {@link #announceChange} is useful for a customer whose header was just prefetched. */
+    default boolean mayHaveCachedRecords(long digestLow) {
+        return true;
+    }
 
     default @Nullable CustomerHeader getHeader(Digest digest) {
         HeaderView header = new HeaderView();

@@ -25,7 +25,9 @@ final class ApplyQueue {
 
     /** Adds the entries that {@code group} has just committed. A group may be added several times. */
     void addEntries(GroupHost group, long newEntryCount) {
-        if (!group.equals(groups.peekLast())) { groups.add(group); }
+        if (!group.equals(groups.peekLast())) {
+            groups.add(group);
+        }
         entryCount += newEntryCount;
     }
 
@@ -34,8 +36,14 @@ final class ApplyQueue {
         if (groups.isEmpty()) {
             return false;
         }
-        for (GroupHost group : groups) { group.announceDeferredEntries(); } store.prefetchChanges();
- for (GroupHost group : groups) { group.announceCacheUpdates(); } store.prefetchChanges();
+        for (GroupHost group : groups) {
+            group.announceDeferredEntries();
+        }
+        store.prefetchChanges();
+        for (GroupHost group : groups) {
+            group.announceCacheUpdates();
+        }
+        store.prefetchChanges();
         entryCount = 0;
         while (!groups.isEmpty()) {
             groups.remove().applyDeferredEntries();

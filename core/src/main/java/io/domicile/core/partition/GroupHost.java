@@ -122,9 +122,11 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
         partition.announceEntries(getGroup());
     }
 
-    void announceCacheUpdates() { partition.announceCacheUpdates(getGroup()); }
+    void announceCacheUpdates() {
+        partition.announceCacheUpdates(getGroup());
+    }
 
- void applyDeferredEntries() {
+    void applyDeferredEntries() {
         partition.applyCommitted(getGroup());
     }
 

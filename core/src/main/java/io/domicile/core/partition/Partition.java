@@ -278,7 +278,9 @@ public final class Partition {
         while (processedIndexes[home] < group.getCommitIndex()) {
             if (processedIndexes[home] >= announcedIndexes[home]) {
                 announceEntries(group);
-                customers.getStore().prefetchChanges(); announceCacheUpdates(group); customers.getStore().prefetchChanges();
+                customers.getStore().prefetchChanges();
+                announceCacheUpdates(group);
+                customers.getStore().prefetchChanges();
             }
             long entryIndex = ++processedIndexes[home];
             PartitionEntry entry = readEntry(group, entryIndex);
@@ -432,16 +434,24 @@ public final class Partition {
             for (int offset = 0; offset < byteCount; offset += CACHE_LINE_BYTES) {
                 sum += entryBytes.getByte(offset);
             }
-            store.announceHeader(group.getOwnerKey(each)); } prefetchSink = sum; }
+            store.announceHeader(group.getOwnerKey(each));
+        }
+        prefetchSink = sum;
+    }
 
- /** Follows {@link #announceEntries} and the store's prefetch, and announces the changes that update cached records. */
- void announceCacheUpdates(RaftGroup group) {
-  RecordStore store = customers.getStore();
-  long processedIndex = getProcessedIndex(group);
-  long lastIndex = Math.min(group.getCommitIndex(), processedIndex + ApplyQueue.BATCH_ENTRY_COUNT);
-  for (long each = Math.max(processedIndex, announcedIndexes[group.getHome()]) + 1; each <= lastIndex; each++) {
-    if (store.mayHaveCachedRecords(group.getOwnerKey(each)) && readEntry(group, each).hasChange()) { store.announceChange(entryView.getChange()); } }
-  announcedIndexes[group.getHome()] = lastIndex; }
+    /** Follows {@link #announceEntries} and the store's prefetch, and announces the changes that update cached records. */
+    void announceCacheUpdates(RaftGroup group) {
+        RecordStore store = customers.getStore();
+        long processedIndex = getProcessedIndex(group);
+        long lastIndex = Math.min(group.getCommitIndex(), processedIndex + ApplyQueue.BATCH_ENTRY_COUNT);
+        for (long each = Math.max(processedIndex, announcedIndexes[group.getHome()]) + 1; each <= lastIndex; each++) {
+            if (store.mayHaveCachedRecords(group.getOwnerKey(each))
+                    && readEntry(group, each).hasChange()) {
+                store.announceChange(entryView.getChange());
+            }
+        }
+        announcedIndexes[group.getHome()] = lastIndex;
+    }
 
     private void processChange(RaftGroup group, long entryIndex, ChangeView change) {
         Digest digest = change.getDigest();

@@ -10,7 +10,8 @@ import io.domicile.protocol.wire.AppendReply;
 
 /** Encodes and decodes the fields of appends and their replies from and into reused builders, without allocation. */
 final class AppendCodec {
-    static final int NO_ENTRY = -1; static final int ENTRY_TAG = (Append.ENTRIES_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
+    static final int NO_ENTRY = -1;
+    static final int ENTRY_TAG = (Append.ENTRIES_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
 
     private AppendCodec() {}
 
@@ -25,8 +26,10 @@ final class AppendCodec {
     }
 
     /** Reads the fields up to the next entry, and skips that. Returns the offset of its tag, or {@link #NO_ENTRY}. */
- static int readHeaderFields(ProtoReader reader, Append.Builder header) {
- while (reader.hasRemaining()) { int tagOffset = reader.getPosition(); int tag = reader.readTag();
+    static int readHeaderFields(ProtoReader reader, Append.Builder header) {
+        while (reader.hasRemaining()) {
+            int tagOffset = reader.getPosition();
+            int tag = reader.readTag();
             switch (tag) {
                 case (Append.TERM_FIELD_NUMBER << 3) | VARINT -> header.setTerm(reader.readVarint());
                 case (Append.PREVIOUS_INDEX_FIELD_NUMBER << 3) | VARINT -> header.setPreviousIndex(reader.readVarint());
@@ -34,7 +37,11 @@ final class AppendCodec {
                 case (Append.COMMIT_INDEX_FIELD_NUMBER << 3) | VARINT -> header.setCommitIndex(reader.readVarint());
                 case (Append.LAST_INDEX_FIELD_NUMBER << 3) | VARINT -> header.setLastIndex(reader.readVarint());
                 case (Append.TRUNCATED_FIELD_NUMBER << 3) | VARINT -> header.setTruncated(reader.readBool());
-                case ENTRY_TAG -> { reader.exitMessage(reader.enterMessage()); return tagOffset; } default -> reader.skipField(tag);
+                case ENTRY_TAG -> {
+                    reader.exitMessage(reader.enterMessage());
+                    return tagOffset;
+                }
+                default -> reader.skipField(tag);
             }
         }
         return NO_ENTRY;

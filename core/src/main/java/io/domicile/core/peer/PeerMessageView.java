@@ -25,7 +25,8 @@ public final class PeerMessageView {
     private int home;
     private int fromReplicaId;
     private int toReplicaId;
-    private int entryCount; private int remainingEntryCount;
+    private int entryCount;
+    private int remainingEntryCount;
 
     /** Throws {@link MalformedMessageException} if {@code encoded} is malformed or has several bodies. */
     public void wrap(Slice encoded) {
@@ -34,7 +35,8 @@ public final class PeerMessageView {
         home = 0;
         fromReplicaId = 0;
         toReplicaId = 0;
-        entryCount = 0; remainingEntryCount = 0;
+        entryCount = 0;
+        remainingEntryCount = 0;
         reader.wrap(encoded);
         while (reader.hasRemaining()) {
             int tag = reader.readTag();
@@ -94,12 +96,17 @@ public final class PeerMessageView {
         return appendReply;
     }
 
-    public int getEntryCount() { return entryCount; }
+    public int getEntryCount() {
+        return entryCount;
+    }
 
- /** Makes {@link #readNextEntry} start with the first entry. */
- public void rewindEntries() { remainingEntryCount = entryCount; reader.wrap(body); }
+    /** Makes {@link #readNextEntry} start with the first entry. */
+    public void rewindEntries() {
+        remainingEntryCount = entryCount;
+        reader.wrap(body);
+    }
 
- public boolean hasNextEntry() {
+    public boolean hasNextEntry() {
         return remainingEntryCount > 0;
     }
 
@@ -113,14 +120,18 @@ public final class PeerMessageView {
     }
 
     /** Reads the header, and restricts {@link #body} to the bytes from the first entry on. */
- private void readAppend() {
-  int firstOffset = AppendCodec.readHeaderFields(reader.wrap(body), appendHeader.clear());
-  if (firstOffset != AppendCodec.NO_ENTRY) {
-   do { entryCount++; } while (AppendCodec.readHeaderFields(reader, appendHeader) != AppendCodec.NO_ENTRY);
-   body.wrap(body.getArray(), firstOffset, body.getEndOffset() - firstOffset);
-   rewindEntries(); } }
+    private void readAppend() {
+        int firstOffset = AppendCodec.readHeaderFields(reader.wrap(body), appendHeader.clear());
+        if (firstOffset != AppendCodec.NO_ENTRY) {
+            do {
+                entryCount++;
+            } while (AppendCodec.readHeaderFields(reader, appendHeader) != AppendCodec.NO_ENTRY);
+            body.wrap(body.getArray(), firstOffset, body.getEndOffset() - firstOffset);
+            rewindEntries();
+        }
+    }
 
- private void readBodyField(int tag) {
+    private void readBodyField(int tag) {
         BodyCase fieldCase = BodyCase.forNumber(WireFormat.getTagFieldNumber(tag));
         if (fieldCase == null || WireFormat.getTagWireType(tag) != LENGTH_DELIMITED) {
             reader.skipField(tag);

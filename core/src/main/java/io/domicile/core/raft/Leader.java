@@ -362,7 +362,8 @@ public final class Leader {
                     "quorum index %d is no entry of term %d",
                     quorumIndex,
                     term);
-            boolean firstCommit = log.getCommitIndex() < firstIndex; commitTimer.start(clock.getRecentMillis(), COMMIT_TIMEOUT_MILLIS);
+            boolean firstCommit = log.getCommitIndex() < firstIndex;
+            commitTimer.start(clock.getRecentMillis(), COMMIT_TIMEOUT_MILLIS);
             committer.commitEntries(quorumIndex, firstCommit ? 0 : quorumIndex);
             commitDeferred = log.getCommitIndex() < quorumIndex;
             if (firstCommit) {

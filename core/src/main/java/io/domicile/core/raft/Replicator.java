@@ -341,7 +341,8 @@ final class Replicator {
             sendProbe();
             return 0;
         }
-        if (windowBaseIndex == nextIndex - 1) { replyTimer.start(clock.getRecentMillis(), ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
+        if (windowBaseIndex == nextIndex - 1) {
+            replyTimer.start(clock.getRecentMillis(), ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
         }
         long sentBytes = 0;
         long windowBytes = getWindowBytes();

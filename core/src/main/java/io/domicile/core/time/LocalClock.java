@@ -7,7 +7,8 @@ import java.util.random.RandomGenerator;
 public final class LocalClock {
     private final Clock clock;
     private final RandomGenerator random;
-    private final long startNanos; private long recentMillis;
+    private final long startNanos;
+    private long recentMillis;
 
     public LocalClock(Clock clock, RandomGenerator random) {
         this.clock = clock;
@@ -17,10 +18,14 @@ public final class LocalClock {
 
     /** Returns the monotonic time since this clock was created. */
     public long getNowMillis() {
-        recentMillis = (clock.getMonotonicNanos() - startNanos) / 1_000_000; return recentMillis; }
+        recentMillis = (clock.getMonotonicNanos() - startNanos) / 1_000_000;
+        return recentMillis;
+    }
 
- /** Returns the last result of {@link #getNowMillis}, which each cycle calls. No lease or promise may depend on it. */
- public long getRecentMillis() { return recentMillis; }
+    /** Returns the last result of {@link #getNowMillis}, which each cycle calls. No lease or promise may depend on it. */
+    public long getRecentMillis() {
+        return recentMillis;
+    }
 
     public long getNowNanos() {
         return clock.getMonotonicNanos() - startNanos;

@@ -24,7 +24,8 @@ public final class ChangeView {
     private int mutationsOffset;
     private int mutationsEndOffset;
     private boolean clear;
-    private boolean scrubbed; private boolean isCursorOpen;
+    private boolean scrubbed;
+    private boolean isCursorOpen;
 
     public static ChangeView copyOf(Change change) {
         return new ChangeView().wrap(new Slice().wrap(change.toByteArray()));
@@ -67,7 +68,10 @@ public final class ChangeView {
         encoded.clear();
         part.clear();
         reader.clear();
-        if (isCursorOpen) { isCursorOpen = false; mutations.clear(); }
+        if (isCursorOpen) {
+            isCursorOpen = false;
+            mutations.clear();
+        }
     }
 
     public Slice getEncoded() {
@@ -114,14 +118,13 @@ public final class ChangeView {
 
     /** Starts an iteration. The result is valid until the next mutation is read, and null if there is none. */
     public @Nullable RecordView readFirstMutation() {
-        isCursorOpen = true; return mutations.readFirstMutation(getEncodedMutations());
+        isCursorOpen = true;
+        return mutations.readFirstMutation(getEncodedMutations());
     }
 
     public @Nullable RecordView readNextMutation() {
         return mutations.readNextMutation();
     }
-
-    
 
     /** Writes the fields of this change as scrubbed. If it has mutations, the result is no longer than the original. */
     public void writeWithoutContents(ProtoWriter writer) {

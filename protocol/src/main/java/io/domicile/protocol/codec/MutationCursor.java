@@ -25,9 +25,14 @@ public final class MutationCursor {
     }
 
     /** Throws {@link MalformedMessageException} unless every mutation decodes. */
- public void validateMutations(Slice encodedMutations) { reader.wrap(encodedMutations); while (reader.hasRemaining()) { readNextMutation(); } }
+    public void validateMutations(Slice encodedMutations) {
+        reader.wrap(encodedMutations);
+        while (reader.hasRemaining()) {
+            readNextMutation();
+        }
+    }
 
- /** Drops the references to the viewed array. */
+    /** Drops the references to the viewed array. */
     public void clear() {
         reader.clear();
         mutation.clear();

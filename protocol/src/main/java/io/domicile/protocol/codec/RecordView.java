@@ -59,7 +59,8 @@ public final class RecordView {
 
     /** Replaces this record by the remaining fields of {@code reader}. */
     public RecordView readFields(ProtoReader reader) {
-        key.clearLength(); value.clearLength();
+        key.clearLength();
+        value.clearLength();
         setMetadata(0, false, 0);
         while (reader.hasRemaining()) {
             int tag = reader.readTag();

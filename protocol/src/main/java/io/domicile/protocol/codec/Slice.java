@@ -49,9 +49,11 @@ public final class Slice {
     }
 
     /** Makes the slice empty. Unlike {@link #clear}, it stores no reference, which needs a barrier of the collector. */
- void clearLength() { length = 0; }
+    void clearLength() {
+        length = 0;
+    }
 
- public byte[] getArray() {
+    public byte[] getArray() {
         return array;
     }
 

@@ -56,7 +56,8 @@ class ChangeViewTest {
             bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
             bytes = round % 4 == 0 ? Arrays.copyOf(bytes, random.nextInt(bytes.length)) : bytes;
             try {
-                new MutationCursor().validateMutations(view.wrap(embedBytes(bytes)).getEncodedMutations());
+                new MutationCursor()
+                        .validateMutations(view.wrap(embedBytes(bytes)).getEncodedMutations());
             } catch (MalformedMessageException e) {
                 rejectedCount++;
                 continue;

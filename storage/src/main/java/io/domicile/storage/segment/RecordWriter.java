@@ -3,6 +3,7 @@ package io.domicile.storage.segment;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.ProtoReader;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.storage.RecordStore;
@@ -141,6 +142,13 @@ final class RecordWriter {
         buffer.setPending(changes);
     }
 
+    /** The byte fields of a move may share the array of the message that held them, which has contents too. */
+    private static HeaderView copyHeader(CustomerHeader header) {
+        HeaderView copy = new HeaderView();
+        copy.mergeFields(new ProtoReader().wrap(new Slice().wrap(header.toByteArray())));
+        return copy;
+    }
+
     private void setHeader(Customer customer, HeaderView header) {
         // A new customer is included if its generation is above 0, because the caller relies on that fence being
         // durable.
@@ -150,9 +158,10 @@ final class RecordWriter {
             buffer.queueErasure(customer);
         }
 
-        if (header.hasUnfinishedMoves()) {
+        boolean isListed = customer.isPresent() && customer.hasUnfinishedMoves();
+        if (header.hasUnfinishedMoves() && !isListed) {
             unfinishedMoves.add(customer.getDigest());
-        } else if (customer.hasUnfinishedMoves()) {
+        } else if (!header.hasUnfinishedMoves() && isListed) {
             unfinishedMoves.remove(customer.getDigest());
         }
         headerCache.putHeader(customer, header);
@@ -191,7 +200,7 @@ final class RecordWriter {
             if (installed.cleared || hasUnversionedRecord) {
                 installed.deltaFloorSequence = header.getSequence();
             }
-            setHeader(installed.customer, new HeaderView().copyFrom(header));
+            setHeader(installed.customer, copyHeader(header));
         }
 
         @Override

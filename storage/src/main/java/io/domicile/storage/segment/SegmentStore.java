@@ -178,9 +178,13 @@ public final class SegmentStore implements RecordStore {
         prefetcher.announceHeader(digestLow);
     }
 
-    @Override public boolean mayHaveCachedRecords(long digestLow) { Customer customer = index.guessCustomer(digestLow); return customer != null && cache.mayHaveEntries(customer); }
+    @Override
+    public boolean mayHaveCachedRecords(long digestLow) {
+        Customer customer = index.guessCustomer(digestLow);
+        return customer != null && cache.mayHaveEntries(customer);
+    }
 
- @Override
+    @Override
     public void prefetchChanges() {
         prefetcher.prefetchChanges();
     }

@@ -87,7 +87,10 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
         delegate.prefetchChanges();
     }
 
- @Override public boolean mayHaveCachedRecords(long digestLow) { return delegate.mayHaveCachedRecords(digestLow); }
+    @Override
+    public boolean mayHaveCachedRecords(long digestLow) {
+        return delegate.mayHaveCachedRecords(digestLow);
+    }
 
     @Override
     public long getCustomerCount() {

@@ -1,7 +1,6 @@
 package io.domicile.storage.segment.index;
 
 import io.domicile.protocol.codec.HeaderView;
-import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.storage.segment.file.SalvageReader;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
@@ -60,7 +59,7 @@ public final class HeaderCache {
         customerCount--;
     }
 
-    /** Sets the customer's header. It is not evicted while the customer has unsaved changes. */
+    /** Sets the customer's header. It is not evicted while the customer has unsaved changes. Its placement shares no array. */
     public void putHeader(Customer customer, HeaderView header) {
         if (!customer.isPresent()) {
             customer.setPresent(true);
@@ -98,7 +97,7 @@ public final class HeaderCache {
             sharedPlacements.put(placement, placement);
             shared = placement;
         }
-        customer.placement = shared != null ? shared : copyPlacement(placement);
+        customer.placement = shared != null ? shared : placement;
         if (shared == null) {
             evictionQueue.add(customer);
             // A second attempt makes up for the customers that could not be evicted earlier.
@@ -121,11 +120,6 @@ public final class HeaderCache {
 
     private @Nullable Placement findSharedPlacement(Placement placement) {
         return isShareable(placement) ? sharedPlacements.get(placement) : null;
-    }
-
-    /** The byte fields of a move may share the array of the message that held them, which has contents too. */
-    private static Placement copyPlacement(Placement placement) {
-        return new Slice().wrap(placement.toByteArray()).parseMessage(Placement.parser());
     }
 
     private static boolean isShareable(Placement placement) {

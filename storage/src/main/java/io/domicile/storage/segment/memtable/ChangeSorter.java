@@ -54,14 +54,21 @@ public final class ChangeSorter {
     }
 
     /** Loads the rest of a node while the processor waits for the next link. Returns a value that depends on the loads. */
- private long prefetchMutations(long position) { long sum = 0; ring.readMutations(position, nodeMutations);
-  for (int offset = nodeMutations.getLength() - 1; offset > 0; offset -= CACHE_LINE_BYTES) { sum += nodeMutations.getByte(offset); }
-  nodeMutations.clear(); return sum; }
+    private long prefetchMutations(long position) {
+        long sum = 0;
+        ring.readMutations(position, nodeMutations);
+        for (int offset = nodeMutations.getLength() - 1; offset > 0; offset -= CACHE_LINE_BYTES) {
+            sum += nodeMutations.getByte(offset);
+        }
+        nodeMutations.clear();
+        return sum;
+    }
 
- private void pushPositions(long lastPosition, int byteCount) {
+    private void pushPositions(long lastPosition, int byteCount) {
         long position = lastPosition;
         for (int remainingBytes = byteCount; remainingBytes > 0; position = ring.getPreviousPosition(position)) {
-            positions.add(position); prefetchSink += prefetchMutations(position);
+            positions.add(position);
+            prefetchSink += prefetchMutations(position);
             remainingBytes -= ring.getNodeBytes(position);
         }
     }
