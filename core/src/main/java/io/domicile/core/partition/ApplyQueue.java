@@ -1,6 +1,5 @@
 package io.domicile.core.partition;
 
-import io.domicile.storage.RecordStore;
 import java.util.ArrayDeque;
 
 /**
@@ -11,12 +10,12 @@ final class ApplyQueue {
     /** A batch of this size overlaps as many misses as the processor allows. */
     static final int BATCH_ENTRY_COUNT = 32;
 
-    private final RecordStore store;
+    private final EntryPrefetcher prefetcher;
     private final ArrayDeque<GroupHost> groups = new ArrayDeque<>();
     private long entryCount;
 
-    ApplyQueue(RecordStore store) {
-        this.store = store;
+    ApplyQueue(EntryPrefetcher prefetcher) {
+        this.prefetcher = prefetcher;
     }
 
     boolean hasFullBatch() {
@@ -39,11 +38,7 @@ final class ApplyQueue {
         for (GroupHost group : groups) {
             group.announceDeferredEntries();
         }
-        store.prefetchChanges();
-        for (GroupHost group : groups) {
-            group.announceCacheUpdates();
-        }
-        store.prefetchChanges();
+        prefetcher.prefetchEntries();
         entryCount = 0;
         while (!groups.isEmpty()) {
             groups.remove().applyDeferredEntries();

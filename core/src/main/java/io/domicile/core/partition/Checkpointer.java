@@ -2,7 +2,6 @@ package io.domicile.core.partition;
 
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.peer.Peers;
-import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
@@ -260,7 +259,7 @@ public final class Checkpointer {
     /** After a restart this is the whole log, until a leader has confirmed its entries. */
     private long countUnappliedBytes() {
         return partitions.getGroups().stream()
-                .mapToLong(RaftGroup::countUnappliedBytes)
+                .mapToLong(group -> group.getCompactor().countUnappliedBytes())
                 .sum();
     }
 
@@ -320,7 +319,7 @@ public final class Checkpointer {
 
     private void addMark() {
         long position = log.roll();
-        partitions.getGroups().forEach(RaftGroup::beginCheckpoint);
+        partitions.getGroups().forEach(group -> group.getCompactor().beginCheckpoint());
         peers.persistDisks();
         incarnations.persist();
         steadyClock.persistRanges();

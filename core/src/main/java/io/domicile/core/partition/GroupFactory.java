@@ -63,6 +63,10 @@ public final class GroupFactory {
                 Math.max(MIN_BACKLOG_ENTRY_COUNT, settings.chunkBytes() / TYPICAL_ENTRY_BYTES));
     }
 
+    EntryPrefetcher getPrefetcher() {
+        return partitions.getPrefetcher();
+    }
+
     long getRetainedLogBytes() {
         return raftSettings.retainedLogBytes();
     }

@@ -122,10 +122,6 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
         partition.announceEntries(getGroup());
     }
 
-    void announceCacheUpdates() {
-        partition.announceCacheUpdates(getGroup());
-    }
-
     void applyDeferredEntries() {
         partition.applyCommitted(getGroup());
     }

@@ -19,7 +19,7 @@ public final class LogRetention {
     /** A follower's backlog is needed only after an election. */
     private static final Comparator<RaftGroup> EVICTION_ORDER = Comparator.<RaftGroup, Boolean>comparing(
                     group -> group.getLeader() != null)
-            .thenComparingLong(group -> -group.countRetainedBytes());
+            .thenComparingLong(group -> -group.getCompactor().countRetainedBytes());
 
     private final ShardSettings settings;
     private final Counters counters;
@@ -57,8 +57,8 @@ public final class LogRetention {
         long retainedBytes = 0;
         boolean isSteady = true;
         for (RaftGroup group : partitions.getGroups()) {
-            appendedBytes += group.countAppendedBytes();
-            retainedBytes += group.countRetainedBytes();
+            appendedBytes += group.getCompactor().countAppendedBytes();
+            retainedBytes += group.getCompactor().countRetainedBytes();
             isSteady &= group.getLeader() != null || group.isCaughtUpFollower();
         }
         forecast.addSample(nowMillis, appendedBytes, isSteady);
@@ -71,8 +71,8 @@ public final class LogRetention {
         long retainedBytes = 0;
         laggingGroupCount = 0;
         for (RaftGroup group : groups) {
-            group.compactLog(group.hasCompleteBacklog() ? Long.MAX_VALUE : shareBytes);
-            long groupBytes = group.countRetainedBytes();
+            group.getCompactor().compactLog(group.getCompactor().hasCompleteBacklog() ? Long.MAX_VALUE : shareBytes);
+            long groupBytes = group.getCompactor().countRetainedBytes();
             retainedBytes += groupBytes;
             laggingGroupCount += groupBytes > settings.chunkBytes() ? 1 : 0;
         }
@@ -91,11 +91,12 @@ public final class LogRetention {
         long droppedBytes = 0;
         for (RaftGroup group :
                 partitions.getGroups().stream().sorted(EVICTION_ORDER).toList()) {
-            if (droppedBytes < minBytes && group.hasCompleteBacklog()) {
-                long previousBytes = group.countRetainedBytes();
-                group.compactLog(shareBytes);
-                droppedBytes += previousBytes - group.countRetainedBytes();
-                counters.count(Counter.LOG_BACKLOGS_DROPPED, group.hasCompleteBacklog() ? 0 : 1);
+            if (droppedBytes < minBytes && group.getCompactor().hasCompleteBacklog()) {
+                long previousBytes = group.getCompactor().countRetainedBytes();
+                group.getCompactor().compactLog(shareBytes);
+                droppedBytes += previousBytes - group.getCompactor().countRetainedBytes();
+                counters.count(
+                        Counter.LOG_BACKLOGS_DROPPED, group.getCompactor().hasCompleteBacklog() ? 0 : 1);
             }
         }
     }

@@ -2,7 +2,6 @@ package io.domicile.core.partition;
 
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.ReplicaSet;
-import io.domicile.core.raft.HolderSet;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
@@ -16,10 +15,7 @@ import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
-import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Residence;
-import io.domicile.storage.RecordStore;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -38,9 +34,6 @@ public final class Partition {
     /** The same while the replica catches up and serves nobody. Its three logs are then seconds apart. */
     private static final long CATCH_UP_COPY_DELAY_MILLIS = 5_000;
 
-    private static final int CACHE_LINE_BYTES = 64;
-    private static final int MAX_PREFETCHED_ENTRY_BYTES = 1024;
-
     private static final int COMPACTIONS_PER_RETAINED_LOG = 16;
 
     private final LocalClock clock;
@@ -54,8 +47,8 @@ public final class Partition {
     private final List<RaftGroup> groups = new ArrayList<>();
     private final Proposals[] proposals = new Proposals[Topology.REGION_COUNT];
 
-    /** Pairs of a replica id and a disk id that all three holder sets have listed as live since they last changed. */
-    private final LongArrayList liveHolders = new LongArrayList();
+    private final HolderCheck holderCheck;
+    private final EntryPrefetcher prefetcher;
 
     private final FreeSpace freeSpace;
 
@@ -79,10 +72,6 @@ public final class Partition {
 
     /** By home: the last entry that {@link #announceEntries} has passed. */
     private final long[] announcedIndexes = new long[Topology.REGION_COUNT];
-
-    /** Keeps the compiler from removing the loads of {@link #announceEntries}. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
 
     private long workCount;
 
@@ -111,10 +100,12 @@ public final class Partition {
             RaftGroup group = groupFactory.createGroup(this, home, freeSpace);
             groups.add(group);
             groupsByHome[home] = group;
-            group.setHolderListener(liveHolders::clear);
+
             proposals[home] =
                     new Proposals(entryIndex -> readEntry(group, entryIndex).getChange());
         }
+        holderCheck = new HolderCheck(groups);
+        prefetcher = groupFactory.getPrefetcher();
     }
 
     public int getIndex() {
@@ -278,9 +269,7 @@ public final class Partition {
         while (processedIndexes[home] < group.getCommitIndex()) {
             if (processedIndexes[home] >= announcedIndexes[home]) {
                 announceEntries(group);
-                customers.getStore().prefetchChanges();
-                announceCacheUpdates(group);
-                customers.getStore().prefetchChanges();
+                prefetcher.prefetchEntries();
             }
             long entryIndex = ++processedIndexes[home];
             PartitionEntry entry = readEntry(group, entryIndex);
@@ -325,28 +314,9 @@ public final class Partition {
         }
     }
 
-    /** Returns whether the replica's disk is in the holder set of all three groups, so that it may receive data. */
+    /** Returns whether the replica's disk may receive data. */
     public boolean isHolder(RemoteReplica replica) {
-        long diskId = replica.peer().getDiskId();
-        for (int position = 0; position < liveHolders.size(); position += 2) {
-            if (liveHolders.getLong(position) == replica.id() && liveHolders.getLong(position + 1) == diskId) {
-                return true;
-            }
-        }
-        boolean isListed = true;
-        for (int home = 0; home < groups.size(); home++) {
-            Holder holder = groups.get(home).findHolder(replica.id(), diskId);
-            // A restarted leader may not know that a holder entry is committed, and needs that holder to find out.
-            if (holder == null ? !replica.peer().isConfirmedHolder(replica) : !HolderSet.isLive(holder)) {
-                return false;
-            }
-            isListed &= holder != null;
-        }
-        if (isListed) {
-            liveHolders.add(replica.id());
-            liveHolders.add(diskId);
-        }
-        return true;
+        return holderCheck.isHolder(replica);
     }
 
     /** Returns whether any of the partition's logs has an entry, which only a holder receives. */
@@ -423,34 +393,13 @@ public final class Partition {
         return storedHeader;
     }
 
-    /** Starts to load the next batch of committed entries into the CPU cache, and announces them to the store. */
+    /** Adds the next batch of committed entries to the prefetcher. */
     void announceEntries(RaftGroup group) {
-        RecordStore store = customers.getStore();
+        int home = group.getHome();
         long processedIndex = getProcessedIndex(group);
         long lastIndex = Math.min(group.getCommitIndex(), processedIndex + ApplyQueue.BATCH_ENTRY_COUNT);
-        long sum = 0;
-        for (long each = Math.max(processedIndex, announcedIndexes[group.getHome()]) + 1; each <= lastIndex; each++) {
-            int byteCount = Math.min(group.readEntry(each, entryBytes).getLength(), MAX_PREFETCHED_ENTRY_BYTES);
-            for (int offset = 0; offset < byteCount; offset += CACHE_LINE_BYTES) {
-                sum += entryBytes.getByte(offset);
-            }
-            store.announceHeader(group.getOwnerKey(each));
-        }
-        prefetchSink = sum;
-    }
-
-    /** Follows {@link #announceEntries} and the store's prefetch, and announces the changes that update cached records. */
-    void announceCacheUpdates(RaftGroup group) {
-        RecordStore store = customers.getStore();
-        long processedIndex = getProcessedIndex(group);
-        long lastIndex = Math.min(group.getCommitIndex(), processedIndex + ApplyQueue.BATCH_ENTRY_COUNT);
-        for (long each = Math.max(processedIndex, announcedIndexes[group.getHome()]) + 1; each <= lastIndex; each++) {
-            if (store.mayHaveCachedRecords(group.getOwnerKey(each))
-                    && readEntry(group, each).hasChange()) {
-                store.announceChange(entryView.getChange());
-            }
-        }
-        announcedIndexes[group.getHome()] = lastIndex;
+        prefetcher.addEntries(group, Math.max(processedIndex, announcedIndexes[home]), lastIndex);
+        announcedIndexes[home] = lastIndex;
     }
 
     private void processChange(RaftGroup group, long entryIndex, ChangeView change) {

@@ -20,13 +20,15 @@ public final class Partitions implements Heartbeats.Groups {
     private final List<Partition> partitions = new ArrayList<>();
     private final List<RaftGroup> groups = new ArrayList<>();
     private final Queue<GroupHost> flushQueue = new ArrayDeque<>();
+    private final EntryPrefetcher prefetcher;
     private final ApplyQueue leaderApplyQueue;
     private final ApplyQueue followerApplyQueue;
 
     public Partitions(LocalShard localShard, RecordStore store) {
         this.localShard = localShard;
-        leaderApplyQueue = new ApplyQueue(store);
-        followerApplyQueue = new ApplyQueue(store);
+        prefetcher = new EntryPrefetcher(store);
+        leaderApplyQueue = new ApplyQueue(prefetcher);
+        followerApplyQueue = new ApplyQueue(prefetcher);
         partitionsByIndex = new Partition[localShard.getTopology().getCatalogPartition() + 1];
     }
 
@@ -85,7 +87,7 @@ public final class Partitions implements Heartbeats.Groups {
     long countBacklogBytes() {
         long byteCount = 0;
         for (RaftGroup group : groups) {
-            byteCount += group.hasBacklog() ? group.countUncommittedBytes() : 0;
+            byteCount += group.hasBacklog() ? group.getCompactor().countUncommittedBytes() : 0;
         }
         return byteCount;
     }
@@ -145,6 +147,10 @@ public final class Partitions implements Heartbeats.Groups {
         for (int index = 0; index < partitions.size(); index++) {
             partitions.get(index).getFreeSpace().tick();
         }
+    }
+
+    EntryPrefetcher getPrefetcher() {
+        return prefetcher;
     }
 
     ApplyQueue getApplyQueue(boolean isLeader) {

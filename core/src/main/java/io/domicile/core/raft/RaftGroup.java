@@ -59,8 +59,8 @@ public final class RaftGroup implements EntryReader {
     private final TrustRecovery recovery;
     private final Follower follower;
     private final Election election;
+    private final LogCompactor compactor;
     private @Nullable Leader leader;
-    private boolean backlogDropped;
 
     public RaftGroup(
             GroupIdentity identity,
@@ -106,6 +106,7 @@ public final class RaftGroup implements EntryReader {
                 transitions,
                 listener);
         election = new Election(identity, clock, state, members, support, transport, node, transitions, listener);
+        compactor = new LogCompactor(identity, state, stateMachine, this::getLeader, this::getReplicatedIndex);
     }
 
     public int getPartition() {
@@ -122,6 +123,10 @@ public final class RaftGroup implements EntryReader {
 
     public LogReplayer getReplayer() {
         return state;
+    }
+
+    public LogCompactor getCompactor() {
+        return compactor;
     }
 
     PersistentState getState() {
@@ -173,19 +178,6 @@ public final class RaftGroup implements EntryReader {
     /** Passes the retained entries that have {@code ownerKey} through {@link StateMachine#filterEntry} again. */
     public void filterEntries(long ownerKey) {
         log.forEachIndex(ownerKey, this::filterEntry);
-    }
-
-    /** Returns the size of the entries that {@link #beginCheckpoint} would append. */
-    public long countUnappliedBytes() {
-        return log.countBytes(stateMachine.getAppliedIndex(), log.getLastIndex());
-    }
-
-    /**
-     * Appends the hard state, the base and the unapplied entries again. Once the state machine's present state is
-     * durable, the host may truncate the records from before this call.
-     */
-    public void beginCheckpoint() {
-        state.rewriteAfter(state.describeBase(getAppliedIndex()));
     }
 
     public long getCommitIndex() {
@@ -261,7 +253,7 @@ public final class RaftGroup implements EntryReader {
 
     /** Returns the base that a peer may adopt once it has merged this replica's state. */
     public LogBase describeApplied() {
-        return recovery.awaitsMerge() ? LogBase.getDefaultInstance() : state.describeBase(getAppliedIndex());
+        return recovery.awaitsMerge() ? LogBase.getDefaultInstance() : state.describeBase(compactor.getAppliedIndex());
     }
 
     /**
@@ -377,11 +369,6 @@ public final class RaftGroup implements EntryReader {
         return leader != null ? leader.commitBacklogSlice() : committer.commitBacklogSlice();
     }
 
-    /** Returns the size of the entries above the commit index. */
-    public long countUncommittedBytes() {
-        return log.countBytes(log.getCommitIndex(), log.getLastIndex());
-    }
-
     /** Returns the highest index that every replica is known to have. */
     public long getReplicatedIndex() {
         return leader != null ? leader.getReplicatedIndex() : follower.getReplicatedIndex();
@@ -433,35 +420,6 @@ public final class RaftGroup implements EntryReader {
         recovery.observeMerge(base.getIndex());
     }
 
-    /** Drops applied entries from memory, except up to {@code shareBytes}, or more for a follower that is catching up. */
-    public void compactLog(long shareBytes) {
-        long retainedBytes = Math.max(shareBytes, leader != null ? leader.getRetentionBytes() : 0);
-        long appliedIndex = getAppliedIndex();
-        long replicatedIndex = getReplicatedIndex();
-        long unneededIndex = Math.max(log.getBaseIndex(), Math.min(appliedIndex, replicatedIndex));
-        log.compactThrough(log.findFirstIndexWithin(unneededIndex, appliedIndex, retainedBytes));
-        // A new leader does not know the position of an absent follower, but its log starts no later than its
-        // predecessor's.
-        backlogDropped = log.getBaseIndex() > unneededIndex || (backlogDropped && log.getBaseIndex() > replicatedIndex);
-    }
-
-    /** Returns false from when {@link #compactLog} has dropped entries that a replica lacks, until that one is merging. */
-    public boolean hasCompleteBacklog() {
-        return !backlogDropped || (leader != null && leader.hasMergingFollower());
-    }
-
-    /** Returns a counter that rises by the memory of each appended entry. */
-    public long countAppendedBytes() {
-        return log.getAppendedBytes() + log.getLastIndex() * EntryRing.ROW_BYTES;
-    }
-
-    /** Returns the memory that the applied entries take. */
-    public long countRetainedBytes() {
-        long appliedIndex = getAppliedIndex();
-        return log.countBytes(log.getBaseIndex(), appliedIndex)
-                + (appliedIndex - log.getBaseIndex()) * EntryRing.ROW_BYTES;
-    }
-
     /** Becomes a follower that knows no leader. Support that this replica has promised stays in force. */
     public void stepDown() {
         election.cancelCampaign();
@@ -485,17 +443,6 @@ public final class RaftGroup implements EntryReader {
         if (filtered != null) {
             log.replaceFiltered(index, filtered);
         }
-    }
-
-    private long getAppliedIndex() {
-        long appliedIndex = stateMachine.getAppliedIndex();
-        checkInvariant(
-                appliedIndex <= getCommitIndex(),
-                identity,
-                "applied index %d is above commit index %d",
-                appliedIndex,
-                getCommitIndex());
-        return appliedIndex;
     }
 
     private Leader createLeader() {

@@ -80,7 +80,9 @@ class InvariantsTest {
     void refusesToCompactUncommittedEntry() {
         group.executeCommand("propose 1 b");
         group.getReplica(1).getAppliedEntries().add(new TestEntry(1, "b", null));
-        assertViolation("applied index 3 is above commit index 2", () -> leaderReplica.compactLog(0));
+        assertViolation(
+                "applied index 3 is above commit index 2",
+                () -> leaderReplica.getCompactor().compactLog(0));
     }
 
     @Test

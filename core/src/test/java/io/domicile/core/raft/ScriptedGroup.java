@@ -130,7 +130,7 @@ final class ScriptedGroup implements ReplicaDirectory {
                         message -> message.toId() == replica.getAddress().id());
             case "step-down" -> replica.getGroup().stepDown();
             case "finish-reconciliation" -> replica.getGroup().getLeader().finishReconciliation();
-            case "compact" -> replica.getGroup().compactLog(0);
+            case "compact" -> replica.getGroup().getCompactor().compactLog(0);
             case "finish-merge" -> replica.finishMerge();
             case "crash" -> replica.crashProcess();
             case "snapshot-disk" -> replica.getStorage().takeSnapshot();

@@ -18,10 +18,7 @@ public final class Prefetcher {
     private final CustomerIndex index;
     private final CachePrefetch lookups;
     private final LongArrayList batchDigestLows = new LongArrayList();
-    private final LongList announcedDigestLows = new LongArrayList();
-
-    /** For each announced change: the result of {@link CachePrefetch#addChange}, or 0. */
-    private final LongList announcedKeyTags = new LongArrayList();
+    private final LongArrayList announcedDigestLows = new LongArrayList();
 
     /** Keeps the compiler from removing the loads. */
     @SuppressWarnings("UnusedVariable")
@@ -33,28 +30,20 @@ public final class Prefetcher {
     }
 
     public void announceChange(ChangeView change) {
-        announcedDigestLows.add(change.getDigestLow());
-        announcedKeyTags.add(lookups.addChange(change));
+        long keyTags = lookups.addChange(change);
+        Customer customer = index.guessCustomer(change.getDigestLow());
+        if (customer != null) {
+            lookups.addChangedPrefix(customer, keyTags);
+        }
     }
 
     public void announceHeader(long digestLow) {
         announcedDigestLows.add(digestLow);
-        announcedKeyTags.add(0);
     }
 
     public void prefetchChanges() {
-        long sum = lookups.loadBuckets();
-        prefetchHeaders(announcedDigestLows);
-        for (int position = 0; position < announcedDigestLows.size(); position++) {
-            long keyTags = announcedKeyTags.getLong(position);
-            Customer customer = keyTags == 0 ? null : index.guessCustomer(announcedDigestLows.getLong(position));
-            if (customer != null) {
-                lookups.addChangedPrefix(customer, keyTags);
-            }
-        }
-        sink += sum + lookups.loadEntries();
+        sink = lookups.loadBuckets() + index.prefetchCustomers(announcedDigestLows) + lookups.loadEntries();
         announcedDigestLows.clear();
-        announcedKeyTags.clear();
     }
 
     public void prefetchHeaders(LongList digestLows) {
