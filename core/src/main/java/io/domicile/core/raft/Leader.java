@@ -186,6 +186,9 @@ public final class Leader {
         state.setSyncDelayMillis(SyncDelays.computeLeaderDelayMillis(replicators.getAll()));
         for (Replicator replicator : replicators.getAll()) {
             if (replicator.getReplica().nodeId() == nodeId) {
+                int slackMillis =
+                        SyncDelays.computeFollowerDelayMillis(replicator, replicators.getAll(), state.getMembership());
+                replicator.setSlackMillis(slackMillis);
                 heartbeat.addClaims(Claim.newBuilder()
                         .setPartition(identity.partition())
                         .setHome(identity.home())
@@ -194,8 +197,7 @@ public final class Leader {
                         .setTerm(term)
                         .setCommitIndex(Math.min(log.getCommitIndex(), replicator.getMatchIndex()))
                         .setReplicatedIndex(getReplicatedIndex())
-                        .setSyncDelayMillis(SyncDelays.computeFollowerDelayMillis(
-                                replicator, replicators.getAll(), state.getMembership()))
+                        .setSyncDelayMillis(slackMillis)
                         .setCaughtUp(replicator.isCaughtUp()));
             }
         }
