@@ -239,7 +239,12 @@ public final class Heartbeats {
                     reply.addClaims(answer.setWarmingUp(answer.getReady() && isPostponed(group, claim, link)));
                 }
             }
-            groups.getGroups().forEach(group -> group.checkWithdrawal(from.getNodeId(), heartbeat.getRound()));
+            boolean receivesBacklog = false;
+            for (RaftGroup group : groups.getGroups()) {
+                group.checkWithdrawal(from.getNodeId(), heartbeat.getRound());
+                receivesBacklog |= group.isReceivingBacklog();
+            }
+            reply.setReceivesBacklog(receivesBacklog);
             heartbeat.getRetiredDiskIdsList().forEach(diskId -> listener.attestRetirement(from.getNodeId(), diskId));
         }
         from.sendHeartbeatReply(frame.getSession(), reply);

@@ -86,6 +86,7 @@ final class Replicator {
     private long readySinceMillis = NOT_READY;
     private long healthySinceMillis = NOT_READY;
     private boolean warmingUp;
+    private boolean returning;
 
     /** By how much the follower's appends, and again its syncs, may be late without delaying a commit. */
     private int slackMillis;
@@ -221,6 +222,11 @@ final class Replicator {
         return warmingUp;
     }
 
+    /** Returns whether the follower's node still catches up, in this group or another. */
+    boolean isReturning() {
+        return returning;
+    }
+
     /** Returns the latest heartbeat reply in which the follower supported this leadership. */
     HeartbeatReply getLastSupport() {
         return lastSupport;
@@ -232,6 +238,7 @@ final class Replicator {
         }
         roundTrip.addSample(clock.getNowMillis() - heartbeat.getSentAtMillis());
         pacer.setRateFactor(reply.getBacklogDeferred() ? 0 : Math.max(1, reply.getBacklogRateFactor()));
+        returning = heartbeat.getReceivesBacklog();
         warmingUp = reply.getWarmingUp();
         healthySinceMillis =
                 transport.isHealthy(replica) ? Math.min(healthySinceMillis, clock.getNowMillis()) : NOT_READY;

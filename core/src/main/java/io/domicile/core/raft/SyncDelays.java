@@ -23,17 +23,25 @@ final class SyncDelays {
         return convertSlack(nearestMillis);
     }
 
-    /** Returns 0 unless a nearer voter has taken part in the latest commit. */
+    /**
+     * Returns 0 unless a nearer voter has taken part in the latest commit. A node that catches up counts as the farthest,
+     * so commits keep the path of its absence, and its busy peers exchange few frames with it.
+     */
     static int computeFollowerDelayMillis(Replicator follower, List<Replicator> replicators, Membership membership) {
-        long nearestMillis = follower.getRoundTripMillis();
+        long followerMillis = getDistanceMillis(follower);
+        long nearestMillis = followerMillis;
         for (Replicator replicator : replicators) {
-            if (replicator.getRoundTripMillis() < nearestMillis
+            if (getDistanceMillis(replicator) < nearestMillis
                     && replicator.isCurrent()
                     && Quorums.isVoter(membership, replicator.getReplica().id())) {
                 nearestMillis = replicator.getRoundTripMillis();
             }
         }
-        return membership.hasIncoming() ? 0 : convertSlack(follower.getRoundTripMillis() - nearestMillis);
+        return membership.hasIncoming() ? 0 : convertSlack(followerMillis - nearestMillis);
+    }
+
+    private static long getDistanceMillis(Replicator replicator) {
+        return replicator.isReturning() ? Long.MAX_VALUE : replicator.getRoundTripMillis();
     }
 
     private static int convertSlack(long slackMillis) {

@@ -423,7 +423,8 @@ final class TestReplica
                 .getClaimsList()
                 .forEach(claim -> builder.addClaims(group.receiveClaim(from, claim, heartbeat.getRound())));
         group.checkWithdrawal(from.nodeId(), heartbeat.getRound());
-        HeartbeatReply reply = builder.build();
+        HeartbeatReply reply =
+                builder.setReceivesBacklog(group.isReceivingBacklog()).build();
         transmitMessage(
                 from,
                 TraceFormat.formatHeartbeatReply(reply),
