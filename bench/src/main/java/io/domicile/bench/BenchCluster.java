@@ -19,6 +19,11 @@ public interface BenchCluster {
     /** Returns the number of cores that this process and the local nodes may use together. */
     int countCores() throws IOException;
 
+    /** Returns whether no node may use the cores of this process. */
+    default boolean hasSeparateCores() throws IOException {
+        return false;
+    }
+
     /** Gives the first {@code byteCount} bytes of this process's heap huge pages, as a node does. It may take seconds per GiB. */
     default void populateGeneratorHeap(long byteCount) {}
 

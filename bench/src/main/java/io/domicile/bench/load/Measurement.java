@@ -29,6 +29,9 @@ final class Measurement {
     /** After the last region is back, the wait for moves ends once none has finished for this long. */
     private static final long MOVE_PROGRESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+    /** For the collector and the compiler, while the workers spin. */
+    private static final int SPARE_CORE_COUNT = 2;
+
     private final BenchCluster cluster;
     private final RunContext context;
     private final RunClock clock;
@@ -134,6 +137,9 @@ final class Measurement {
         Workload workload = context.workload();
         List<Path> dataDirectories =
                 cluster.listLocalNodes().stream().map(LocalNode::dataDirectory).toList();
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        boolean hasSpareCores = coreCount >= workers.size() + SPARE_CORE_COUNT && cluster.hasSeparateCores();
+        StealMonitor steal = new StealMonitor();
         reportedNanos = clock.getNanos();
         for (long endNanos : new long[] {0, RunClock.toNanos(workload.durationSeconds())}) {
             long remainingNanos;
@@ -147,6 +153,9 @@ final class Measurement {
                     // it.
                     var _ = requestCosts();
                 }
+                boolean spins = hasSpareCores
+                        && steal.shouldSpin(HostCounters.readCounters(Path.of("/"), List.of(), clock.getNanos()));
+                workers.forEach(worker -> worker.setSpinning(spins));
                 collector.mergePublishedWindows();
                 reportTraffic();
             } while (remainingNanos > SAMPLE_INTERVAL_NANOS);

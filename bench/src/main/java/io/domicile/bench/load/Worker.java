@@ -7,6 +7,7 @@ import io.domicile.bench.report.WindowRecorder;
 import io.domicile.bench.workload.RequestStream;
 import io.domicile.bench.workload.WeightedSampler;
 import io.domicile.bench.workload.Workload;
+import io.domicile.transport.EventLoops;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -146,6 +147,11 @@ final class Worker {
         isStopped = true;
     }
 
+    /** Any thread may call it. */
+    void setSpinning(boolean spinning) {
+        loop.execute(() -> EventLoops.setSpinning(spinning && isOpenLoop && !completion.isDone()));
+    }
+
     /** Returns the number of unfinished re-homes and moves. Any thread may call it. */
     int getUnfinishedChangeCount() {
         return unfinishedChangeCount;
@@ -180,6 +186,7 @@ final class Worker {
                 runner.abandonRequests(clock.getNanos());
                 placements.abandonChanges();
                 recorder.publishWindow();
+                EventLoops.setSpinning(false);
                 completion.complete(null);
             }
         } catch (RuntimeException | Error e) {

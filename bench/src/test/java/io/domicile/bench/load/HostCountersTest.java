@@ -7,12 +7,24 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HostCountersTest {
     @TempDir
     private Path root;
+
+    @Test
+    void spinsForFiveSecondsAfterHighSteal() {
+        StealMonitor monitor = new StealMonitor();
+        double[] stealSeconds = {100, 100.3, 101, 101, 101.2, 101.2, 101.2, 101.2};
+
+        assertThat(IntStream.range(0, stealSeconds.length)
+                        .filter(second -> monitor.shouldSpin(
+                                new HostCounters(RunClock.toNanos(second - 3), stealSeconds[second], null))))
+                .containsExactly(2, 3, 4, 5, 6);
+    }
 
     @Test
     void computesStealAndCountsSharedDeviceOnce() throws IOException {

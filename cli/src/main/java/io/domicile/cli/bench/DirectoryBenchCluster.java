@@ -56,6 +56,11 @@ public record DirectoryBenchCluster(
     }
 
     @Override
+    public boolean hasSeparateCores() throws IOException {
+        return local == null || local.isSeparateFromCaller();
+    }
+
+    @Override
     public void populateGeneratorHeap(long byteCount) {
         try {
             HeapFile.openFile().ifPresent(file -> file.populatePrefix(byteCount));

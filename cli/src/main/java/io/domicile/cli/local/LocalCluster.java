@@ -107,6 +107,12 @@ public final class LocalCluster {
         return settings.countCoresWith(LocalSettings.detect(settings.options()));
     }
 
+    /** Returns whether the nodes may use none of the CPUs of this process. */
+    public boolean isSeparateFromCaller() throws IOException {
+        LocalSettings caller = LocalSettings.detect(settings.options());
+        return settings.countCoresWith(caller) == settings.cpuCount() + caller.cpuCount();
+    }
+
     /** Opens a client in {@code region}. The caller closes it. */
     public DomicileClient openClient(String region, Role role) {
         return getDirectory().createClientBuilder(region, role).build();
