@@ -21,13 +21,17 @@ final class ArrivalExchange {
         drawingWorkerCount = new AtomicInteger(layout.getThreadCount());
     }
 
+    ThreadLayout getLayout() {
+        return layout;
+    }
+
     ArrivalQueue getQueue(int thread) {
         return queues.get(thread);
     }
 
     /** Queues an arrival that the worker of {@code thread} has drawn. Only that thread may call it. */
     void routeArrival(int thread, Arrival arrival) {
-        int target = layout.getThread(arrival.customer(), arrival.entryRegion());
+        int target = layout.getThread(arrival.entryRegion(), arrival.clientSelector());
         if (target == thread) {
             queues.get(target).addOwnArrival(arrival);
         } else {

@@ -86,7 +86,7 @@ public final class BenchRun implements AutoCloseable {
                 findStandIns(),
                 share.count(),
                 Runtime.getRuntime().availableProcessors());
-        clients = new ClientPool(regions, layout, workload.clientsPerRegion());
+        clients = new ClientPool(regions, layout);
     }
 
     /** Runs all phases. {@code initialNotes} start the report's notes. */

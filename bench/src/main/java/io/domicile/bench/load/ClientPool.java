@@ -17,36 +17,33 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** The clients of each region. Any thread may use them. */
 final class ClientPool implements ClusterClients, AutoCloseable {
     private final RegionMap regions;
     private final ThreadLayout layout;
-    private final int clientsPerPool;
 
-    /** By region, and then in the order of the pools. */
     private final List<List<DomicileClient>> appClients = new ArrayList<>();
 
     private final List<DomicileClient> adminClients = new ArrayList<>();
 
-    ClientPool(RegionMap regions, ThreadLayout layout, int clientsPerPool) {
+    ClientPool(RegionMap regions, ThreadLayout layout) {
         this.layout = layout;
-        this.clientsPerPool = clientsPerPool;
+
         this.regions = regions;
     }
 
     /** Opens the clients. {@code loops} has the loop of each thread of the layout. */
     void openClients(BenchCluster cluster, List<EventLoop> loops) throws IOException {
         for (String region : regions.getRegionNames()) {
-            List<EventLoop> poolLoops = layout.listThreads(regions.findRegion(region))
+            List<EventLoop> clientLoops = layout.listThreads(regions.findRegion(region))
                     .mapToObj(loops::get)
                     .toList();
             appClients.add(new ArrayList<>());
-            for (int index = 0; index < poolLoops.size() * clientsPerPool; index++) {
-                appClients.getLast().add(cluster.openClient(region, Role.APP, poolLoops.get(index / clientsPerPool)));
+            for (EventLoop loop : clientLoops) {
+                appClients.getLast().add(cluster.openClient(region, Role.APP, loop));
             }
-            adminClients.add(cluster.openClient(region, Role.ADMIN, poolLoops.getFirst()));
+            adminClients.add(cluster.openClient(region, Role.ADMIN, clientLoops.getFirst()));
         }
     }
 
@@ -54,27 +51,24 @@ final class ClientPool implements ClusterClients, AutoCloseable {
         return appClients.getFirst().getFirst();
     }
 
-    /** Returns a random client of the customer's pool in {@code region}, as a load balancer would choose a process. */
-    DomicileClient getAppClient(int region, Customer customer) {
-        return appClients
-                .get(region)
-                .get(layout.getPool(customer, region) * clientsPerPool
-                        + ThreadLocalRandom.current().nextInt(clientsPerPool));
+    private DomicileClient getAppClient(int region, int clientSelector) {
+        return appClients.get(region).get(layout.getClient(region, clientSelector));
     }
 
     /** Returns a client of the customer's home, or of the nearest live region. */
     DomicileClient getHomeClient(Customer customer) {
-        return getAppClient(regions.findLiveRegion(RequestRunner.getHomeRegion(customer)), customer);
+        return getAppClient(
+                regions.findLiveRegion(RequestRunner.getHomeRegion(customer)), layout.drawSelector(customer));
     }
 
     @Override
-    public void sendAttempt(int region, Customer customer, CheckedRequest request, ResultListener listener) {
-        request.sendAttempt(getAppClient(region, customer), listener);
+    public void sendAttempt(int region, int clientSelector, CheckedRequest request, ResultListener listener) {
+        request.sendAttempt(getAppClient(region, clientSelector), listener);
     }
 
     @Override
     public CompletableFuture<Placement> rehomeCustomer(int region, Customer customer, String home) {
-        return getAppClient(region, customer).rehome(customer.getId(), home);
+        return getAppClient(region, layout.drawSelector(customer)).rehome(customer.getId(), home);
     }
 
     @Override

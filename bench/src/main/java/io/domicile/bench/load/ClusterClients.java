@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The requests of the measurement, each sent by a client in {@code region}. Any thread may call it. */
 interface ClusterClients {
-    void sendAttempt(int region, Customer customer, CheckedRequest request, ResultListener listener);
+    void sendAttempt(int region, int clientSelector, CheckedRequest request, ResultListener listener);
 
     CompletableFuture<Placement> rehomeCustomer(int region, Customer customer, String home);
 

@@ -165,7 +165,8 @@ final class PlacementDriver {
                             nowNanos,
                             context.workload().streams().size(),
                             customer,
-                            RequestRunner.getHomeRegion(customer)),
+                            RequestRunner.getHomeRegion(customer),
+                            customer.getIndex()),
                     nowNanos,
                     latencyNanos -> handlePayment(latencyNanos, isLast));
         }

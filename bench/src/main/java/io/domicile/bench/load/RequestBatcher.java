@@ -70,7 +70,13 @@ final class RequestBatcher {
         for (int index = 0; index < drawnCount; index++) {
             int entryRegion = streams.get(drawnStreams[index]).sampleEntryRegion(customers[index].getResidence());
             exchange.routeArrival(
-                    thread, new Arrival(drawnNanos[index], drawnStreams[index], customers[index], entryRegion));
+                    thread,
+                    new Arrival(
+                            drawnNanos[index],
+                            drawnStreams[index],
+                            customers[index],
+                            entryRegion,
+                            exchange.getLayout().drawSelector(customers[index])));
         }
         drawnCount = 0;
     }

@@ -126,6 +126,7 @@ final class RequestRunner {
         private long scheduledNanos;
         private LongConsumer onFinished;
         private int changeStamp;
+        private int clientSelector;
         private int clientRegion;
         private long servingMask;
 
@@ -158,6 +159,7 @@ final class RequestRunner {
             changeStamp = residence.getChangeStamp();
             homeRegion = getHomeRegion(customer);
             clientRegion = arrival.entryRegion();
+            clientSelector = arrival.clientSelector();
             jurisdictionMask = 1L << residence.getJurisdiction();
         }
 
@@ -171,7 +173,7 @@ final class RequestRunner {
             clientRegion = regions.findLiveRegion(clientRegion);
             servingMask = residence.getServingMask();
             jurisdictionMask |= 1L << RegionMap.getJurisdiction(clientRegion);
-            context.clients().sendAttempt(clientRegion, customer, request, this);
+            context.clients().sendAttempt(clientRegion, clientSelector, request, this);
         }
 
         @Override

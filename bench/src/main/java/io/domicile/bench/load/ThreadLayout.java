@@ -8,11 +8,12 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /**
  * The threads of a generator. Each thread is an event loop that runs one worker and the clients of some regions. A busy
- * region has several <i>pools</i> of clients on different threads, and a customer always uses the same one. A request
+ * region divides its clients into <i>pools</i> on different threads. A request
  * stays on one thread from its creation to its check.
  */
 final class ThreadLayout {
@@ -24,7 +25,11 @@ final class ThreadLayout {
 
     private static final int MIN_CONCURRENCY_PER_THREAD = 64;
 
+    /** With many clients nearly every request has its own system calls, and costs this many times as much. */
+    private static final double MAX_COST_FACTOR = 2.5;
+
     private final int threadCount;
+    private final int clientsPerRegion;
 
     /** The thread of each pool, by region. */
     private final int[][] poolThreads;
@@ -32,7 +37,8 @@ final class ThreadLayout {
     /** A pool of {@code region}, with the rate of all regions that share its threads. */
     private record Pool(int region, int index, double rate) {}
 
-    ThreadLayout(int threadCount, int[][] poolThreads) {
+    ThreadLayout(int threadCount, int clientsPerRegion, int[][] poolThreads) {
+        this.clientsPerRegion = clientsPerRegion;
         this.threadCount = threadCount;
         this.poolThreads = poolThreads;
     }
@@ -53,6 +59,7 @@ final class ThreadLayout {
                     Math.ceilDiv(coreCount, 2));
             return new ThreadLayout(
                     threadCount,
+                    workload.clientsPerRegion(),
                     Collections.nCopies(
                                     standIns.length,
                                     IntStream.range(0, threadCount).toArray())
@@ -60,6 +67,7 @@ final class ThreadLayout {
         }
         double peakRate = workload.rate()
                 / generatorCount
+                * Math.min(MAX_COST_FACTOR, Math.sqrt(workload.clientsPerRegion()))
                 * workload.streams().stream()
                         .mapToDouble(stream -> stream.weight() * stream.getPeakRateFactor())
                         .sum()
@@ -78,12 +86,12 @@ final class ThreadLayout {
                 Arrays.setAll(owners, other -> owners[other] == source ? target : owners[other]);
             }
         }
-        // With many clients, nearly every request has its own system calls.
-        ThreadLayout layout = assignPools(
-                rates,
-                Math.clamp((long) Math.ceil(peakRate * workload.clientsPerRegion() / RATE_PER_THREAD), 1, coreCount));
+
+        ThreadLayout layout =
+                assignPools(rates, Math.clamp((long) Math.ceil(peakRate / RATE_PER_THREAD), 1, coreCount));
         return new ThreadLayout(
                 layout.threadCount,
+                workload.clientsPerRegion(),
                 IntStream.of(owners)
                         .mapToObj(owner -> layout.poolThreads[owner])
                         .toArray(int[][]::new));
@@ -93,22 +101,34 @@ final class ThreadLayout {
         return threadCount;
     }
 
-    /** Returns the thread of each pool of {@code region}. */
+    /** Returns the thread of each client of {@code region}. */
     IntStream listThreads(int region) {
-        return IntStream.of(poolThreads[region]);
+        return IntStream.range(0, countClients(region)).map(client -> getThread(region, client));
     }
 
-    int getPool(Customer customer, int region) {
-        return customer.getIndex() % poolThreads[region].length;
+    /** Returns a number that selects a client in every region. Several clients are chosen at random, as by a load balancer. */
+    int drawSelector(Customer customer) {
+        return clientsPerRegion == 1
+                ? customer.getIndex()
+                : ThreadLocalRandom.current().nextInt() >>> 1;
     }
 
-    /** Returns the index of the thread that sends the customer's requests in {@code region}. */
-    int getThread(Customer customer, int region) {
-        return poolThreads[region][getPool(customer, region)];
+    int getClient(int region, int selector) {
+        return selector % countClients(region);
     }
 
+    int getThread(int region, int selector) {
+        return poolThreads[region][getClient(region, selector) % poolThreads[region].length];
+    }
+
+    /** Returns the index of the thread that draws the customer's requests. */
     int getHomeThread(Customer customer) {
-        return getThread(customer, RequestRunner.getHomeRegion(customer));
+        int[] threads = poolThreads[RequestRunner.getHomeRegion(customer)];
+        return threads[customer.getIndex() % threads.length];
+    }
+
+    private int countClients(int region) {
+        return Math.max(clientsPerRegion, poolThreads[region].length);
     }
 
     /** Gives the pools, from the busiest on, to the thread that has the lowest rate so far. */
@@ -133,6 +153,6 @@ final class ThreadLayout {
             poolThreads[pool.region()][pool.index()] = thread;
             threadRates[thread] += pool.rate();
         }
-        return new ThreadLayout(threadRates.length, poolThreads);
+        return new ThreadLayout(threadRates.length, 1, poolThreads);
     }
 }

@@ -109,21 +109,25 @@ class LoadModelTest {
                 .containsExactly(2L, 2L, 1L);
         assertThat(customers)
                 .as("a loss moves no request to another thread")
-                .allMatch(customer ->
-                        layouts.get(2).getThread(customer, 0) == layouts.get(2).getThread(customer, 1));
+                .allMatch(customer -> layouts.get(2).getThread(0, customer.getIndex())
+                        == layouts.get(2).getThread(1, customer.getIndex()));
+        ThreadLayout manyClients =
+                ThreadLayout.create(workload.applyOverrides(32, 9010, 250_000.0, null, 22), customers, standIns, 1, 11);
+        assertThat(IntStream.range(0, 9).flatMap(manyClients::listThreads)).hasSize(198);
+        assertThat(manyClients.listThreads(1).distinct()).hasSize(2);
         ThreadLayout closedLoop = ThreadLayout.create(WorkloadReader.readWorkload("kv"), customers, standIns, 1, 11);
         assertThat(closedLoop.getThreadCount()).isEqualTo(6);
         assertThat(customers).allMatch(customer -> closedLoop.getHomeThread(customer) == customer.getIndex() % 6);
     }
 
     @Test
-    void passesArrivalsToTheThreadOfTheirEntryRegionInOrderOfTime() throws IOException {
-        Customer customer = new ScriptedRun().createCustomer("eu-1");
-        ArrivalExchange exchange = new ArrivalExchange(new ThreadLayout(3, new int[][] {{0}, {1}, {2}, {0}, {1}, {2}}));
-        exchange.routeArrival(0, new Arrival(30, 0, customer, 1));
-        exchange.routeArrival(1, new Arrival(20, 0, customer, 1));
-        exchange.routeArrival(1, new Arrival(25, 0, customer, 2));
-        exchange.routeArrival(2, new Arrival(10, 0, customer, 4));
+    void passesArrivalsToTheThreadOfTheirEntryRegionInOrderOfTime() {
+        ArrivalExchange exchange =
+                new ArrivalExchange(new ThreadLayout(3, 1, new int[][] {{0}, {1}, {2}, {0}, {1}, {2}}));
+        exchange.routeArrival(0, new Arrival(30, 0, null, 1, 0));
+        exchange.routeArrival(1, new Arrival(20, 0, null, 1, 0));
+        exchange.routeArrival(1, new Arrival(25, 0, null, 2, 0));
+        exchange.routeArrival(2, new Arrival(10, 0, null, 4, 0));
         Arrival[] due = new Arrival[3];
 
         assertThat(exchange.getQueue(1).takeDueArrivals(9, due)).isZero();

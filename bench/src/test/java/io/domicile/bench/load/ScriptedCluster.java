@@ -90,7 +90,7 @@ final class ScriptedCluster implements BenchCluster, ClusterClients {
 
     /** Only a {@link ScriptedRun.Request} is answered, so the payments that probe a placement change stay open. */
     @Override
-    public void sendAttempt(int region, Customer customer, CheckedRequest request, ResultListener listener) {
+    public void sendAttempt(int region, int clientSelector, CheckedRequest request, ResultListener listener) {
         if (request instanceof ScriptedRun.Request) {
             request.sendAttempt(null, listener);
         }

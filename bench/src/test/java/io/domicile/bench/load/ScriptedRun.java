@@ -137,7 +137,7 @@ final class ScriptedRun {
             }
             runner.startRequest(
                     new Request(stream != READS, List.of(replies)),
-                    new Arrival(clock.getNanos(), stream, customer, regions.findRegion(entryRegion)),
+                    new Arrival(clock.getNanos(), stream, customer, regions.findRegion(entryRegion), 0),
                     clock.getNanos(),
                     _ -> {});
         });

@@ -29,7 +29,15 @@ final class Link {
 
     private static final long MIN_RECONNECT_NANOS = MILLISECONDS.toNanos(20);
     private static final long MAX_RECONNECT_NANOS = MILLISECONDS.toNanos(200);
-    private static final long UNUSED_AFTER_NANOS = MILLISECONDS.toNanos(30_000);
+
+    /** After this time without use, a link reconnects more slowly. Its next call still need not wait for a handshake. */
+    private static final long IDLE_AFTER_NANOS = MILLISECONDS.toNanos(30_000);
+
+    private static final long IDLE_RECONNECT_NANOS = MILLISECONDS.toNanos(2_000);
+
+    /** Less than the time after which a node closes an idle connection. */
+    private static final long UNUSED_AFTER_NANOS = MILLISECONDS.toNanos(240_000);
+
     private static final long CLOSE_AFTER_NANOS = MILLISECONDS.toNanos(5_000);
 
     /** A ping waits behind large requests, which get this long (10 MB/s) to upload. */
@@ -351,7 +359,8 @@ final class Link {
                     state = State.UNUSED;
                     isReachable = true;
                     isDown = false;
-                } else if (nowNanos - reconnectNanos >= 0) {
+                } else if (nowNanos - reconnectNanos
+                        >= (nowNanos - lastNeededNanos < IDLE_AFTER_NANOS ? 0 : IDLE_RECONNECT_NANOS)) {
                     startConnecting(nowNanos);
                 }
             }

@@ -27,6 +27,20 @@ class RoutingTest {
     private final ScriptedCluster cluster = new ScriptedCluster(ClientSettings.DEFAULT);
 
     @Test
+    void idleClientReconnectsToANodeThatReturnsAfterAMinute() {
+        cluster.runCall(createRead(1));
+        cluster.nodeStates[0] = ScriptedCluster.NodeState.REFUSING;
+        cluster.connectedNodeIds.remove(0);
+        cluster.core.handleDisconnect(new ShardAddress(0, 0));
+        cluster.advanceMillis(60_000);
+
+        cluster.nodeStates[0] = ScriptedCluster.NodeState.UP;
+        cluster.advanceMillis(2_500);
+
+        assertThat(cluster.connectedNodeIds).contains(0);
+    }
+
+    @Test
     void followsARedirectWithItsSequenceAndRemembersHomeAndLeader() {
         Response.Builder redirect = redirect(1, 2);
         redirect.getRedirectBuilder().setSequence(7);
