@@ -91,12 +91,16 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
         backlogTask.wakeTask();
     }
 
-    /** Applying pauses while checkpoints lag. Each heartbeat requests the slices again. */
+    /**
+     * Applying pauses while checkpoints lag: on a follower before the shard would refuse appends, for which commits may
+     * wait. Each heartbeat requests the slices again.
+     */
     private boolean runBacklogSlice() {
         counters.count(Counter.BACKLOG_SLICES);
-        return partition.equals(partitions.find(partition.getIndex()))
-                && !(getGroup().hasBacklog() && health.isBacklogged())
-                && getGroup().runBacklogSlice();
+        RaftGroup group = getGroup();
+        boolean isPaused = group.hasBacklog()
+                && (group.getLeader() == null ? health.isCheckpointLagging() : health.isBacklogged());
+        return partition.equals(partitions.find(partition.getIndex())) && !isPaused && group.runBacklogSlice();
     }
 
     @Override
