@@ -28,6 +28,7 @@ final class ClassPreloader {
     private ClassPreloader() {}
 
     /** Reads and verifies the classes on another thread. That runs none of their code, so it cannot deadlock. */
+    @SuppressWarnings("ReturnValueIgnored")
     static void startLinking() {
         Thread.ofPlatform().name("preloader").daemon().start(() -> {
             for (Path jarFile : listJars()) {

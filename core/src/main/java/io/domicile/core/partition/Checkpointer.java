@@ -204,7 +204,7 @@ public final class Checkpointer {
 
     /** An excess from before the running checkpoint is no debt, and a complete checkpoint must end before the next is due. */
     private double estimateUnsavedBytes(long totalBytes, long coveredBytes, long checkpointBytes) {
-        double creditBytes = Math.min(coveredBytes, (1 - MAX_EXCESS_FRACTION) * checkpointBytes);
+        double creditBytes = Math.min((double) coveredBytes, (1 - MAX_EXCESS_FRACTION) * checkpointBytes);
         return totalBytes - Math.max(0, coveredBytes - checkpointBytes) - store.getCheckpointProgress() * creditBytes;
     }
 
