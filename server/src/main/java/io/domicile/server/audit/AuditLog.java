@@ -27,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,10 @@ public final class AuditLog implements AutoCloseable {
 
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_WAITING_LINES = 10_000;
+
+    /** The sync of a growing file commits the file system's journal, which delays the commits of the node's logs. */
+    private static final long MIN_SYNC_INTERVAL_NANOS = 25_000_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
 
     /** The port on which an order arrived. */
@@ -83,6 +88,7 @@ public final class AuditLog implements AutoCloseable {
     private final AtomicLong failureCount = new AtomicLong();
     private boolean hasCreatedDirectory;
     private boolean isFailing;
+    private long nextSyncNanos = System.nanoTime();
 
     /** Creates {@code directory} if it is missing. On a full volume, the first line that finds space creates it. */
     public AuditLog(Path directory, String nodeName) throws IOException {
@@ -149,16 +155,19 @@ public final class AuditLog implements AutoCloseable {
 
     private void writeBatch() {
         List<WaitingLine> batch = new ArrayList<>();
-        if (waitingLines.drainTo(batch) == 0) {
+        if (waitingLines.isEmpty()) {
             return;
         }
+        LockSupport.parkNanos(nextSyncNanos - System.nanoTime());
+        waitingLines.drainTo(batch);
+        boolean hasOrder = batch.stream().anyMatch(waiting -> waiting.line() instanceof OrderLine);
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         for (WaitingLine waiting : batch) {
             text.writeBytes(StrictJson.encode(waiting.line()));
             text.write('\n');
         }
         try {
-            appendDurably(directory.resolve(LocalDate.now(ZoneOffset.UTC) + ".jsonl"), text.toByteArray());
+            appendText(directory.resolve(LocalDate.now(ZoneOffset.UTC) + ".jsonl"), text.toByteArray(), hasOrder);
             isFailing = false;
             batch.forEach(waiting -> waiting.durable().complete(true));
         } catch (IOException e) {
@@ -172,7 +181,7 @@ public final class AuditLog implements AutoCloseable {
     }
 
     /** Opens the file for each batch, so that an operator can move it away at any time. */
-    private void appendDurably(Path file, byte[] text) throws IOException {
+    private void appendText(Path file, byte[] text, boolean syncs) throws IOException {
         if (!hasCreatedDirectory) {
             createDirectory();
         }
@@ -188,7 +197,10 @@ public final class AuditLog implements AutoCloseable {
             while (output.hasRemaining()) {
                 channel.write(output, size + output.position());
             }
-            channel.force(false);
+            if (syncs) {
+                nextSyncNanos = System.nanoTime() + MIN_SYNC_INTERVAL_NANOS;
+                channel.force(false);
+            }
             if (size == 0) {
                 syncDirectory(directory);
             }
