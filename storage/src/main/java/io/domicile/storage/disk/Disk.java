@@ -1,6 +1,8 @@
 package io.domicile.storage.disk;
 
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * One flat directory of preallocated files, and the background queues that work on them.
@@ -55,6 +57,11 @@ public interface Disk {
 
     /** Returns the file system's block size: the unit in which a range becomes unreadable, and is repaired. */
     int getBlockBytes();
+
+    /** Runs {@code task} for each index below {@code taskCount}, with overlapping I/O if possible, and waits for all of them. */
+    default void runConcurrently(int taskCount, IntConsumer task) {
+        IntStream.range(0, taskCount).forEach(task);
+    }
 
     /** Creates a serial queue that runs concurrently with all other queues. */
     WorkQueue openQueue(String name);

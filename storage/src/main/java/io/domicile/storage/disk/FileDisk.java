@@ -13,8 +13,13 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A real directory, with one thread per queue. */
@@ -23,6 +28,9 @@ public final class FileDisk implements Disk {
 
     /** The JDK requires direct I/O to be aligned to the file system's blocks, and the log aligns it to this size. */
     static final int MAX_BLOCK_BYTES = 4096;
+
+    private static final Executor IO_THREADS = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("disk-io").daemon().factory());
 
     private final Path directory;
     private final FileStore fileStore;
@@ -231,6 +239,19 @@ public final class FileDisk implements Disk {
     @Override
     public int getBlockBytes() {
         return blockBytes;
+    }
+
+    @Override
+    public void runConcurrently(int taskCount, IntConsumer task) {
+        try {
+            CompletableFuture.allOf(IntStream.range(0, taskCount)
+                            .mapToObj(index -> CompletableFuture.runAsync(
+                                    () -> task.accept(index), index == taskCount - 1 ? Runnable::run : IO_THREADS))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
     }
 
     @Override

@@ -1,23 +1,17 @@
 package io.domicile.storage.wal;
 
 import io.domicile.protocol.Digest;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
+import io.domicile.storage.disk.Disk;
+import io.domicile.storage.wal.BlockEraser.Range;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
- * Overwrites contents inside current and stale blocks with zeros, syncs and reads back. Only the maintenance queue
- * calls it.
- *
- * <p>The indexes only select the blocks to read. The owner and generation in each fragment decide what is erased. Each
- * sector is rewritten with a new checksum and with its other bytes unchanged, so a crash leaves it valid in either
- * version. Contents that are partly overwritten fail their own checksum, and count as erased.
+ * Finds the blocks of an erasure, and erases them in steps. Only the maintenance queue calls it. The indexes only select
+ * the blocks to read. The owner and generation in each fragment decide what is erased.
  */
 final class ContentsEraser {
     /** Blocks within this distance share a transfer, since a device request costs about as much as that many blocks. */
@@ -26,74 +20,57 @@ final class ContentsEraser {
     /** Bounds the time for which an allocation waits behind an erasure. */
     private static final int RANGES_PER_STEP = 64;
 
-    private record Range(long startOffset, long endOffset, boolean isStale) {}
+    /** With one request at a time, a device erases the scattered entries of about 200 customers per second. */
+    private static final int OWNERS_PER_WORKER = 48;
 
-    private final SegmentFiles files;
+    private static final int MAX_WORKER_COUNT = 4;
+
+    private final Disk disk;
     private final LogSettings settings;
     private final WriteFrontier frontier;
     private final SegmentIndexes indexes;
-    private final Sectors sectors;
-    private final Block block;
+    private final List<BlockEraser> workers;
 
-    /** All zero between transfers, so that it keeps no contents in memory. */
-    private final ByteBuffer buffer;
-
-    ContentsEraser(LogSettings settings, SegmentFiles files, WriteFrontier frontier, SegmentIndexes indexes) {
-        this.files = files;
+    ContentsEraser(
+            Disk disk, LogSettings settings, SegmentFiles files, WriteFrontier frontier, SegmentIndexes indexes) {
+        this.disk = disk;
         this.settings = settings;
         this.frontier = frontier;
         this.indexes = indexes;
-        this.sectors = new Sectors(settings);
-        this.block = new Block(settings);
-        this.buffer = ByteBuffer.allocate(settings.getTransferBytes());
+        this.workers = Stream.generate(() -> new BlockEraser(settings, files, frontier))
+                .limit(MAX_WORKER_COUNT)
+                .toList();
     }
 
     /** Does the next step of an erasure of durable contents. */
     void continueErasure(Erasure erasure) {
+        int workerCount = Math.min(1 + erasure.getOwnerCount() / OWNERS_PER_WORKER, MAX_WORKER_COUNT);
         List<Range> ranges = new ArrayList<>();
         long offset = findNextSegment(erasure.nextOffset);
-        for (; offset != Erasure.COMPLETE && ranges.size() < RANGES_PER_STEP; offset = findNextSegment(offset + 1)) {
+        for (;
+                offset != Erasure.COMPLETE && ranges.size() < workerCount * RANGES_PER_STEP;
+                offset = findNextSegment(offset + 1)) {
             findRanges(offset, erasure, ranges);
         }
-        eraseRanges(
-                ranges,
-                () -> erasure.isSuperseded(
-                        new Digest(block.getDigestHigh(), block.getDigestLow()), block.getGeneration()));
+        disk.runConcurrently(
+                workerCount,
+                index -> workers.get(index)
+                        .eraseRanges(
+                                ranges.subList(
+                                        ranges.size() * index / workerCount, ranges.size() * (index + 1) / workerCount),
+                                block -> erasure.isSuperseded(
+                                        new Digest(block.getDigestHigh(), block.getDigestLow()),
+                                        block.getGeneration())));
         erasure.nextOffset = offset;
     }
 
     /** Erases all contents of one stream in a durable range within one segment. */
     void eraseStream(int streamIndex, long startOffset, long endOffset) {
         List<Range> ranges = new ArrayList<>();
-        for (long offset = startOffset; offset < endOffset; offset += buffer.capacity()) {
-            ranges.add(new Range(offset, Math.min(endOffset, offset + buffer.capacity()), false));
+        for (long offset = startOffset; offset < endOffset; offset += settings.getTransferBytes()) {
+            ranges.add(new Range(offset, Math.min(endOffset, offset + settings.getTransferBytes()), false));
         }
-        eraseRanges(ranges, () -> block.getStreamIndex() == streamIndex);
-    }
-
-    /** {@code isSelected} tests the fragment of contents at the cursor of {@link #block}. */
-    private void eraseRanges(List<Range> ranges, BooleanSupplier isSelected) {
-        List<Range> changedRanges = new ArrayList<>();
-        for (Range range : ranges) {
-            accessRange(range, (startOffset, endOffset) -> {
-                if (readAndClearBlocks(startOffset, endOffset, range.isStale, isSelected)) {
-                    files.write(startOffset, buffer.rewind());
-                    changedRanges.add(range);
-                }
-            });
-        }
-        changedRanges.stream()
-                .mapToLong(range -> settings.getSegmentStart(range.startOffset))
-                .distinct()
-                .forEach(offset -> files.syncRange(offset, offset + settings.segmentBytes()));
-        for (Range range : changedRanges) {
-            accessRange(range, (startOffset, endOffset) -> {
-                if (readAndClearBlocks(startOffset, endOffset, range.isStale, isSelected)) {
-                    throw new UncheckedIOException(
-                            new IOException("The log is not zero after erasure, near offset " + startOffset));
-                }
-            });
-        }
+        workers.getFirst().eraseRanges(ranges, block -> block.getStreamIndex() == streamIndex);
     }
 
     private long findNextSegment(long minOffset) {
@@ -126,60 +103,9 @@ final class ContentsEraser {
                 nextIndex = blockIndexes.nextSetBit(endIndex);
             } while (nextIndex >= 0
                     && nextIndex - endIndex <= MAX_GAP_BLOCK_COUNT
-                    && (nextIndex - firstIndex) * blockBytes < buffer.capacity());
+                    && (nextIndex - firstIndex) * blockBytes < settings.getTransferBytes());
             ranges.add(
                     new Range(segmentOffset + firstIndex * blockBytes, segmentOffset + endIndex * blockBytes, isStale));
-        }
-    }
-
-    private void accessRange(Range range, WriteFrontier.RangeTask task) {
-        if (range.isStale) {
-            frontier.accessStaleRange(range.startOffset, range.endOffset, task);
-        } else {
-            task.run(range.startOffset, range.endOffset);
-        }
-        Arrays.fill(buffer.array(), 0, (int) (range.endOffset - range.startOffset), (byte) 0);
-        block.clear();
-    }
-
-    /** Reads a range into the buffer, zeroes the superseded contents there, and returns whether there were any. */
-    private boolean readAndClearBlocks(long startOffset, long endOffset, boolean isStale, BooleanSupplier isSelected) {
-        files.read(startOffset, buffer.clear().limit((int) (endOffset - startOffset)));
-        boolean changed = false;
-        for (int index = 0; index < buffer.limit(); index += settings.blockBytes()) {
-            changed |= clearBlock(index, startOffset + index, isStale, isSelected);
-        }
-        return changed;
-    }
-
-    private boolean clearBlock(int index, long offset, boolean isStale, BooleanSupplier isSelected) {
-        block.copyFromSectors(buffer, index);
-        boolean hasFragments = sectors.classifyBlock(buffer, index, offset).hasFragments();
-        boolean changed = false;
-        while (hasFragments && block.nextFragment()) {
-            if (block.hasFlag(Block.CONTENTS) && isSelected.getAsBoolean() && !block.areContentsErased()) {
-                block.eraseContents();
-                changed = true;
-            }
-        }
-        if (!block.isRemainderZero()) {
-            clearCorruptBlock(index, isStale);
-            return true;
-        }
-        if (changed) {
-            block.copyToSectors(buffer, index);
-            for (int distance = 0; distance < settings.blockBytes(); distance += settings.sectorBytes()) {
-                sectors.updateChecksum(buffer, index + distance, offset + distance);
-            }
-        }
-        return changed;
-    }
-
-    /** The owners of a corrupt block are unknown, and none of its records can replay. Their loss must stay visible. */
-    private void clearCorruptBlock(int index, boolean isStale) {
-        Arrays.fill(buffer.array(), index, index + settings.blockBytes(), (byte) 0);
-        for (int distance = 0; !isStale && distance < settings.blockBytes(); distance += settings.sectorBytes()) {
-            Sectors.markCorrupt(buffer, index + distance);
         }
     }
 }

@@ -28,6 +28,10 @@ final class Erasure {
         nextOffset = generations.isEmpty() ? COMPLETE : 0;
     }
 
+    int getOwnerCount() {
+        return generations.size();
+    }
+
     boolean isComplete() {
         return nextOffset == COMPLETE;
     }

@@ -52,7 +52,7 @@ final class LogMaintenance {
         this.indexes = indexes;
         this.manifest = manifest;
         this.removedOffset = manifest.getStartOffset();
-        this.eraser = new ContentsEraser(settings, files, frontier, indexes);
+        this.eraser = new ContentsEraser(disk, settings, files, frontier, indexes);
         this.erasedOffsets = new long[manifest.starts().size()];
     }
 

@@ -1,10 +1,12 @@
 package io.domicile.storage.wal;
 
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * The offset at which commits overwrite stale blocks. It keeps the maintenance thread, which erases such blocks, and the
+ * The offset at which commits overwrite stale blocks. It keeps the threads that erase such blocks and the
  * commit thread out of each other's ranges. Either waits only if the two overlap, which in the simulator they never do.
  */
 final class WriteFrontier {
@@ -20,7 +22,9 @@ final class WriteFrontier {
     /** The running commit has written, but not synced, the range from {@link #durableOffset} to this offset. */
     private long claimedOffset;
 
-    private long erasureOffset = Long.MAX_VALUE;
+    /** The starts of the stale ranges that are being erased. */
+    private final NavigableSet<Long> erasureOffsets = new TreeSet<>();
+
     private boolean commitFailed;
 
     WriteFrontier(long durableOffset) {
@@ -37,7 +41,7 @@ final class WriteFrontier {
     void claimRange(long endOffset) {
         lock.lock();
         try {
-            while (endOffset > erasureOffset) {
+            while (erasureOffsets.lower(endOffset) != null) {
                 rangeReleased.awaitUninterruptibly();
             }
             claimedOffset = endOffset;
@@ -67,7 +71,7 @@ final class WriteFrontier {
             try {
                 task.run(staleOffset, endOffset);
             } finally {
-                unlockStaleRange();
+                unlockStaleRange(staleOffset);
             }
         }
     }
@@ -84,7 +88,7 @@ final class WriteFrontier {
             }
             long staleOffset = Math.max(startOffset, durableOffset);
             if (staleOffset < endOffset) {
-                erasureOffset = staleOffset;
+                erasureOffsets.add(staleOffset);
             }
             return staleOffset;
         } finally {
@@ -92,10 +96,10 @@ final class WriteFrontier {
         }
     }
 
-    private void unlockStaleRange() {
+    private void unlockStaleRange(long staleOffset) {
         lock.lock();
         try {
-            erasureOffset = Long.MAX_VALUE;
+            erasureOffsets.remove(staleOffset);
             rangeReleased.signalAll();
         } finally {
             lock.unlock();
