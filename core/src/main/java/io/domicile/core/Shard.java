@@ -151,7 +151,7 @@ public final class Shard {
         durability = new Durability(log, () -> counters.count(Counter.LOG_SYNCS));
         incarnations = new Incarnations(durability);
         health = new ShardHealth(log, store, durability, settings.checkpointBytes(), settings.busyRequestRate());
-        BackgroundSigner signer = new BackgroundSigner(host.signer(), host.signingQueue());
+        BackgroundSigner signer = new BackgroundSigner(host.signer(), host.computeQueue());
 
         session = new Session(settings, clock, random, log, durability);
         SteadyClock steadyClock = new SteadyClock(clock, random, durability);
@@ -213,6 +213,7 @@ public final class Shard {
                 counters,
                 health,
                 loopScheduler,
+                host.computeQueue(),
                 store,
                 partitions,
                 customers,

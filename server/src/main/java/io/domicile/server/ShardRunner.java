@@ -123,7 +123,7 @@ final class ShardRunner implements ShardInput {
                             storage.scheduler(),
                             setup.volume,
                             setup.certificates,
-                            storage.signingQueue()));
+                            storage.computeQueue()));
         } catch (RuntimeException e) {
             closed = true;
             storage.close();

@@ -13,8 +13,8 @@ import io.domicile.storage.segment.format.SegmentStoreSettings;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executor;
 
-/** The log, record store and signing thread of one shard. This is the only class that chooses their implementations. */
-record ShardStorage(WriteAheadLog log, RecordStore store, Scheduler scheduler, WorkQueue signingQueue)
+/** The log, record store and compute thread of one shard. This is the only class that chooses their implementations. */
+record ShardStorage(WriteAheadLog log, RecordStore store, Scheduler scheduler, WorkQueue computeQueue)
         implements AutoCloseable {
     /** The store's cache gets this fraction of the shard's memory. */
     private static final int CACHE_DIVISOR = 8;
@@ -44,7 +44,7 @@ record ShardStorage(WriteAheadLog log, RecordStore store, Scheduler scheduler, W
                     logs.openStream(shardIndex, completionExecutor, scheduler),
                     store,
                     scheduler,
-                    storeDisk.openQueue("signing"));
+                    storeDisk.openQueue("compute"));
         } catch (RuntimeException e) {
             store.close();
             throw e;
@@ -64,6 +64,6 @@ record ShardStorage(WriteAheadLog log, RecordStore store, Scheduler scheduler, W
     public void close() {
         log.close();
         store.close();
-        signingQueue.close();
+        computeQueue.close();
     }
 }

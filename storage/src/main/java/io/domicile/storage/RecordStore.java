@@ -58,20 +58,16 @@ public interface RecordStore extends AutoCloseable {
     /** The result of {@link #verifySlice}. */
     record VerifiedSlice(long byteCount, boolean endsPass) {}
 
+    /** The result of {@link #sortMutations}, which one import of the same store takes over. */
+    interface SortedMutations {}
+
     /** A replacement for all records of one customer, built in several steps and invisible until installed. */
     interface Import {
-        /**
-         * Adds or deletes records. A later mutation of a key overrides an earlier one.
-         *
-         * @param mutations an encoded {@link Change} that has only mutations
-         */
-        void add(Slice mutations);
+        /** Adds or deletes records. A later mutation of a key overrides an earlier one. */
+        void add(List<StoredRecord> mutations);
 
-        /** Encodes mutations, and adds them. */
-        default void add(List<StoredRecord> mutations) {
-            add(new Slice()
-                    .wrap(Change.newBuilder().addAllMutations(mutations).build().toByteArray()));
-        }
+        /** Does the same without work per record, if the keys follow all earlier ones. */
+        void add(SortedMutations mutations);
 
         /** Atomically replaces the customer's header and records. The header has the import's generation. */
         void install(CustomerHeader header);
@@ -197,6 +193,9 @@ public interface RecordStore extends AutoCloseable {
                 .addAllMutations(mutations)
                 .build()));
     }
+
+    /** Prepares an encoded {@link Change} that has only mutations for an import. Any thread may call it. */
+    SortedMutations sortMutations(Slice mutations);
 
     /** Starts an import. A customer has at most one, which the caller ends before the generation passes it. */
     Import beginImport(Digest digest, int generation);

@@ -170,6 +170,13 @@ public final class ModelRecordStore implements RecordStore {
         customers.put(digest, new Customer(header, records, !clear && isCustomerDamaged(digest)));
     }
 
+    private record MutationList(List<StoredRecord> mutations) implements SortedMutations {}
+
+    @Override
+    public SortedMutations sortMutations(Slice mutations) {
+        return new MutationList(mutations.parseMessage(Change.parser()).getMutationsList());
+    }
+
     @Override
     public Import beginImport(Digest digest, int generation) {
         return createImport(digest, true);
@@ -179,8 +186,13 @@ public final class ModelRecordStore implements RecordStore {
         List<StoredRecord> stagedMutations = new ArrayList<>();
         return new Import() {
             @Override
-            public void add(Slice mutations) {
-                stagedMutations.addAll(mutations.parseMessage(Change.parser()).getMutationsList());
+            public void add(List<StoredRecord> mutations) {
+                stagedMutations.addAll(mutations);
+            }
+
+            @Override
+            public void add(SortedMutations mutations) {
+                add(((MutationList) mutations).mutations());
             }
 
             @Override

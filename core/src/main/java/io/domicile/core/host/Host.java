@@ -23,4 +23,4 @@ public record Host(
         Scheduler scheduler,
         Volume volume,
         Signer signer,
-        WorkQueue signingQueue) {}
+        WorkQueue computeQueue) {}

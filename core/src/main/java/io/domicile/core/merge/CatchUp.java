@@ -16,6 +16,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.storage.RecordStore;
+import io.domicile.storage.disk.WorkQueue;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +50,8 @@ public final class CatchUp {
     private final Repair repair;
     private final LoopScheduler scheduler;
     private final ListResponder listResponder;
+    private final WorkQueue workQueue;
+    private final ProtoWriter decodingBuffer = new ProtoWriter();
     private final ProtoWriter batch = new ProtoWriter();
     private final Map<Partition, CopyWindow> windows = new LinkedHashMap<>();
     private final Map<SenderKey, CopySender> senders = new LinkedHashMap<>();
@@ -65,6 +68,7 @@ public final class CatchUp {
             Counters counters,
             ShardHealth health,
             LoopScheduler scheduler,
+            WorkQueue workQueue,
             RecordStore store,
             Partitions partitions,
             Customers customers,
@@ -79,6 +83,7 @@ public final class CatchUp {
         this.customers = customers;
         this.checkpointer = checkpointer;
         this.scheduler = scheduler;
+        this.workQueue = workQueue;
         listResponder = new ListResponder(localShard, settings, scheduler, store);
         repair = new Repair(localShard, clock, counters, partitions, customers, checkpointer);
     }
@@ -208,7 +213,15 @@ public final class CatchUp {
     private CopyWindow getWindow(Partition partition) {
         return windows.computeIfAbsent(
                 partition,
-                _ -> new CopyWindow(clock, counters, health, scheduler, partition, customers, repair, batch));
+                _ -> new CopyWindow(
+                        clock,
+                        counters,
+                        health,
+                        scheduler,
+                        partition,
+                        customers,
+                        repair,
+                        onDecoded -> new BatchDecoder(store, workQueue, decodingBuffer, onDecoded)));
     }
 
     private CopySender getSender(Partition partition, RemoteReplica peer, int slot) {

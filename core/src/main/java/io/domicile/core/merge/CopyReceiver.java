@@ -8,13 +8,9 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.runtime.WorkClass;
-import io.domicile.core.stream.Batches;
-import io.domicile.core.stream.StreamReceiver;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.codec.ProtoWriter;
-import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CopyAcknowledgement;
 import io.domicile.protocol.wire.CopyReply;
 import io.domicile.protocol.wire.CopyRequest;
@@ -24,9 +20,11 @@ import io.domicile.protocol.wire.DeltaBase;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.StreamAcknowledgement;
 import io.domicile.protocol.wire.StreamChunk;
+import io.domicile.storage.RecordStore;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +42,7 @@ final class CopyReceiver {
 
     private record PendingCopy(RemoteReplica peer, long minSequence) {}
 
-    private record InFlightRequest(
-            RemoteReplica peer, long session, CopyRequest request, StreamReceiver<CopyReply> stream) {}
+    private record InFlightRequest(RemoteReplica peer, long session, CopyRequest request, BatchDecoder stream) {}
 
     private final LocalClock clock;
     private final Counters counters;
@@ -53,7 +50,7 @@ final class CopyReceiver {
     private final Partition partition;
     private final Customers customers;
     private final Repair repair;
-    private final ProtoWriter batch;
+    private final Function<Runnable, BatchDecoder> decoderFactory;
     private final int slot;
     private final LoopScheduler.Task task;
     private final LinkedHashMap<Digest, PendingCopy> pendingCopies = new LinkedHashMap<>();
@@ -68,7 +65,7 @@ final class CopyReceiver {
     /** The customer that the last batch left incomplete. */
     private @Nullable Digest importing;
 
-    /** {@code batch} is an empty buffer, which the receiver uses only within a step. */
+    /** {@code decoderFactory} takes the action that follows each result of the decoder. */
     CopyReceiver(
             LocalClock clock,
             Counters counters,
@@ -77,7 +74,7 @@ final class CopyReceiver {
             Partition partition,
             Customers customers,
             Repair repair,
-            ProtoWriter batch,
+            Function<Runnable, BatchDecoder> decoderFactory,
             int slot) {
         this.clock = clock;
         this.counters = counters;
@@ -85,7 +82,7 @@ final class CopyReceiver {
         this.partition = partition;
         this.customers = customers;
         this.repair = repair;
-        this.batch = batch;
+        this.decoderFactory = decoderFactory;
         this.slot = slot;
 
         task = scheduler.createTask(WorkClass.CATCH_UP, this::runStep);
@@ -123,12 +120,14 @@ final class CopyReceiver {
             flush();
         } else {
             replyTimer.start(clock.getNowMillis(), STREAM_TIMEOUT_MILLIS);
-            if (sent.stream().addChunk(data, reply)) {
+            counters.count(Counter.COPY_FRAGMENTS_RECEIVED, data.getIncomplete() ? 1 : 0);
+            if (data.getIndex() >= sent.stream().getTakenCount()) {
+                sent.stream().addChunk(reply);
                 workClass = CopyPriority.selectWorkClass(partition, from, sent.request(), data.getIndex());
                 task.setWorkClass(workClass);
                 task.wakeTask();
             } else {
-                sendAcknowledgement(from, sent.stream().createAcknowledgement());
+                sendAcknowledgement(from, createAcknowledgement(sent));
             }
         }
     }
@@ -144,7 +143,7 @@ final class CopyReceiver {
                     .skip(answeredCount)
                     .forEach(position -> pendingCopies.remove(Positions.getDigest(position)));
             closeStream();
-        } else if (sent.stream().hasNextChunk()) {
+        } else if (sent.stream().hasDecodedChunk()) {
             task.wakeTask();
         }
     }
@@ -174,7 +173,8 @@ final class CopyReceiver {
         if (peer != null) {
             request.setRequestId(++requestId);
             answeredCount = 0;
-            inFlight = new InFlightRequest(peer, peer.getSession(), request.build(), new StreamReceiver<>(requestId));
+            inFlight =
+                    new InFlightRequest(peer, peer.getSession(), request.build(), decoderFactory.apply(task::wakeTask));
             replyTimer.start(clock.getNowMillis(), REQUEST_TIMEOUT_MILLIS);
             peer.sendBulk(PeerMessage.newBuilder().setCopyRequest(inFlight.request()));
         }
@@ -192,22 +192,20 @@ final class CopyReceiver {
     /** Chunks stay unacknowledged while checkpoints lag, so the disk sets the pace. */
     private boolean runStep() {
         InFlightRequest sent = inFlight;
-        if (sent == null
-                || sent.session() != sent.peer().getSession()
-                || !sent.stream().hasNextChunk()
-                || mustWaitForDisk()) {
+        if (sent == null || sent.session() != sent.peer().getSession()) {
             return false;
         }
-        StreamReceiver.Batch<CopyReply> received = sent.stream().takeNextChunk();
-        counters.count(Counter.COPY_FRAGMENTS_RECEIVED, received == null ? 1 : 0);
-        boolean isOpen = received == null || importBatch(sent, received);
-        batch.clear();
-        sendAcknowledgement(sent.peer(), sent.stream().createAcknowledgement().setClosed(!isOpen));
-        if (!isOpen) {
-            closeStream();
-            flush();
+        if (sent.stream().hasDecodedChunk() && !mustWaitForDisk()) {
+            boolean isOpen = importBatch(sent, sent.stream().takeDecodedChunk());
+            sendAcknowledgement(sent.peer(), createAcknowledgement(sent).setClosed(!isOpen));
+            if (!isOpen) {
+                closeStream();
+                flush();
+                return false;
+            }
         }
-        return isOpen && sent.stream().hasNextChunk();
+        sent.stream().continueDecoding();
+        return sent.stream().hasDecodedChunk() && !mustWaitForDisk();
     }
 
     private boolean mustWaitForDisk() {
@@ -217,20 +215,18 @@ final class CopyReceiver {
     }
 
     /** Returns whether the stream continues. */
-    private boolean importBatch(InFlightRequest sent, StreamReceiver.Batch<CopyReply> received) {
-        batch.writeRawBytes(received.mutations());
-        Slice mutations = new Slice();
-        for (CustomerChunk chunk : received.message().getChunksList()) {
-            int offset = mutations.getEndOffset();
-            if (answeredCount == sent.request().getCustomersCount()
-                    || Integer.compareUnsigned(chunk.getMutationBytes(), batch.getLength() - offset) > 0
-                    || !Batches.isValidBatch(
-                            mutations.wrap(batch.getSlice().getArray(), offset, chunk.getMutationBytes()))) {
+    private boolean importBatch(InFlightRequest sent, BatchDecoder.DecodedChunk decoded) {
+        if (decoded.mutations() == null) {
+            return false;
+        }
+        Iterator<RecordStore.SortedMutations> mutations = decoded.mutations().iterator();
+        for (CustomerChunk chunk : decoded.customers()) {
+            if (answeredCount == sent.request().getCustomersCount()) {
                 return false;
             }
             CustomerPosition position = sent.request().getCustomers(answeredCount);
             repair.recordAnswer(partition, sent.peer(), position, chunk);
-            importChunk(position, chunk, mutations);
+            importChunk(position, chunk, mutations.next());
             if (chunk.getUnavailable() || chunk.hasHeader()) {
                 answeredCount++;
             } else if (importing == null) {
@@ -258,7 +254,7 @@ final class CopyReceiver {
                 && customers.beginDeltaImport(digest, position.getBase());
     }
 
-    private void importChunk(CustomerPosition position, CustomerChunk chunk, Slice mutations) {
+    private void importChunk(CustomerPosition position, CustomerChunk chunk, RecordStore.SortedMutations mutations) {
         Digest digest = Positions.getDigest(position);
         boolean accepted = !chunk.getUnavailable()
                 && (digest.equals(importing) || beginImport(digest, position, chunk))
@@ -272,6 +268,12 @@ final class CopyReceiver {
         } else if (chunk.hasHeader()) {
             partition.installImport(digest, chunk.getHeader());
         }
+    }
+
+    private StreamAcknowledgement.Builder createAcknowledgement(InFlightRequest sent) {
+        return StreamAcknowledgement.newBuilder()
+                .setStream(requestId)
+                .setNextIndex(sent.stream().getTakenCount());
     }
 
     private void sendAcknowledgement(RemoteReplica peer, StreamAcknowledgement.Builder acknowledgement) {

@@ -8,9 +8,9 @@ import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.wire.CopyReply;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -30,11 +30,11 @@ final class CopyWindow {
             Partition partition,
             Customers customers,
             Repair repair,
-            ProtoWriter batch) {
+            Function<Runnable, BatchDecoder> decoderFactory) {
 
         receivers = IntStream.range(0, SLOT_COUNT)
-                .mapToObj(slot ->
-                        new CopyReceiver(clock, counters, health, scheduler, partition, customers, repair, batch, slot))
+                .mapToObj(slot -> new CopyReceiver(
+                        clock, counters, health, scheduler, partition, customers, repair, decoderFactory, slot))
                 .toList();
     }
 

@@ -5,7 +5,6 @@ import io.domicile.core.runtime.SteadyClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
-import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.DeltaBase;
@@ -207,7 +206,7 @@ public final class Customers {
     }
 
     /** Returns false if the customer has no import, because an erasure has discarded it, or a delta for damaged records. */
-    public boolean addToImport(Digest digest, Slice mutations) {
+    public boolean addToImport(Digest digest, RecordStore.SortedMutations mutations) {
         OpenImport open = imports.get(digest);
         if (open != null) {
             open.records().add(mutations);

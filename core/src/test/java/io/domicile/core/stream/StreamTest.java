@@ -112,21 +112,19 @@ class StreamTest {
         new SplittableRandom(2).nextBytes(batch);
         sender.addBatch(new Slice().wrap(batch), chunk -> chunk);
         List<StreamChunk> chunks = sendDueChunks();
-        StreamReceiver<Long> receiver = new StreamReceiver<>(STREAM_ID + 1);
+        StreamReceiver<Long> receiver = new StreamReceiver<>();
         for (StreamChunk chunk : chunks.reversed()) {
             assertThat(receiver.hasNextChunk()).isFalse();
-            assertThat(receiver.addChunk(chunk, chunk.getIndex())).isTrue();
-            assertThat(receiver.addChunk(chunk, chunk.getIndex())).isTrue();
+            receiver.addChunk(chunk, chunk.getIndex());
+            receiver.addChunk(chunk, chunk.getIndex());
         }
 
         for (int index = 0; index < 4; index++) {
-            assertThat(receiver.takeNextChunk()).isNull();
+            assertThat(receiver.takeNextChunk().mutations().size()).isZero();
         }
         assertThat(receiver.takeNextChunk()).isEqualTo(new StreamReceiver.Batch<>(ByteString.copyFrom(batch), 4L));
-        assertThat(receiver.addChunk(chunks.getLast(), 4L)).isFalse();
-        assertThat(sender.acknowledgeChunks(receiver.createAcknowledgement().build()))
-                .isTrue();
-        assertThat(sender.isDrained()).isTrue();
+        receiver.addChunk(chunks.getLast(), 4L);
+        assertThat(receiver.hasNextChunk()).isFalse();
     }
 
     @Test

@@ -68,7 +68,7 @@ final class MemoryNode implements Network, AutoCloseable {
                         scheduler,
                         Volume.getDefaultInstance(),
                         new UnusedServices(),
-                        storeDisk.openQueue("signing")));
+                        storeDisk.openQueue("compute")));
         events.add(() -> shard.start(new UnusedServices()));
     }
 

@@ -4,8 +4,11 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoReader;
+import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.RecordStore.Import;
 import io.domicile.storage.segment.cache.RecordCache;
@@ -19,6 +22,7 @@ import io.domicile.storage.segment.index.DeletedRanges;
 import io.domicile.storage.segment.index.HeaderCache;
 import io.domicile.storage.segment.job.Pipeline;
 import io.domicile.storage.segment.job.Spiller;
+import io.domicile.storage.segment.memtable.Memtable;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
@@ -27,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies changes, imports and removals on the shard's thread. {@link RecordStore} specifies the methods. */
 final class RecordWriter {
+    private record SortedMemtable(Memtable memtable) implements RecordStore.SortedMutations {}
+
     private final CustomerIndex index;
     private final HeaderCache headerCache;
     private final ChangeBuffer buffer;
@@ -72,6 +78,16 @@ final class RecordWriter {
         cache.applyMutations(customer, change);
         deletedRanges.applyMutations(customer, change);
         setHeader(customer, change.getHeader());
+    }
+
+    RecordStore.SortedMutations sortMutations(Slice mutations) {
+        ChangeView change = new ChangeView().wrap(mutations);
+        EncodedRecord.checkSizes(change);
+        Memtable memtable = buffer.createMemtable();
+        for (RecordView each = change.readFirstMutation(); each != null; each = change.readNextMutation()) {
+            memtable.putRecord(each);
+        }
+        return new SortedMemtable(memtable);
     }
 
     Import beginImport(Digest digest, int generation) {
@@ -179,11 +195,15 @@ final class RecordWriter {
         }
 
         @Override
-        public void add(Slice mutations) {
+        public void add(List<StoredRecord> mutations) {
+            add(sortMutations(new Slice()
+                    .wrap(Change.newBuilder().addAllMutations(mutations).build().toByteArray())));
+        }
+
+        @Override
+        public void add(RecordStore.SortedMutations mutations) {
             Changes open = getOpenChanges();
-            ChangeView change = new ChangeView().wrap(mutations);
-            EncodedRecord.checkSizes(change);
-            buffer.addMutations(open, change);
+            buffer.addMutations(open, ((SortedMemtable) mutations).memtable());
             hasUnversionedRecord |= open.memtable.hasUnversionedRecord();
             if (open.memtable.getMemoryBytes() >= spillBytes) {
                 spiller.queueSpill(open);

@@ -250,6 +250,11 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public SortedMutations sortMutations(Slice mutations) {
+        return writer.sortMutations(mutations);
+    }
+
+    @Override
     public Import beginImport(Digest digest, int generation) {
         return writer.beginImport(digest, generation);
     }

@@ -37,6 +37,11 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
+    public SortedMutations sortMutations(Slice mutations) {
+        return delegate.sortMutations(mutations);
+    }
+
+    @Override
     public Import beginImport(Digest digest, int generation) {
         return observeImport(digest, delegate.beginImport(digest, generation));
     }
@@ -44,7 +49,12 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     private Import observeImport(Digest digest, Import delegateImport) {
         return new Import() {
             @Override
-            public void add(Slice mutations) {
+            public void add(List<StoredRecord> mutations) {
+                delegateImport.add(mutations);
+            }
+
+            @Override
+            public void add(SortedMutations mutations) {
                 delegateImport.add(mutations);
             }
 

@@ -126,8 +126,10 @@ public final class ChangeBuffer {
     }
 
     /** Adds mutations to an import. */
-    public void addMutations(Changes changes, ChangeView change) {
-        insertMutations(changes.memtable, change.getEncodedMutations());
+    public void addMutations(Changes changes, Memtable mutations) {
+        dirtyBytes -= changes.memtable.getMemoryBytes();
+        changes.memtable.takeRecords(mutations);
+        dirtyBytes += changes.memtable.getMemoryBytes();
     }
 
     /** Returns false if only the customer's extents can have {@code key}. */

@@ -5,6 +5,7 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.RecordCursor;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,22 @@ public final class Memtable {
         }
         encodedBytes = source.encodedBytes;
         hasUnversionedRecord = source.hasUnversionedRecord;
+    }
+
+    /** Adds or replaces all records of {@code source}, which has the same page size and is not used afterwards. */
+    public void takeRecords(Memtable source) {
+        if (isEmpty() || source.isEmpty() || Arrays.compareUnsigned(getLastKey(), source.getFirstKey()) < 0) {
+            pages.addAll(source.pages);
+            encodedBytes += source.encodedBytes;
+            memoryBytes += source.memoryBytes;
+            hasUnversionedRecord |= source.hasUnversionedRecord;
+            return;
+        }
+        RecordCursor cursor = source.openCursor(source.getFirstKey(), false);
+        RecordView mutation = new RecordView();
+        for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
+            putRecord(record.decodeMutation(mutation));
+        }
     }
 
     /** Removes all records. One page is zeroed and kept for the next ones. */

@@ -1,0 +1,100 @@
+package io.domicile.core.merge;
+
+import io.domicile.core.stream.Batches;
+import io.domicile.core.stream.StreamReceiver;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.CopyReply;
+import io.domicile.protocol.wire.CustomerChunk;
+import io.domicile.storage.RecordStore;
+import io.domicile.storage.disk.WorkQueue;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Checks and sorts the records of one catch-up stream on another thread, so that the loop's work is per customer. */
+final class BatchDecoder {
+    /** Bounds the chunks that are decoded ahead of the import. */
+    private static final int MAX_DECODED_CHUNKS = 16;
+
+    /**
+     * The result for one chunk of the stream. A fragment that completes no batch has no customers.
+     *
+     * @param mutations one element for each of {@code customers}; null if the batch is malformed
+     */
+    record DecodedChunk(
+            List<CustomerChunk> customers, @Nullable List<RecordStore.SortedMutations> mutations) {}
+
+    private final RecordStore store;
+    private final WorkQueue workQueue;
+    private final ProtoWriter buffer;
+    private final Runnable onDecoded;
+    private final StreamReceiver<CopyReply> stream = new StreamReceiver<>();
+    private final ArrayDeque<DecodedChunk> decodedChunks = new ArrayDeque<>();
+    private boolean isDecoding;
+    private long takenCount;
+
+    /** Only tasks of {@code workQueue} use {@code buffer}. */
+    BatchDecoder(RecordStore store, WorkQueue workQueue, ProtoWriter buffer, Runnable onDecoded) {
+        this.store = store;
+        this.workQueue = workQueue;
+        this.buffer = buffer;
+        this.onDecoded = onDecoded;
+    }
+
+    void addChunk(CopyReply reply) {
+        stream.addChunk(reply.getData(), reply);
+    }
+
+    long getTakenCount() {
+        return takenCount;
+    }
+
+    boolean hasDecodedChunk() {
+        return !decodedChunks.isEmpty();
+    }
+
+    DecodedChunk takeDecodedChunk() {
+        takenCount++;
+        return decodedChunks.remove();
+    }
+
+    /** Passes the next chunks to the other thread, unless it is busy with this stream or far enough ahead. */
+    void continueDecoding() {
+        if (isDecoding || decodedChunks.size() > MAX_DECODED_CHUNKS / 2 || !stream.hasNextChunk()) {
+            return;
+        }
+        List<StreamReceiver.Batch<CopyReply>> batches = new ArrayList<>();
+        while (stream.hasNextChunk() && decodedChunks.size() + batches.size() < MAX_DECODED_CHUNKS) {
+            batches.add(stream.takeNextChunk());
+        }
+        isDecoding = true;
+        workQueue.submit(() -> batches.stream().map(this::decodeBatch).toList(), decoded -> {
+            isDecoding = false;
+            decodedChunks.addAll(decoded);
+            onDecoded.run();
+        });
+    }
+
+    private DecodedChunk decodeBatch(StreamReceiver.Batch<CopyReply> batch) {
+        buffer.writeRawBytes(batch.mutations());
+        DecodedChunk decoded = decodeParts(batch.message().getChunksList(), buffer.getSlice());
+        buffer.clear();
+        return decoded;
+    }
+
+    private DecodedChunk decodeParts(List<CustomerChunk> customers, Slice batch) {
+        List<RecordStore.SortedMutations> mutations = new ArrayList<>(customers.size());
+        Slice part = new Slice();
+        for (CustomerChunk customer : customers) {
+            int offset = part.getEndOffset();
+            if (Integer.compareUnsigned(customer.getMutationBytes(), batch.getLength() - offset) > 0
+                    || !Batches.isValidBatch(part.wrap(batch.getArray(), offset, customer.getMutationBytes()))) {
+                return new DecodedChunk(customers, null);
+            }
+            mutations.add(store.sortMutations(part));
+        }
+        return new DecodedChunk(customers, mutations);
+    }
+}
