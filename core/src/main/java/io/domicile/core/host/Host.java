@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
  *
  * @param random seeded differently on every start
  * @param volume the file system of {@code log} and {@code store}
+ * @param computeQueue runs work without I/O that is too long for the loop
  */
 public record Host(
         Clock clock,

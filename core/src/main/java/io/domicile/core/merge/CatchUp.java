@@ -193,7 +193,7 @@ public final class CatchUp {
             current.cancelSteps();
             merge = null;
             awaitingCheckpoint.add(current.getPartition());
-            checkpointer.requestCheckpoint(() -> {
+            Runnable onDurable = () -> {
                 LOG.info(
                         "{}: has merged partition {}",
                         localShard,
@@ -203,7 +203,13 @@ public final class CatchUp {
                     current.raiseBases();
                     onFinished.run();
                 }
-            });
+            };
+            // Until a rebuilt replica is durable, the partition cannot lose another region.
+            if (current.getPartition().isRecovering()) {
+                checkpointer.requestUrgentCheckpoint(onDurable);
+            } else {
+                checkpointer.requestCheckpoint(onDurable);
+            }
         } else if (current.isAbandoned() || (!queuedMerges.isEmpty() && current.isBlockedBy(repair::isStalled))) {
             current.cancelSteps();
             merge = null;

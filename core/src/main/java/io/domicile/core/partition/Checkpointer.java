@@ -83,6 +83,7 @@ public final class Checkpointer {
     private final List<Runnable> checkpointWaiters = new ArrayList<>();
     private final List<Runnable> truncationWaiters = new ArrayList<>();
 
+    private int urgentWaiterCount;
     private boolean checkpointRunning;
     private boolean lastCheckpointTruncated = true;
 
@@ -139,6 +140,15 @@ public final class Checkpointer {
         checkpointWaiters.add(onDurable);
     }
 
+    /** Like {@link #requestCheckpoint}, but checkpoints do not pause until then. */
+    public void requestUrgentCheckpoint(Runnable onDurable) {
+        urgentWaiterCount++;
+        requestCheckpoint(() -> {
+            urgentWaiterCount--;
+            onDurable.run();
+        });
+    }
+
     /** Runs {@code onErased} once a checkpoint has removed the log's present records, and overwritten their contents. */
     void requestLogErasure(Runnable onErased) {
         truncationWaiters.add(onErased);
@@ -185,7 +195,7 @@ public final class Checkpointer {
 
     /** A checkpoint advances at the pace of new changes, so that what is unsaved stays near the checkpoint size. */
     private double computeDebt() {
-        if (!log.hasCapacity()) {
+        if (!log.hasCapacity() || urgentWaiterCount > 0) {
             return 1;
         }
         if (!checkpointRunning) {
