@@ -181,7 +181,9 @@ public final class Heartbeats {
             round++;
             load.sampleLocalRate(nowMillis, counters.getCount(Counter.REQUESTS));
             failbackRamp.observeGroups(groups.getGroups());
-            balancer.observeGroups(groups.getGroups());
+            if (balancer.observeGroups(groups.getGroups())) {
+                links.forEach(this::balanceGroups);
+            }
             arePeersSilent = checkPeersSilent();
             links.forEach((peer, link) -> {
                 if (link.sharesPartition || peer.isInContact() || nowMillis < link.answerUntilMillis) {
@@ -278,7 +280,11 @@ public final class Heartbeats {
             balancer.tryReturnGroup(groups.getGroups(), from, utilization.getPercent(), link.utilizationPercent)
                     .ifPresent(failbackRamp::rewindStep);
         }
-        balancer.balanceGroups(groups.getGroups(), from, utilization.getPercent(), link.utilizationPercent);
+        balanceGroups(from, link);
+    }
+
+    private void balanceGroups(Peer peer, Link link) {
+        balancer.balanceGroups(groups.getGroups(), peer, utilization.getPercent(), link.utilizationPercent);
     }
 
     /** A leader serves only once it has applied its log, which a replica with many unsaved changes does slowly. */

@@ -12,6 +12,7 @@ import io.domicile.protocol.Topology.Replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,8 @@ final class TakeoverBalancer {
     /** Longer than a handover, so that the next decision counts the group at its new leader. */
     private static final long INTERVAL_MILLIS = 400;
 
+    private static final long UNCLAIMED_INTERVAL_MILLIS = 5_000;
+
     private final LocalShard localShard;
     private final LocalClock clock;
     private final Counters counters;
@@ -39,6 +42,7 @@ final class TakeoverBalancer {
     private long measuredMillis;
     private int growthPercent;
     private long nextTransferMillis;
+    private long nextUnclaimedTransferMillis;
 
     TakeoverBalancer(LocalShard localShard, LocalClock clock, Counters counters, Peers peers) {
         this.peers = peers;
@@ -47,17 +51,21 @@ final class TakeoverBalancer {
         this.counters = counters;
     }
 
-    /** Notes by how much this shard's leaderships have grown since its utilization was measured. */
-    void observeGroups(List<RaftGroup> groups) {
+    /** Notes by how much this shard's leaderships have grown since its utilization was measured, and returns whether one is new. */
+    boolean observeGroups(List<RaftGroup> groups) {
         int ledCount = 0;
+        boolean hasNewLeader = false;
         for (RaftGroup group : groups) {
-            ledCount += group.getLeader() != null ? 1 : 0;
+            Leader leader = group.getLeader();
+            ledCount += leader != null ? 1 : 0;
+            hasNewLeader |= leader != null && leader.isUnclaimed();
         }
         if (ledCount <= measuredGroupCount || clock.getNowMillis() - measuredMillis >= UTILIZATION_DELAY_MILLIS) {
             measuredGroupCount = ledCount;
             measuredMillis = clock.getNowMillis();
         }
         growthPercent = 100 * ledCount / Math.max(1, measuredGroupCount);
+        return hasNewLeader;
     }
 
     /** Starts transfers to {@code peer} of groups whose home is the third region, and is down. */
@@ -80,9 +88,14 @@ final class TakeoverBalancer {
                 peerGroupCount++;
             }
         }
+        // A peer that leads is probably ready. If it refuses, the group needs another election, after which it is
+        // asked.
+        boolean skipsClaim = clock.getNowMillis() >= nextUnclaimedTransferMillis
+                && peer.isHealthy()
+                && countLedGroups(groups, peer) > 0;
         // The failback takes the groups in order, so handing over every second one keeps it balanced too.
         for (int index = 1; index < ledGroups.size() - peerGroupCount; index += 2) {
-            tryTransfer(ledGroups.get(index), peer);
+            tryTransfer(ledGroups.get(index), peer, skipsClaim);
         }
     }
 
@@ -92,45 +105,48 @@ final class TakeoverBalancer {
                         && peers.get(voter.nodeId()).isHealthy());
     }
 
-    /** Starts to transfer the last of this region's own groups, if this shard is saturated and {@code peer} is not. */
+    /** Starts to transfer the last of this region's own groups, if this shard is saturated, and {@code peer} neither is nor leads most other groups. */
     Optional<RaftGroup> tryReturnGroup(List<RaftGroup> groups, Peer peer, int localPercent, int peerPercent) {
         if (localPercent < Utilization.SATURATED_PERCENT
                 || peerPercent > localPercent - MIN_DIFFERENCE_PERCENT
                 || clock.getNowMillis() < nextTransferMillis
-                || leadsMostRemoteGroups(groups, peer)) {
+                || 2 * countLedGroups(groups, peer)
+                        > streamRemoteLeaders(groups).count()) {
             return Optional.empty();
         }
         for (RaftGroup group : groups.reversed()) {
-            if (group.getHome() == localShard.getRegion() && !isCatalog(group) && tryTransfer(group, peer)) {
+            if (group.getHome() == localShard.getRegion() && !isCatalog(group) && tryTransfer(group, peer, false)) {
                 return Optional.of(group);
             }
         }
         return Optional.empty();
     }
 
-    private static boolean leadsMostRemoteGroups(List<RaftGroup> groups, Peer peer) {
-        int surplusCount = 0;
-        for (RaftGroup group : groups) {
-            Replica leader = group.getRemoteLeader();
-            if (leader != null) {
-                surplusCount += leader.nodeId() == peer.getNodeId() ? 1 : -1;
-            }
-        }
-        return surplusCount > 0;
+    private static long countLedGroups(List<RaftGroup> groups, Peer peer) {
+        return streamRemoteLeaders(groups)
+                .filter(leader -> leader.nodeId() == peer.getNodeId())
+                .count();
+    }
+
+    private static Stream<Replica> streamRemoteLeaders(List<RaftGroup> groups) {
+        return groups.stream().flatMap(group -> Stream.ofNullable(group.getRemoteLeader()));
     }
 
     private boolean isCatalog(RaftGroup group) {
         return group.getPartition() == localShard.getTopology().getCatalogPartition();
     }
 
-    private boolean tryTransfer(RaftGroup group, Peer peer) {
+    private boolean tryTransfer(RaftGroup group, Peer peer, boolean skipsClaim) {
         Leader leader = group.getLeader();
         Replica voter = findVoter(group, peer);
-        if (leader == null || voter == null || !leader.tryTransferTo(voter.id())) {
+        if (leader == null
+                || voter == null
+                || !((skipsClaim && leader.tryTransferUnclaimed(voter.id())) || leader.tryTransferTo(voter.id()))) {
             return false;
         }
         counters.count(Counter.HANDOVERS_FOR_LOAD);
         nextTransferMillis = clock.getNowMillis() + INTERVAL_MILLIS;
+        nextUnclaimedTransferMillis = clock.getNowMillis() + UNCLAIMED_INTERVAL_MILLIS;
         return true;
     }
 

@@ -16,6 +16,9 @@ import java.util.List;
  * its share of the recent ones.
  */
 public final class LogRetention {
+    /** A leader's window. With less room, a follower drops most of each window, and may never catch up. */
+    private static final int MIN_BACKLOG_CHUNKS = 8;
+
     /** A follower's backlog is needed only after an election. */
     private static final Comparator<RaftGroup> EVICTION_ORDER = Comparator.<RaftGroup, Boolean>comparing(
                     group -> group.getLeader() != null)
@@ -38,7 +41,8 @@ public final class LogRetention {
 
     /** Returns whether the entries that this shard has received, but not applied yet, leave room for more. */
     public boolean hasBacklogCapacity() {
-        return partitions.countBacklogBytes() < settings.retainedLogBytes();
+        return partitions.countBacklogBytes()
+                < Math.max(settings.retainedLogBytes(), (long) MIN_BACKLOG_CHUNKS * settings.chunkBytes());
     }
 
     /** Returns the number of groups that retain more than one chunk of entries. */

@@ -175,9 +175,22 @@ public final class Leader {
     /** Starts to transfer the leadership to a voter, or returns false if either is not ready for that. */
     public boolean tryTransferTo(int replicaId) {
         Replicator replicator = replicators.findReplicator(replicaId);
-        boolean started = replicator != null && isServing() && transfer.tryStartTransfer(replicator);
+        boolean started = replicator != null
+                && isServing()
+                && !replicator.isWarmingUp()
+                && replicator.isReadyFor(0)
+                && transfer.tryStartTransfer(replicator);
         requestFlushIfPending();
         return started;
+    }
+
+    /**
+     * Starts a transfer before this leader has served or sent a claim, so without asking whether the voter is ready. It
+     * completes when the voter has the first entry of the term.
+     */
+    public boolean tryTransferUnclaimed(int replicaId) {
+        Replicator replicator = replicators.findReplicator(replicaId);
+        return replicator != null && !claimed && !log.isReconciling() && transfer.tryStartTransfer(replicator);
     }
 
     /** Adds this leadership to a heartbeat for {@code nodeId}, if that node hosts one of its followers. */

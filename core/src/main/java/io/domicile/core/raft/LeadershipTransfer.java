@@ -75,9 +75,7 @@ final class LeadershipTransfer {
         if (transferee != null
                 || nowMillis < deadlineMillis
                 || membership.hasIncoming()
-                || !Quorums.isVoter(membership, target.getReplica().id())
-                || target.isWarmingUp()
-                || !target.isReadyFor(0)) {
+                || !Quorums.isVoter(membership, target.getReplica().id())) {
             return false;
         }
         transferee = target;

@@ -38,6 +38,9 @@ final class MemoryNode implements Network, AutoCloseable {
     private static final int BUFFER_BYTES = 2 << 20;
     private static final int CACHE_BYTES = 4 << 20;
 
+    /** Starts a scrubbing pass within the first round. */
+    private static final long SCRUB_INTERVAL_MILLIS = 40;
+
     private final int nodeId;
     private final List<MemoryNode> nodes;
     private final ArrayDeque<Runnable> events = new ArrayDeque<>();
@@ -58,7 +61,7 @@ final class MemoryNode implements Network, AutoCloseable {
         store = SegmentStore.open(storeDisk, createStoreSettings(), scheduler);
         shard = new Shard(
                 new ShardIdentity(topology, nodeId, 0, Long.MAX_VALUE - nodeId, false, List.of()),
-                ShardSettings.DEFAULT.withBufferBytes(BUFFER_BYTES, BUFFER_BYTES),
+                createShardSettings(),
                 new Host(
                         clock,
                         new SplittableRandom(nodeId),
@@ -124,6 +127,21 @@ final class MemoryNode implements Network, AutoCloseable {
     public void close() {
         log.close();
         store.close();
+    }
+
+    private static ShardSettings createShardSettings() {
+        ShardSettings defaults = ShardSettings.DEFAULT;
+        return new ShardSettings(
+                defaults.supportMillis(),
+                BUFFER_BYTES,
+                BUFFER_BYTES,
+                defaults.chunkBytes(),
+                defaults.maxPendingRequests(),
+                defaults.maxTransfers(),
+                defaults.idempotencyRetentionMillis(),
+                defaults.homeFollowMillis(),
+                SCRUB_INTERVAL_MILLIS,
+                defaults.busyRequestRate());
     }
 
     private static LogSettings createLogSettings() {

@@ -50,7 +50,9 @@ final class SyntheticTraffic implements Responder {
                 .setIssuer(issuer)
                 .setMinSequence(isCreated[customer] ? random.nextInt(2) : 0)
                 .setClientRegion(drawChance(10) ? random.nextInt(Topology.REGION_COUNT) : leaderRegions[customer]);
-        if (isCreated[customer] && drawChance(70)) {
+        if (requestCount == 1) {
+            request.getGetTopologyBuilder().setMinVersion(0);
+        } else if (isCreated[customer] && drawChance(70)) {
             setRead(request);
         } else {
             setWrite(request, customer);
@@ -69,7 +71,7 @@ final class SyntheticTraffic implements Responder {
             leaderRegions[customer] = response.getRedirect().hasLeaderRegion()
                     ? response.getRedirect().getLeaderRegion()
                     : random.nextInt(Topology.REGION_COUNT);
-        } else if (!response.hasFailure()
+        } else if (!(response.hasFailure() || response.hasTopologyJson())
                 || response.getFailure().getCode() == FailureCode.FAILURE_CODE_CUSTOMER_EXISTS) {
             isCreated[customer] = true;
         }

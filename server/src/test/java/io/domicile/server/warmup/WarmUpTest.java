@@ -55,6 +55,8 @@ class WarmUpTest {
                     .isGreaterThan(2 * warmUp.getResultCount(ResultCase.FAILURE));
             assertThat(warmUp.getResultCount(ResultCase.SCAN)).isGreaterThan(500);
             assertThat(warmUp.sumCounter("entries_applied")).isGreaterThan(3_000);
+            assertThat(warmUp.sumCounter("scrub_customers_compared")).isPositive();
+            assertThat(warmUp.getResultCount(ResultCase.TOPOLOGY_JSON)).isOne();
         }
     }
 

@@ -5,6 +5,7 @@ import static io.domicile.testing.simulation.FaultScript.PARTITION_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -53,6 +54,25 @@ class TakeoverBalanceTest {
                             countTakenGroups(script, script.getNode(EU, 1)),
                             countTakenGroups(script, script.getNode(EU, 2))))
                     .containsExactlyInAnyOrder((long) expectedCount, (long) PARTITION_COUNT - expectedCount);
+        });
+    }
+
+    @Test
+    void busySurvivorHandsGroupsOverBeforeItSendsAClaim() {
+        FaultScript.run(script -> {
+            SimulatedNode second = script.getNode(EU, 1);
+            SimulatedNode third = script.getNode(EU, 2);
+            script.cluster.listNodes(EU).forEach(node -> node.findShard(0).setUtilization(45));
+            script.runForMillis(2_000);
+            script.getNode(EU, 0).machine.pause();
+            while (countTakenGroups(script, second) + countTakenGroups(script, third) == 0
+                    && script.getNowMillis() < 60_000) {
+                script.runForMillis(1);
+            }
+            script.runForMillis(5);
+
+            assertThat(script.getCounter(second, "handovers_for_load") + script.getCounter(third, "handovers_for_load"))
+                    .isEqualTo(3);
         });
     }
 

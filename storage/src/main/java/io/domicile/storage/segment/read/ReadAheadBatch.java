@@ -88,7 +88,7 @@ final class ReadAheadBatch {
      * Caches the customers that still have the runs that were read, and returns their number. No extent of theirs can
      * have been overwritten meanwhile. Their unsaved changes are then written through again, in the same step.
      */
-    @SuppressWarnings("ArrayEquals") // Each change of the runs replaces the array, and addresses are reused.
+    @SuppressWarnings("ReferenceEquality") // Each change of the runs replaces the array, and addresses are reused.
     int cacheRecords(RecordCache cache, CachePrefetch lookups, ChangeBuffer buffer, AccessSample sample) {
         for (LoadedRuns runs : customers) {
             lookups.addKeyFilter(runs.customer.digestLow);
