@@ -16,6 +16,7 @@ import io.domicile.core.move.BorderInbox;
 import io.domicile.core.move.Locator;
 import io.domicile.core.move.MoveDriver;
 import io.domicile.core.partition.Bootstrap;
+import io.domicile.core.partition.CachePrefill;
 import io.domicile.core.partition.Checkpointer;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.GroupFactory;
@@ -120,6 +121,7 @@ public final class Shard {
     private final Purger purger;
     private final CatchUp catchUp;
     private final Scrubber scrubber;
+    private final CachePrefill cachePrefill;
     private final MoveDriver moveDriver;
     private final Locator locator;
     private final BorderInbox borderInbox;
@@ -218,6 +220,7 @@ public final class Shard {
                 partitions,
                 customers,
                 checkpointer);
+        cachePrefill = new CachePrefill(localShard, loopScheduler, customers, heartbeats);
         scrubber = new Scrubber(
                 localShard, settings, clock, random, counters, health, loopScheduler, partitions, customers);
         Router router =
@@ -350,6 +353,7 @@ public final class Shard {
             catchUp.tick();
             recovery.tick();
             scrubber.tick();
+            cachePrefill.tick();
             moveDriver.tick();
         }
         if (session.isOpen()) {

@@ -249,6 +249,21 @@ public interface RecordStore extends AutoCloseable {
 
     CacheCounts getCacheCounts();
 
+    enum ReadAheadStatus {
+        READY,
+
+        /** The store is sampling reads, or enough customers wait. */
+        BUSY,
+
+        /** The cache is nearly full, or reads have too few keys in common. */
+        UNAVAILABLE
+    }
+
+    ReadAheadStatus getReadAheadStatus();
+
+    /** Hints that a customer will soon be read like the others. It has no visible effect. Call it while the status is {@code READY}. */
+    void readCustomerAhead(Digest digest);
+
     /** Makes the store cache what it has read ahead through {@code executor}, which runs actions in order on the shard's thread. */
     void setCacheFillExecutor(Consumer<Runnable> executor);
 

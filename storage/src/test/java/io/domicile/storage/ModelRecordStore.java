@@ -94,6 +94,14 @@ public final class ModelRecordStore implements RecordStore {
     public void setCacheFillExecutor(Consumer<Runnable> executor) {}
 
     @Override
+    public ReadAheadStatus getReadAheadStatus() {
+        return ReadAheadStatus.UNAVAILABLE;
+    }
+
+    @Override
+    public void readCustomerAhead(Digest digest) {}
+
+    @Override
     public CacheCounts getCacheCounts() {
         return new CacheCounts(0, 0, 0);
     }

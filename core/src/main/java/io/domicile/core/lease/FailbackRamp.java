@@ -17,11 +17,16 @@ final class FailbackRamp {
     /** The time for all groups, without pauses and handovers. */
     private static final long DURATION_MILLIS = 6_000;
 
+    private static final long BUSY_DURATION_MILLIS = 14_000;
+
     /** The home region is the best leader for its clients, so a shard that stays busy gets its groups all the same. */
     private static final long MAX_PAUSE_MILLIS = 60_000;
 
     /** A longer catch-up no longer delays the groups that have finished theirs. */
     private static final long MAX_CATCH_UP_MILLIS = 90_000;
+
+    /** How long each step may wait until its group's records are cached. */
+    private static final long MAX_PREFILL_MILLIS = 5_000;
 
     /** A handover that takes longer does not delay the next. */
     private static final long MAX_HANDOVER_MILLIS = 2_000;
@@ -46,6 +51,7 @@ final class FailbackRamp {
     private final Set<RaftGroup> grantedGroups = new HashSet<>();
     private boolean isHostWarmingUp;
     private boolean isFinished;
+    private int prefillPartition;
     private long catchUpStartMillis = NOT_WAITING;
     private long lastGrantMillis;
     private long nextGrantMillis;
@@ -60,6 +66,14 @@ final class FailbackRamp {
 
     void setHostWarmingUp(boolean warmingUp) {
         isHostWarmingUp = warmingUp;
+    }
+
+    boolean needsCachePrefill() {
+        return prefillPartition != Integer.MAX_VALUE && !grantedGroups.isEmpty() && load.isBusy();
+    }
+
+    void setPrefillPartition(int partition) {
+        prefillPartition = partition;
     }
 
     /** Notes the start and the end of a catch-up, and the end of the ramp. */
@@ -131,14 +145,16 @@ final class FailbackRamp {
         if (isPaused || (isHostWarmingUp && load.isBusy())) {
             return false;
         }
-        if (nowMillis >= nextGrantMillis && !yieldsStep(group, allGroups) && grantedGroups.add(group)) {
+        long prefillMillis = needsCachePrefill() && group.getPartition() >= prefillPartition ? MAX_PREFILL_MILLIS : 0;
+        if (nowMillis >= nextGrantMillis + prefillMillis && !yieldsStep(group, allGroups) && grantedGroups.add(group)) {
             lastGrantMillis = nowMillis;
         }
         boolean isGranted = grantedGroups.contains(group);
         if (isGranted && nowMillis - lastGrantMillis < MAX_HANDOVER_MILLIS) {
             // A leader asks until it has handed the group over, so the step counts from then.
-            nextGrantMillis =
-                    nowMillis + DURATION_MILLIS / listHomeGroups(allGroups).size();
+            nextGrantMillis = nowMillis
+                    + (load.isBusy() ? BUSY_DURATION_MILLIS : DURATION_MILLIS)
+                            / listHomeGroups(allGroups).size();
         }
         return isGranted;
     }

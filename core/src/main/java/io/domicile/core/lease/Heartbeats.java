@@ -163,6 +163,15 @@ public final class Heartbeats {
         failbackRamp.setHostWarmingUp(warmingUp);
     }
 
+    public boolean needsCachePrefill() {
+        return failbackRamp.needsCachePrefill();
+    }
+
+    /** Notes that the customers of all lower partitions are cached. {@link Integer#MAX_VALUE} ends the prefill. */
+    public void setPrefillPartition(int partition) {
+        failbackRamp.setPrefillPartition(partition);
+    }
+
     /** Returns whether no replica in another region has answered for about 600 ms. Any thread may call it. */
     public boolean isIsolated() {
         return isolated;

@@ -200,6 +200,19 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public ReadAheadStatus getReadAheadStatus() {
+        return readAhead.getStatus();
+    }
+
+    @Override
+    public void readCustomerAhead(Digest digest) {
+        Customer customer = index.find(digest);
+        if (customer != null && customer.isPresent()) {
+            readAhead.addCustomer(customer);
+        }
+    }
+
+    @Override
     public CacheCounts getCacheCounts() {
         return reader.getCacheCounts();
     }

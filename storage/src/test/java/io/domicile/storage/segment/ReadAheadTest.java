@@ -12,6 +12,7 @@ import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.ModelRecordStore;
 import io.domicile.storage.RecordStore;
+import io.domicile.storage.RecordStore.ReadAheadStatus;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -52,6 +53,31 @@ class ReadAheadTest {
 
         // The simulated disk reports some extents as absent from the page cache, and those are not read ahead.
         assertThat(store.getCacheCounts().missCount() - missCount).isLessThan(90 * (CARD_COUNT + 1) / 4);
+    }
+
+    @Test
+    void cachesHintedCustomersOnceReadsAreSampled() {
+        createCustomers(4 << 20);
+        assertThat(store.getReadAheadStatus()).isEqualTo(ReadAheadStatus.BUSY);
+        IntStream.range(0, 100).forEach(this::compareCustomer);
+        simulated.scheduler.runUntilIdle();
+        assertThat(store.getReadAheadStatus()).isEqualTo(ReadAheadStatus.READY);
+
+        store.listCustomers(Digest.MIN, Digest.MAX, CUSTOMER_COUNT)
+                .forEach(entry -> store.readCustomerAhead(entry.digest()));
+        simulated.scheduler.runUntilIdle();
+        long missCount = store.getCacheCounts().missCount();
+        IntStream.range(100, CUSTOMER_COUNT).forEach(customer -> compareRecord(customer, "card/0"));
+
+        assertThat(store.getCacheCounts().missCount() - missCount).isLessThan(CUSTOMER_COUNT / 4);
+    }
+
+    @Test
+    void refusesHintsWhenTheCacheIsFull() {
+        createCustomers(64 << 10);
+        IntStream.range(0, CUSTOMER_COUNT).forEach(this::compareCustomer);
+
+        assertThat(store.getReadAheadStatus()).isEqualTo(ReadAheadStatus.UNAVAILABLE);
     }
 
     @ParameterizedTest

@@ -91,8 +91,25 @@ class FailbackTest {
             home.findShard(0).setWarmingUp(true);
             runAtRate(script, home, 2_000, 10);
             assertThat(script.countLedGroups(home)).isEqualTo(1);
-            runUnderLoad(script, home, 7_000);
+            runUnderLoad(script, home, 10_000);
             assertThat(script.countLedGroups(home)).isEqualTo(HOME_GROUP_COUNT);
+        });
+    }
+
+    @Test
+    void busyNodeWaitsForItsRecordCacheButNotForEver() {
+        FaultScript.run(script -> {
+            SimulatedNode home = restartFirstRegion(script);
+            SimulatedNode survivor = script.getNode(EU, 1);
+            home.findShard(0).setWarmingUp(true);
+            runAtRate(script, survivor, 3_000, 6);
+            home.findShard(0).setWarmingUp(false);
+
+            // The node receives no read, so it has no sample of the keys to cache.
+            runAtRate(script, survivor, 6_000, 6);
+            assertThat(script.countLedGroups(home)).isEqualTo(1);
+            runAtRate(script, survivor, 2_000, 6);
+            assertThat(script.countLedGroups(home)).isEqualTo(2);
         });
     }
 

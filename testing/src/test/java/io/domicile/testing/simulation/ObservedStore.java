@@ -113,6 +113,16 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
+    public ReadAheadStatus getReadAheadStatus() {
+        return delegate.getReadAheadStatus();
+    }
+
+    @Override
+    public void readCustomerAhead(Digest digest) {
+        delegate.readCustomerAhead(digest);
+    }
+
+    @Override
     public CacheCounts getCacheCounts() {
         return delegate.getCacheCounts();
     }

@@ -71,6 +71,11 @@ final class CacheArena {
         return lapPosition;
     }
 
+    /** Returns whether less than three quarters of the ring were ever allocated. */
+    boolean hasUnusedCapacity() {
+        return nextPosition < 3L * ringLines - ringLines / 4;
+    }
+
     boolean isEvicted(long position) {
         return position < blockEndPosition - ringLines;
     }
@@ -116,7 +121,8 @@ final class CacheArena {
             lapPosition = blockEndPosition;
         }
         int offset = getOffset(blockEndPosition);
-        if (populatedBytes - offset < POPULATION_STEP_BYTES && populatedBytes < bytes.capacity() && !isPopulating) {
+        int reserveBytes = POPULATION_STEP_BYTES + (offset - ringOffset) / 8;
+        if (populatedBytes - offset < reserveBytes && populatedBytes < bytes.capacity() && !isPopulating) {
             populateNextStep();
         }
         if (offset + getBlockBytes() > populatedBytes) {

@@ -112,6 +112,10 @@ final class EntryTable {
         return arena.getLapPosition() * LINE_BYTES;
     }
 
+    boolean hasUnusedCapacity() {
+        return arena.hasUnusedCapacity();
+    }
+
     ByteBuffer getBytes() {
         return bytes;
     }

@@ -56,6 +56,10 @@ public final class RecordCache implements AutoCloseable {
         return table.mayHaveEntries(customer);
     }
 
+    public boolean hasUnusedCapacity() {
+        return table.hasUnusedCapacity();
+    }
+
     /** Returns whether few reads were served during the ring's last lap, given the number of all reads so far. */
     public boolean isThrashing(long readCount) {
         if (table.getLapBytes() != lapBytes) {

@@ -1,6 +1,7 @@
 package io.domicile.storage.segment.read;
 
 import io.domicile.protocol.codec.ScanView;
+import io.domicile.storage.RecordStore.ReadAheadStatus;
 import io.domicile.storage.disk.WorkQueue;
 import io.domicile.storage.segment.cache.CachePrefetch;
 import io.domicile.storage.segment.cache.RecordCache;
@@ -88,6 +89,21 @@ public final class ReadAhead implements AutoCloseable {
         fillExecutor = executor;
     }
 
+    public ReadAheadStatus getStatus() {
+        if (!cache.hasUnusedCapacity() || !(isSampling() || sample.predictsSeveralMisses())) {
+            return ReadAheadStatus.UNAVAILABLE;
+        }
+        return isSampling() || waitingCustomers.size() >= sampleSize ? ReadAheadStatus.BUSY : ReadAheadStatus.READY;
+    }
+
+    /** Reads a customer that no request has missed yet. */
+    public void addCustomer(Customer customer) {
+        if (!cache.mayHaveEntries(customer) && isSmall(customer)) {
+            waitingCustomers.add(customer);
+            submitBatches();
+        }
+    }
+
     /** Runs {@code action} once no batch holds anything that it has read before this call. */
     public void runAfterBatches(Runnable action) {
         if (runningBatchCount == 0) {
@@ -119,11 +135,13 @@ public final class ReadAhead implements AutoCloseable {
     void sampleKey(int keyHash) {
         missingReadCount--;
         sample.addKey(keyHash);
+        submitBatches();
     }
 
     void sampleScan(ScanView scan) {
         missingReadCount--;
         sample.addScan(scan);
+        submitBatches();
     }
 
     /** Precedes each read of a customer's layers, which is the store's read number {@code readCount}. */
