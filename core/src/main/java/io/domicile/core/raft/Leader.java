@@ -111,7 +111,10 @@ public final class Leader {
      * committed entry, so that holds if none after {@code appliedIndex} has {@code ownerKey}.
      */
     public boolean mayReadBeforeCommit(long appliedIndex, long ownerKey) {
-        return log.getCommitIndex() < firstIndex && !log.isReconciling() && !log.hasEntryAfter(appliedIndex, ownerKey);
+        return log.getCommitIndex() < firstIndex
+                && !log.isReconciling()
+                && !transfer.isInProgress()
+                && !log.hasEntryAfter(appliedIndex, ownerKey);
     }
 
     /** Returns whether no other replica can have been elected. */

@@ -451,6 +451,7 @@ public final class RaftGroup implements EntryReader {
                 members.listRemoteReplicas(),
                 (replica, probing) ->
                         new Replicator(replica, term, settings, clock, log, transport, admission, node, probing));
+        replicators.getAll().forEach(replicator -> replicator.rewindToReplicatedIndex(follower.getReplicatedIndex()));
         Lease lease = new Lease(clock, settings.supportMillis());
         LeadershipTransfer transfer = new LeadershipTransfer(identity, clock, log, replicators, node, listener);
         return new Leader(

@@ -120,6 +120,19 @@ final class Replicator {
         replyTimer.start(clock.getNowMillis(), probing ? 0 : ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
     }
 
+    /**
+     * Makes the first append start after {@code replicatedIndex}, which all followers of the previous leader had, if that adds
+     * at most a chunk. A follower that lacks the last few entries would otherwise cost two round trips of probes.
+     */
+    void rewindToReplicatedIndex(long replicatedIndex) {
+        if (replicatedIndex >= Math.max(1, log.getBaseIndex())
+                && replicatedIndex < log.getLastIndex()
+                && log.countBytes(replicatedIndex, log.getLastIndex()) <= settings.chunkBytes()) {
+            nextIndex = replicatedIndex + 1;
+            windowBaseIndex = replicatedIndex;
+        }
+    }
+
     Replica getReplica() {
         return replica;
     }

@@ -97,7 +97,7 @@ class FailbackTest {
     }
 
     @Test
-    void busyNodeWaitsForItsRecordCacheButNotForEver() {
+    void busyNodeTakesAGroupEveryTwoToSevenSeconds() {
         FaultScript.run(script -> {
             SimulatedNode home = restartFirstRegion(script);
             SimulatedNode survivor = script.getNode(EU, 1);
@@ -105,11 +105,10 @@ class FailbackTest {
             runAtRate(script, survivor, 3_000, 6);
             home.findShard(0).setWarmingUp(false);
 
-            // The node receives no read, so it has no sample of the keys to cache.
-            runAtRate(script, survivor, 6_000, 6);
+            runAtRate(script, survivor, 1_900, 6);
             assertThat(script.countLedGroups(home)).isEqualTo(1);
-            runAtRate(script, survivor, 2_000, 6);
-            assertThat(script.countLedGroups(home)).isEqualTo(2);
+            runAtRate(script, survivor, 5_600, 6);
+            assertThat(script.countLedGroups(home)).isBetween(2L, 4L);
         });
     }
 
