@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -108,19 +107,13 @@ public final class BenchRun implements AutoCloseable {
     }
 
     private int[] findStandIns() {
-        int[] standIns = IntStream.range(0, regions.getRegionNames().size()).toArray();
-        // The region of an earlier fault may not be live yet.
-        BitSet faultyRegions = new BitSet();
-        for (Workload.Fault fault : workload.faults()) {
-            FaultRunner.Target.resolve(cluster.getTopology(), fault.target())
-                    .nodeRegions()
-                    .values()
-                    .forEach(region -> {
-                        standIns[region] = regions.findStandIn(region, faultyRegions);
-                        faultyRegions.set(region);
-                    });
-        }
-        return standIns;
+        return regions.findStandIns(workload.faults().stream()
+                .flatMap(fault ->
+                        FaultRunner.Target.resolve(cluster.getTopology(), fault.target())
+                                .nodeRegions()
+                                .values()
+                                .stream())
+                .toList());
     }
 
     private RunResult measureShare(GeneratorGroup group, List<String> initialNotes)

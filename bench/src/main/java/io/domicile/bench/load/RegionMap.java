@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,9 +91,12 @@ final class RegionMap {
         return routes.liveRegions[region];
     }
 
-    /** Returns the region in which the clients of {@code region} continue while it and {@code downRegions} are down. */
-    int findStandIn(int region, BitSet downRegions) {
-        return findNearestPeer(region, downRegions);
+    /** Returns, by region, where the clients run while all of {@code down} are. A jurisdiction without any other uses its first. */
+    int[] findStandIns(Collection<Integer> down) {
+        BitSet downRegions = createBitSet(down);
+        return IntStream.of(new Routes(downRegions, downRegions).liveRegions)
+                .map(region -> downRegions.get(region) ? getRegion(getJurisdiction(region), 0) : region)
+                .toArray();
     }
 
     int findLiveRegion(int jurisdiction, int home) {

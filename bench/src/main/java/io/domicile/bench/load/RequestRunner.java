@@ -114,7 +114,8 @@ final class RequestRunner {
     }
 
     /** One request at a time. The client's thread checks a result, and the worker's does everything else. */
-    @SuppressWarnings("NullAway.Init") // beginRequest sets the fields.
+    // beginRequest sets the fields, and the customer stays the same until the request has finished.
+    @SuppressWarnings({"NullAway.Init", "SynchronizeOnNonFinalField"})
     private final class Execution implements ResultListener, Runnable {
         private CheckedRequest request;
         private Customer customer;

@@ -4,7 +4,6 @@ import io.domicile.bench.check.Customer;
 import io.domicile.bench.workload.RequestStream;
 import io.domicile.bench.workload.Workload;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -76,19 +75,16 @@ final class ThreadLayout {
         customers.forEach(customer -> rates[RequestRunner.getHomeRegion(customer)] += peakRate / customers.size());
 
         // A region whose stand-in has no room for it shares that one's threads from the start.
-        int[] owners = IntStream.range(0, rates.length).toArray();
-        for (int region = 0; region < rates.length; region++) {
-            int source = owners[region];
-            int target = owners[standIns[region]];
-            if (source != target && rates[source] + rates[target] > MAX_RATE_PER_POOL) {
-                rates[target] += rates[source];
-                rates[source] = 0;
-                Arrays.setAll(owners, other -> owners[other] == source ? target : owners[other]);
-            }
-        }
+        double[] outageRates = new double[rates.length];
+        IntStream.range(0, rates.length).forEach(region -> outageRates[standIns[region]] += rates[region]);
+        int[] owners = IntStream.range(0, rates.length)
+                .map(region -> outageRates[standIns[region]] > MAX_RATE_PER_POOL ? standIns[region] : region)
+                .toArray();
+        double[] ownerRates = new double[rates.length];
+        IntStream.range(0, rates.length).forEach(region -> ownerRates[owners[region]] += rates[region]);
 
         ThreadLayout layout =
-                assignPools(rates, Math.clamp((long) Math.ceil(peakRate / RATE_PER_THREAD), 1, coreCount));
+                assignPools(ownerRates, Math.clamp((long) Math.ceil(peakRate / RATE_PER_THREAD), 1, coreCount));
         return new ThreadLayout(
                 layout.threadCount,
                 workload.clientsPerRegion(),

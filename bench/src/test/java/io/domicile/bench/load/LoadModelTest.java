@@ -88,7 +88,8 @@ class LoadModelTest {
         List<Customer> customers =
                 new Population(workload, new ContentGenerator(1), regions, GeneratorShare.ALL).getCustomers();
 
-        int[] standIns = {1, 1, 2, 3, 4, 5, 6, 7, 8};
+        int[] standIns = regions.findStandIns(List.of(0));
+        assertThat(regions.findStandIns(List.of(0, 1, 3, 4, 5))).containsExactly(2, 2, 2, 3, 3, 3, 6, 7, 8);
 
         List<ThreadLayout> layouts = DoubleStream.of(30_000, 300_000, 500_000, 1_000_000)
                 .mapToObj(rate -> ThreadLayout.create(
