@@ -49,7 +49,7 @@ Without load, the logs of three restarts showed: files opened from 2.0-2.2 s, li
 ## Warm-up and ramp
 
 The warm-up spent most of its 35 s waiting for timers. With a virtual clock it takes 11 s beside eight loaded nodes, and 7 s on
-an idle machine. The ramp took 30 s only to outlast the compiler, so it now waits for the compiler and then takes about 7 s.
+an idle machine. The ramp took 30 s only to outlast the compiler, so it now waits for the compiler and then takes about 7 s, or 14 s under heavy load.
 
 With a ramp of 4 s at 500,000 operations/s, the node twice returned a group whose cache misses had saturated it, and each
 transfer cost a window of 165 to 240 ms. A group now stays for at least 1.5 s.
@@ -74,12 +74,30 @@ loop only inserts the result, for about 9 µs. The loop's time in cache misses f
 At 500,000 operations/s the insertions still took 25 to 33% of a survivor's loop in the second of its backlog. They now run in
 its spare time, with a minimum share of 3%.
 
+At 450,000 operations/s and one group per second, the returning node still had 5 s with a read p99 of 133 ms. We did not profile that; by
+calculation, the misses of consecutive groups took half of its loop. A follower does not know which keys are read, so the first
+group returns cold. Its reads give the sample, from which the node caches the other groups before it takes them.
+
 ## Sharing the groups
 
 The nearer survivor wins every election. It handed over one group per 400 ms, once its measured utilization had risen, so it met
 the whole backlog alone. It now predicts its utilization from the number of groups, and hands half of them over at once.
 
+| From the election until the other survivor leads | ms | Run |
+|---|---|---|
+| After claims have shown that it is ready | 352 | Nine nodes, 450,000 operations/s |
+| Without waiting for a claim | 142; 115 | Three nodes, 90,000; 70,000 operations/s |
+
+The second row still includes two round trips in which the new leader probed for the end of the other's log. Its first append now
+starts at the index that all followers had.
+
 The support time stays at 400 ms. An outage of 400 ms would need about 250, and a pause of 300 ms would then cause an election.
+
+## A failback that never came
+
+Seeds 5027, 5513 and 7414 of `2c937c46` left a group outside its home. We suspected the new ramp. In 5027, a follower's room for
+unapplied entries was 149 B, so it accepted two entries of each window and never caught up. That room is now at least one window,
+and all three seeds pass on that commit with this change. Production settings never had less.
 
 ## A node without peers
 

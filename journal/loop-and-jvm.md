@@ -113,5 +113,5 @@ from 80% instead of 50%; that change was not timed.
 Lower inlining and unrolling limits, by node: the loop took 0.57 cores against 0.55, and the compiler 0.03 against 0.08.
 At 100,000/s they took 0.64 against 0.63, and 0.04 against 0.08.
 
-JDK 25's AOT cache was not measured. It stores profiles but no compiled code, so it would not reduce the compiler's work. It also needs a
+`failback.md` replaces this heap sizing and the warm-up's timing, and measures JDK 25's AOT cache. That cache stores profiles but no compiled code, so it would not reduce the compiler's work. It also needs a
 training run for each build and JDK; one such run recorded 75 MB per node.

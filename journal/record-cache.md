@@ -77,6 +77,7 @@ alternating periods of the same loop on a busy 32-core machine:
 | 320,000 to 640,000 | 1.8-2.4 | 2.5-2.7 |
 
 It adds work when a survivor has the least time. Limited to one pass per eight lookups, it still lost early and gained less.
+It did gain on another thread (`failback.md`).
 
 ## Wrong guesses
 
