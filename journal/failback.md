@@ -93,6 +93,25 @@ starts at the index that all followers had.
 
 The support time stays at 400 ms. An outage of 400 ms would need about 250, and a pause of 300 ms would then cause an election.
 
+## Results
+
+`bank` on nine nodes and 18 server cores, 500,000 customers, 150 s. Each row is one run, and each was void.
+
+| Build | Operations/s | Steal, cores | Write outage, ms | Leads again after, s | Read p99 of `eu-1` in the failback's worst 5 s, ms |
+|---|---|---|---|---|---|
+| Ramp of 6 s; handover after claims | 450,000 | 0.66 | 1,303 | 25 | 133 |
+| Ramp of 14 s with a filled cache; handover at once | 400,000 | 1.64 | 945 | 35 | 65 with the first group, then 13 to 16 |
+
+The rates differ, so the table does not isolate the changes. **The outage of 700 ms is missed at these rates.** In the second run both
+survivors led after about 550 ms. We assume that the rest is the backlog meeting cold caches, but did not profile it.
+Three nodes at 60,000 operations/s, which is `eu`'s share of 150,000, had 593 and 591 ms. They had 576 ms in one run before this work, so the
+early handover gains nothing at that load.
+
+The final build led again after 8.8, 6.7 and 6.3 s with 2 M customers.
+
+Four runs of `rolling-restart`, on successive builds, had slowest writes of about 330, 141, 74 and 56 ms. The second was slow before any
+restart too. We did not find the cause of the first stall, which came about 10 s after the restart.
+
 ## A failback that never came
 
 Seeds 5027, 5513 and 7414 of `2c937c46` left a group outside its home. We suspected the new ramp. In 5027, a follower's room for
