@@ -19,8 +19,8 @@ final class ThreadLayout {
     /** A quarter of what a thread can drive, so it works off a delay quickly. More threads would each pay for a cycle. */
     private static final int RATE_PER_THREAD = 40_000;
 
-    /** It leaves room for a slow host. Each further pool adds a socket to every cycle of a shard. */
-    private static final int MAX_RATE_PER_POOL = 110_000;
+    /** A thread keeps up with this at half of its speed. Each further pool adds a socket to every cycle of a shard. */
+    private static final int MAX_RATE_PER_POOL = 85_000;
 
     private static final int MIN_CONCURRENCY_PER_THREAD = 64;
 
