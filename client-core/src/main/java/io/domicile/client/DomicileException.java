@@ -1,13 +1,19 @@
 package io.domicile.client;
 
 import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.FailureCode;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A failed request. The message holds no contents. Only the blocking API fills in a stack trace. */
 public final class DomicileException extends RuntimeException {
     private static final long serialVersionUID = 1;
-    private static final String WIRE_PREFIX = "FAILURE_CODE_";
+    private static final Map<FailureCode, ErrorCode> CODES_BY_WIRE_CODE = Stream.of(ErrorCode.values())
+            .collect(Collectors.toMap(code -> FailureCode.valueOf("FAILURE_CODE_" + code.name()), code -> code));
 
     private final ErrorCode code;
     private final Failure failure;
@@ -19,14 +25,20 @@ public final class DomicileException extends RuntimeException {
     }
 
     DomicileException(Failure failure, RequestTrace trace) {
-        this(ErrorCode.valueOf(failure.getCode().name().substring(WIRE_PREFIX.length())), failure, trace, false);
+        this(Objects.requireNonNull(CODES_BY_WIRE_CODE.get(failure.getCode())), failure, trace, false);
     }
 
     private DomicileException(ErrorCode code, Failure failure, RequestTrace trace, boolean hasStackTrace) {
-        super(code.getCodeName() + ": " + failure.getDetail(), null, true, hasStackTrace);
+        super(null, null, true, hasStackTrace);
         this.code = code;
         this.failure = failure;
         this.trace = trace;
+    }
+
+    /** Builds the message on demand, because an overloaded client fails many requests whose callers read only the code. */
+    @Override
+    public String getMessage() {
+        return code.getCodeName() + ": " + failure.getDetail();
     }
 
     public ErrorCode getCode() {

@@ -24,6 +24,7 @@ final class RequestRunner {
     static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long FIRST_OVERLOAD_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(1_000);
     private static final int MAX_BACKOFF_DOUBLINGS = 4;
 
     /** The longest chain of hints outside a cutover: a third jurisdiction, the issuer, and a former residence. */
@@ -245,7 +246,9 @@ final class RequestRunner {
                 sendAttempt();
             } else {
                 recorder.countRetry(receivedNanos, code.getCodeName());
-                long backoffNanos = FIRST_BACKOFF_NANOS << Math.min(retryCount++, MAX_BACKOFF_DOUBLINGS);
+                long backoffNanos = code == ErrorCode.OVERLOADED
+                        ? FIRST_OVERLOAD_BACKOFF_NANOS << Math.min(retryCount++, MAX_BACKOFF_DOUBLINGS / 2)
+                        : FIRST_BACKOFF_NANOS << Math.min(retryCount++, MAX_BACKOFF_DOUBLINGS);
                 tasks.scheduleTask(
                         ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos), this::sendAttempt);
             }

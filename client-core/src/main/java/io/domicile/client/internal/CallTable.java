@@ -21,6 +21,7 @@ final class CallTable {
     private final ClientSettings settings;
     private final RequestIds requestIds;
     private final Failure timeoutFailure;
+    private final Failure overloadFailure;
     private @Nullable Call oldest;
     private @Nullable Call newest;
     private int callCount;
@@ -30,6 +31,10 @@ final class CallTable {
         partitionCallCounts = new int[partitionCount];
         this.requestIds = requestIds;
         this.settings = settings;
+        overloadFailure = Requests.createFailure(
+                FailureCode.FAILURE_CODE_OVERLOADED,
+                "the client's unfinished requests have reached the limit of " + settings.maxOutstandingRequests()
+                        + " or of " + settings.maxOutstandingBytes() + " bytes, or the share of this one's partition");
         timeoutFailure = Requests.createFailure(
                 FailureCode.FAILURE_CODE_UNAVAILABLE,
                 "no replica served the request within " + settings.requestTimeoutMillis() + " ms");
@@ -50,10 +55,7 @@ final class CallTable {
         long freeSlotCount = settings.maxOutstandingRequests() - (long) callCount;
         if (partitionCallCounts[call.partition] >= MAX_PARTITION_CALLS_PER_FREE_SLOT * freeSlotCount
                 || byteCount + size > settings.maxOutstandingBytes()) {
-            call.reject(Requests.createFailure(
-                    FailureCode.FAILURE_CODE_OVERLOADED,
-                    "the client already has " + callCount + " unfinished requests of " + byteCount + " bytes, "
-                            + partitionCallCounts[call.partition] + " of them in the partition of this one"));
+            call.reject(overloadFailure);
             return false;
         }
         call.timeoutMillis = Math.toIntExact(settings.requestTimeoutMillis());
