@@ -92,7 +92,7 @@ public final class CommandExecutor {
 
     /** Answers {@code request}, now or later, or returns false if it must wait for the customer's next change. */
     boolean execute(OwnedCustomer customer, RequestView request, Responder responder) {
-        return request.getMaxReadBytes() > 0 && (request.hasTransaction() || request.hasScan())
+        return (request.getMaxReadBytes() > 0 && (request.hasTransaction() || request.hasScan()))
                 ? executeWithReadLimit(customer, request, responder)
                 : executeCommand(customer, request, responder);
     }
