@@ -67,6 +67,7 @@ final class Link {
     private final ClientNetwork network;
     private final AttemptWriter attemptWriter;
     private final RandomGenerator random;
+    private final Consumer<Call> residenceLoader;
     private final Consumer<Call> rerouter;
 
     /** The calls that address the shard itself, such as lease renewals. They do not wait for {@link #maxCallId}. */
@@ -114,7 +115,9 @@ final class Link {
             AttemptWriter attemptWriter,
             RandomGenerator random,
             ResidenceLease lease,
+            Consumer<Call> residenceLoader,
             Consumer<Call> rerouter) {
+        this.residenceLoader = residenceLoader;
         this.lease = lease;
         this.address = address;
         this.region = region;
@@ -258,7 +261,7 @@ final class Link {
                 remaining > 0 && byteCount < TARGET_FRAME_BYTES;
                 remaining--) {
             Call call = sendsNewest ? queue.removeLast() : queue.remove();
-            if (call.isDone || !call.maySendAt(nowNanos)) {
+            if (call.isDone || !(call.maySendAt(nowNanos) || tryRenewResidence(call, nowNanos))) {
                 rerouter.accept(call);
             } else {
                 call.offerClockReading(clockReading, nowNanos);
@@ -370,6 +373,12 @@ final class Link {
     /** A large request that waited in the connection would leave long after its check of residence. */
     private @Nullable Call findSendableLargeCall() {
         return largeCalls.isEmpty() || network.isUploading(address) ? null : largeCalls.element();
+    }
+
+    /** A confirmation that arrived while {@code call} waited spares it a second wait at the end of the queue. */
+    private boolean tryRenewResidence(Call call, long nowNanos) {
+        residenceLoader.accept(call);
+        return call.maySendAt(nowNanos);
     }
 
     private void dropAbandonedCalls(ArrayDeque<Call> queue) {

@@ -94,7 +94,14 @@ final class Router {
                 topology,
                 location,
                 (address, region) -> new Link(
-                        address, region, network, attemptWriter, random, new ResidenceLease(cache), this::routeCall));
+                        address,
+                        region,
+                        network,
+                        attemptWriter,
+                        random,
+                        new ResidenceLease(cache),
+                        this::loadResidence,
+                        this::routeCall));
         this.residence = new ResidenceChecker(cache, calls, links, this::routeCall);
         this.overloadControl = new OverloadControl(calls, this::routeCall);
         this.fetcher = new TopologyFetcher(sharedTopology, links, random, nowNanos);
@@ -265,6 +272,10 @@ final class Router {
                 blockedGroups.add(group);
             }
         }
+    }
+
+    private void loadResidence(Call call) {
+        residence.loadCachedPlacement(call);
     }
 
     private void routeToShard(Call call, ShardAddress target) {

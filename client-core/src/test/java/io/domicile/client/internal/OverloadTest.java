@@ -22,8 +22,7 @@ class OverloadTest {
     private static final int TICKS_PER_SECOND = 100;
     private static final long TIMEOUT_MILLIS = 1_800;
 
-    private final ScriptedCluster cluster =
-            new ScriptedCluster(new ClientSettings(TIMEOUT_MILLIS, 10_000, 1 << 20, 16));
+    private ScriptedCluster cluster = new ScriptedCluster(new ClientSettings(TIMEOUT_MILLIS, 10_000, 1 << 20, 16));
 
     @BeforeEach
     void confirmResidence() {
@@ -85,6 +84,24 @@ class OverloadTest {
         cluster.advanceMillis(TIMEOUT_MILLIS);
 
         assertThat(call.getFailureCode()).isEqualTo(FailureCode.FAILURE_CODE_UNAVAILABLE);
+    }
+
+    @Test
+    void keepsTheOrderOfACallWhoseConfirmationWasRenewedWhileItWaited() {
+        cluster = new ScriptedCluster(ClientSettings.DEFAULT);
+        confirmResidence();
+        cluster.leaseScript = attempt -> null;
+        cluster.advanceMillis(10);
+        cluster.runCall(createRead(1));
+        extendWindow(0);
+        List<RecordedCall> calls = new ArrayList<>(submitWrites(2));
+        cluster.advanceMillis(1_000);
+        extendWindow(1);
+        calls.addAll(submitWrites(1));
+        cluster.advanceMillis(1_000);
+        extendWindow(1);
+
+        assertThat(calls).map(RecordedCall::hasSucceeded).containsExactly(true, true, false);
     }
 
     @Test
