@@ -13,7 +13,7 @@ of steal. Other changes landed between the runs, so no step has a latency gain o
 
 | Step | Reason | Result |
 |---|---|---|
-| Keep the whole backlog in memory (`e5e2306`) | Sending it is a copy of bytes. A delta by version needs deletion markers and a scan of each customer; the log on disk needs a reader. Neither was built. | No merge after 40 s on nine nodes. A node with a small heap still merges. |
+| Keep the whole backlog in memory (`e5e2306`) | Sending it is a copy of bytes. A delta by version needs deletion markers and a scan of each customer; the log on disk needs a reader. The [delta](deltas.md) came later. | No merge after 40 s on nine nodes. A node with a small heap still merges. |
 | Drop a backlog that exceeds the store | `SlowLinkTest` overwrites two large values, and the log sent six times what a merge does. | |
 | Hand half of a takeover to the other survivor | The nearer one won all seven groups, because its logs were newer. | On nine nodes both loops then ran 77 to 86% of the time. Half of those customers pay the longer round trip, so it happens only under load. |
 | Send the backlog at 32 MiB/s per shard (`e5e2306`) | | Caught up in 21 s, with a read p99 of 13 to 130 ms on the survivors. |
@@ -21,6 +21,18 @@ of steal. Other changes landed between the runs, so no step has a latency gain o
 | 2.5 times or 40 s, in appends of 42 KB; gaps wait 500 ms | The loops had no 8% to spare. | After 60 s at 60,000 operations/s in one jurisdiction: 47 s, without a merge. |
 | Pause the failback while the node is the busier one, and hand groups back when its ticks come late | A cold node with too many groups made requests wait for 10 s. Running time does not show this, since a loop fills spare time with shorter cycles. | On nine nodes it returned its first group after 0.4 s, and its worst window had a p99 of 175 ms. |
 | Start the ramp when all groups have caught up | The slower catch-up outlasted a ramp that the idle catalog group had started, and six groups moved at once. | |
+
+## At 500,000 operations/s
+
+| Step | Reason | Result |
+|---|---|---|
+| Send at 3 times the write rate, or within 30 s | Sending took only 1 to 2% of the sender's loop in a profile. | On nine nodes, caught up in 25 s after an outage of 36 s. The survivors were saturated before the return, and their p99 reached 320 ms. |
+| Back to 2.5 times or 40 s | The receiver wrote 75 MB/s against the survivors' 40, at 15,000 writes/s, and all nodes share one disk. | |
+| Send the paced backlog in the loop's spare time | Requests then come first, unless the backlog is behind its schedule. | |
+| Count a returning node as the farthest follower | Its acknowledgements complete no commit until it has caught up. | |
+| Reserve heap for the backlog before an outage | A heap that grows during the outage takes page faults on the loop. | |
+
+The last four steps were not measured alone. [A second failure](second-failure.md) ends the pacing.
 
 ## Compiler options that lost
 
