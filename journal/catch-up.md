@@ -29,7 +29,7 @@ of steal. Other changes landed between the runs, so no step has a latency gain o
 | Send at 3 times the write rate, or within 30 s | Sending took only 1 to 2% of the sender's loop in a profile. | On nine nodes, caught up in 25 s after an outage of 36 s. The survivors were saturated before the return, and their p99 reached 320 ms. |
 | Back to 2.5 times or 40 s | The receiver wrote 75 MB/s against the survivors' 40, at 15,000 writes/s, and all nodes share one disk. | |
 | Send the paced backlog in the loop's spare time | Requests then come first, unless the backlog is behind its schedule. | |
-| Count a returning node as the farthest follower | Its acknowledgements complete no commit until it has caught up. | |
+| Count a returning node as the farthest follower | The survivors exchanged a frame with it in every cycle, and their commits depended on a cold process. | |
 | Reserve heap for the backlog before an outage | A heap that grows during the outage takes page faults on the loop. | |
 
 The last four steps were not measured alone. [A second failure](second-failure.md) ends the pacing.
