@@ -24,6 +24,7 @@ class EntryRingTest {
 
     private final EntryRing ring = new EntryRing();
     private final TreeMap<Long, FilledEntry> expectedEntries = new TreeMap<>();
+    private final TreeMap<Long, Long> appendedSizes = new TreeMap<>();
     private final Set<byte[]> usedArrays = Collections.newSetFromMap(new IdentityHashMap<>());
 
     /** An entry whose bytes all equal its term, which is from 1 to 127. */
@@ -90,6 +91,7 @@ class EntryRingTest {
     private void appendEntry(FilledEntry entry) {
         ring.appendEntry(entry);
         expectedEntries.put(ring.getLastIndex(), entry);
+        appendedSizes.put(ring.getLastIndex(), (long) entry.getSizeBytes());
         usedArrays.add(ring.readEntry(ring.getLastIndex(), new Slice()).getArray());
     }
 
@@ -123,6 +125,7 @@ class EntryRingTest {
             byte[] expectedBytes = new byte[expected.getSizeBytes()];
             expected.copyTo(expectedBytes, 0);
             assertThat(ring.getTerm(index)).isEqualTo(expected.getTerm());
+            assertThat(ring.getEndOffset(index) - ring.getEndOffset(index - 1)).isEqualTo(appendedSizes.get(index));
             assertThat(ring.readEntry(index, new Slice()).toByteArray()).isEqualTo(expectedBytes);
         });
         List<Long> indexes = new ArrayList<>();
