@@ -41,6 +41,8 @@ class CoreRulesTest {
         noClasses()
                 .that()
                 .doNotBelongToAnyOf(Shard.class, Host.class)
+                .and()
+                .doNotHaveFullyQualifiedName("io.domicile.core.ShardComponents")
                 .should()
                 .dependOnClassesThat()
                 .belongToAnyOf(Host.class)

@@ -200,7 +200,8 @@ enum PlantedBug {
             Invariant.DURABILITY),
     UNKNOWN_OUTCOME_REPORTED_AS_DEFINITE(
             "client.internal.Call", "hasUnknownOutcome |= canChangeState();", "", Invariant.HISTORY),
-    DEPARTURE_NOT_LISTED("core.Shard", "placementFeed.addDeparture(digest);", "", Invariant.RESIDENCY),
+    DEPARTURE_NOT_LISTED(
+            "core.ShardCallbacks", "components.placementFeed.addDeparture(digest);", "", Invariant.RESIDENCY),
     LISTED_DEPARTURE_IGNORED(
             "client.internal.ResidenceLease", "cache.revokeConfirmation(index, sentNanos);", "", Invariant.RESIDENCY),
     DEPARTED_NEIGHBOR_CONFIRMED(

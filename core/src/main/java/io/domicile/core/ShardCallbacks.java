@@ -1,0 +1,154 @@
+package io.domicile.core;
+
+import io.domicile.core.lease.Heartbeats;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.Partition;
+import io.domicile.core.partition.PartitionListener;
+import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.HeartbeatReply;
+import io.domicile.protocol.wire.PeerFrameOrBuilder;
+import io.domicile.protocol.wire.RejectionReason;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the lower layers to the ones that are built on them. */
+final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
+    private final Shard shard;
+
+    ShardCallbacks(Shard shard) {
+        this.shard = shard;
+    }
+
+    @Override
+    public void requestCopy(Partition partition, Digest digest, long minSequence) {
+        shard.getComponents().catchUp.requestCopy(partition, digest, minSequence);
+    }
+
+    @Override
+    public void requestMerge(Partition partition, RemoteReplica leader) {
+        shard.getComponents().catchUp.requestMerge(partition, leader, () -> {});
+    }
+
+    @Override
+    public boolean isMerging(Partition partition) {
+        return shard.getComponents().catchUp.isMerging(partition);
+    }
+
+    @Override
+    public boolean isMergeRunning(Partition partition) {
+        return shard.getComponents().catchUp.isMergeRunning(partition);
+    }
+
+    @Override
+    public boolean isRecoveryCommanded() {
+        return shard.getComponents().recovery.isOrdered();
+    }
+
+    @Override
+    public void observeIncarnations(Peer peer, PeerFrameOrBuilder reply) {
+        ShardComponents components = shard.getComponents();
+        components.incarnations.raiseHighest(reply.getHeartbeatReply().getHighestIncarnation());
+        reply.getHeartbeatReply().getForeignIncarnationsMap().forEach(components.moveDriver::observeIncarnation);
+        if (reply.getIncarnation() > components.incarnations.getCurrent()
+                && !components.recovery.tryJoin(reply.getIncarnation())) {
+            rejectDisk(peer, RejectionReason.REJECTION_REASON_OLD_INCARNATION);
+        }
+    }
+
+    @Override
+    public void notifyGeneration(Digest digest, int generation) {
+        ShardComponents components = shard.getComponents();
+        components.purger.noteGeneration(digest, generation);
+        components.catchUp.eraseCustomer(digest);
+    }
+
+    @Override
+    public long getMaxApplyBytes() {
+        return shard.getComponents().checkpointer.getMaxApplyBytes();
+    }
+
+    @Override
+    public boolean hasBacklogCapacity() {
+        return shard.getComponents().logRetention.hasBacklogCapacity();
+    }
+
+    @Override
+    public int getLaggingGroupCount() {
+        return shard.getComponents().logRetention.getLaggingGroupCount();
+    }
+
+    @Override
+    public void compactLogs() {
+        shard.getComponents().logRetention.compactLogs();
+    }
+
+    @Override
+    public void requestPurge() {
+        shard.getComponents().purger.requestPurge();
+    }
+
+    @Override
+    public void requestFullPurge() {
+        shard.getComponents().purger.requestFullPurge(() -> {});
+    }
+
+    @Override
+    public void notifyPlacementChange(Digest digest, CustomerHeader previous, CustomerHeader header) {
+        ShardComponents components = shard.getComponents();
+        int home = header.getPlacement().getHome();
+        if (Customers.isResident(previous) && !Customers.isResident(header)) {
+            components.placementFeed.addDeparture(digest);
+        } else if (Customers.isResident(previous)
+                && home != previous.getPlacement().getHome()) {
+            components.placementFeed.addRehome(digest, home);
+        }
+    }
+
+    @Override
+    public void notifyMoveChange(Digest digest) {
+        shard.getComponents().moveDriver.wakeCustomer(digest);
+    }
+
+    @Override
+    public void notifyLeadership(Partition partition) {
+        shard.getComponents().moveDriver.resume(partition);
+    }
+
+    @Override
+    public void notifyRemoval(Partition partition) {
+        ShardComponents components = shard.getComponents();
+        components.catchUp.removePartition(partition);
+        components.placementFeed.revokeLeases();
+    }
+
+    @Override
+    public void distrustDisk() {
+        shard.distrustDisk();
+        shard.getDiskListener().handleOldDisk();
+    }
+
+    @Override
+    public @Nullable RejectionReason findRejectionReason(int nodeId, HeartbeatReply reply) {
+        return shard.getComponents().holders.isRetiredAnywhere(nodeId, reply.getDiskId())
+                ? RejectionReason.REJECTION_REASON_RETIRED
+                : null;
+    }
+
+    @Override
+    public void rejectDisk(Peer peer, RejectionReason reason) {
+        shard.getDiskListener()
+                .handleRejectedDisk(DiskRejections.describeRejection(shard.getComponents().localShard, peer, reason));
+    }
+
+    @Override
+    public boolean isEarlierDisk(int nodeId, long diskId, long otherDiskId) {
+        return shard.getComponents().holders.isEarlierDisk(nodeId, diskId, otherDiskId);
+    }
+
+    @Override
+    public void attestRetirement(int nodeId, long diskId) {
+        shard.getComponents().holders.attestRetirement(nodeId, diskId);
+    }
+}

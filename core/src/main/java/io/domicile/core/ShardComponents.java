@@ -1,0 +1,326 @@
+package io.domicile.core;
+
+import io.domicile.core.host.Host;
+import io.domicile.core.host.Network;
+import io.domicile.core.host.ShardIdentity;
+import io.domicile.core.host.ShardSettings;
+import io.domicile.core.lease.Heartbeats;
+import io.domicile.core.merge.CatchUp;
+import io.domicile.core.move.Border;
+import io.domicile.core.move.BorderInbox;
+import io.domicile.core.move.Locator;
+import io.domicile.core.move.MoveDriver;
+import io.domicile.core.partition.Bootstrap;
+import io.domicile.core.partition.CachePrefill;
+import io.domicile.core.partition.Checkpointer;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.GroupFactory;
+import io.domicile.core.partition.HolderRegistry;
+import io.domicile.core.partition.LogRetention;
+import io.domicile.core.partition.MarkerRetention;
+import io.domicile.core.partition.Partition;
+import io.domicile.core.partition.Partitions;
+import io.domicile.core.partition.Purger;
+import io.domicile.core.partition.ReplicaLifecycle;
+import io.domicile.core.partition.Router;
+import io.domicile.core.partition.WaitList;
+import io.domicile.core.peer.Peers;
+import io.domicile.core.peer.Session;
+import io.domicile.core.peer.Witnesses;
+import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.recovery.RecoveryCoordinator;
+import io.domicile.core.request.CommandExecutor;
+import io.domicile.core.request.HotCustomers;
+import io.domicile.core.request.PlacementFeed;
+import io.domicile.core.request.Relay;
+import io.domicile.core.request.RequestHandler;
+import io.domicile.core.request.ResponseWriter;
+import io.domicile.core.runtime.BackgroundSigner;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Durability;
+import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.LoopScheduler;
+import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.runtime.SteadyClock;
+import io.domicile.core.runtime.WorkClass;
+import io.domicile.core.scrub.Scrubber;
+import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.wire.Volume;
+import io.domicile.storage.RecordStore;
+import io.domicile.storage.WriteAheadLog;
+import io.domicile.storage.schedule.Scheduler;
+import java.util.random.RandomGenerator;
+
+/** Constructs the parts of one {@link Shard}, and passes each the devices and services that its constructor names. */
+final class ShardComponents {
+    final LocalShard localShard;
+    final LocalClock clock;
+    final Scheduler scheduler;
+    final Counters counters;
+    final LoopScheduler loopScheduler;
+    final ShardHealth health;
+    final WriteAheadLog log;
+    final RecordStore store;
+    final Durability durability;
+    final Incarnations incarnations;
+    final Session session;
+    final WaitList waitList = new WaitList();
+    final Customers customers;
+    final Peers peers;
+    final Partitions partitions;
+    final LogRetention logRetention;
+    final MarkerRetention markerRetention;
+    final ReplicaLifecycle lifecycle;
+    final Border border;
+    final Heartbeats heartbeats;
+    final Witnesses witnesses;
+    final Bootstrap bootstrap;
+    final HolderRegistry holders;
+    final RecoveryCoordinator recovery;
+    final Checkpointer checkpointer;
+    final Purger purger;
+    final CatchUp catchUp;
+    final Scrubber scrubber;
+    final CachePrefill cachePrefill;
+    final MoveDriver moveDriver;
+    final Locator locator;
+    final BorderInbox borderInbox;
+    final OperatorCommands operatorCommands;
+    final RequestHandler requests;
+    final PlacementFeed placementFeed;
+    final FrameValidator validator;
+    final PeerInbox peerInbox;
+
+    private final ShardSettings settings;
+    private final SteadyClock steadyClock;
+
+    /** Builds the parts from the lowest layer up. They call {@code callbacks} only after this has returned. */
+    ShardComponents(ShardIdentity identity, ShardSettings settings, Host host, ShardCallbacks callbacks) {
+        this.settings = settings;
+        log = host.log();
+        store = host.store();
+        scheduler = host.scheduler();
+        Network network = host.network();
+        RandomGenerator random = host.random();
+        Volume volume = host.volume();
+        localShard = new LocalShard(identity);
+        clock = new LocalClock(host.clock(), random);
+        counters = new Counters();
+        loopScheduler = new LoopScheduler(clock, counters);
+        store.setCacheFillExecutor(loopScheduler.createExecutor(WorkClass.CACHE_FILL));
+        placementFeed = new PlacementFeed(random);
+        durability = new Durability(log, () -> counters.count(Counter.LOG_SYNCS));
+        incarnations = new Incarnations(durability);
+        health = new ShardHealth(log, store, durability, settings.checkpointBytes(), settings.busyRequestRate());
+        BackgroundSigner signer = new BackgroundSigner(host.signer(), host.computeQueue());
+
+        session = new Session(settings, clock, random, log, durability);
+        steadyClock = new SteadyClock(clock, random, durability);
+        customers = new Customers(store, steadyClock);
+        peers = new Peers(localShard, settings, clock, counters, network, log, durability, incarnations, session);
+        partitions = new Partitions(localShard, store);
+
+        markerRetention = new MarkerRetention(clock, store, partitions);
+        logRetention = new LogRetention(settings, counters, store, partitions);
+        heartbeats = createHeartbeats(network, callbacks);
+        checkpointer = createCheckpointer();
+        purger = new Purger(clock, counters, log, store, checkpointer);
+        GroupFactory groupFactory = new GroupFactory(
+                localShard, settings, clock, counters, health, durability, partitions, callbacks, loopScheduler);
+        lifecycle = new ReplicaLifecycle(
+                localShard,
+                clock,
+                counters,
+                network,
+                signer,
+                volume,
+                partitions,
+                peers,
+                customers,
+                purger,
+                callbacks,
+                replicas ->
+                        new Partition(clock, counters, health, replicas, customers, waitList, groupFactory, callbacks));
+        bootstrap = new Bootstrap(localShard, session, partitions);
+        holders = new HolderRegistry(localShard, clock, counters, partitions, peers, lifecycle);
+
+        catchUp = createCatchUp(host, random);
+        cachePrefill = new CachePrefill(localShard, loopScheduler, customers, heartbeats);
+        scrubber = new Scrubber(
+                localShard, settings, clock, random, counters, health, loopScheduler, partitions, customers);
+        Router router =
+                new Router(settings, clock, counters, partitions, customers, waitList, heartbeats, loopScheduler);
+        border = new Border(localShard, counters, network, incarnations);
+        witnesses = new Witnesses(
+                localShard,
+                clock,
+                log,
+                incarnations,
+                session,
+                peers,
+                border::sendToNode,
+                this::hasReplicatedState,
+                callbacks::distrustDisk);
+        moveDriver = createMoveDriver(network, volume, signer, router);
+        locator = new Locator(localShard, settings, clock, random, border);
+        recovery = createRecoveryCoordinator(random);
+        borderInbox = new BorderInbox(
+                settings,
+                clock,
+                counters,
+                health,
+                loopScheduler,
+                incarnations,
+                router,
+                border,
+                moveDriver,
+                locator,
+                recovery::receiveBorderMessage);
+        operatorCommands = new OperatorCommands(
+                localShard, counters, health, store, partitions, customers, holders, recovery, moveDriver);
+        requests = createRequestHandler(router);
+        validator = new FrameValidator(partitions, borderInbox);
+        peerInbox = createPeerInbox();
+    }
+
+    void replayLog() {
+        log.replay(record -> LogReplay.replay(lifecycle, session, peers, incarnations, steadyClock, record));
+        lifecycle.finishReplay();
+    }
+
+    private Heartbeats createHeartbeats(Network network, ShardCallbacks callbacks) {
+        return new Heartbeats(
+                localShard,
+                settings,
+                clock,
+                counters,
+                health,
+                network,
+                incarnations,
+                session,
+                peers,
+                partitions,
+                callbacks);
+    }
+
+    private Checkpointer createCheckpointer() {
+        return new Checkpointer(
+                settings,
+                clock,
+                steadyClock,
+                scheduler,
+                loopScheduler,
+                counters,
+                log,
+                store,
+                incarnations,
+                partitions,
+                peers);
+    }
+
+    private CatchUp createCatchUp(Host host, RandomGenerator random) {
+        return new CatchUp(
+                localShard,
+                settings,
+                clock,
+                random,
+                counters,
+                health,
+                loopScheduler,
+                host.computeQueue(),
+                store,
+                partitions,
+                customers,
+                checkpointer);
+    }
+
+    private MoveDriver createMoveDriver(Network network, Volume volume, BackgroundSigner signer, Router router) {
+        return new MoveDriver(
+                localShard,
+                settings,
+                clock,
+                counters,
+                loopScheduler,
+                network,
+                incarnations,
+                signer,
+                volume,
+                partitions,
+                customers,
+                router,
+                border,
+                peers,
+                purger);
+    }
+
+    private RecoveryCoordinator createRecoveryCoordinator(RandomGenerator random) {
+        return new RecoveryCoordinator(
+                localShard,
+                settings,
+                clock,
+                random,
+                counters,
+                health,
+                durability,
+                incarnations,
+                session,
+                partitions,
+                customers,
+                catchUp,
+                border,
+                placementFeed::revokeLeases);
+    }
+
+    private RequestHandler createRequestHandler(Router router) {
+        ResponseWriter responses = new ResponseWriter(incarnations);
+        CommandExecutor executor = new CommandExecutor(
+                localShard,
+                settings,
+                clock,
+                steadyClock,
+                counters,
+                health,
+                store,
+                incarnations,
+                moveDriver,
+                locator,
+                responses);
+        Relay relay = new Relay(settings, clock, counters);
+        return new RequestHandler(
+                localShard,
+                counters,
+                session,
+                partitions,
+                customers,
+                router,
+                executor,
+                responses,
+                relay,
+                new HotCustomers(settings, clock, health, loopScheduler),
+                placementFeed,
+                operatorCommands::execute);
+    }
+
+    private PeerInbox createPeerInbox() {
+        return new PeerInbox(
+                store,
+                session,
+                peers,
+                partitions,
+                new PeerFrameReader(validator),
+                heartbeats,
+                bootstrap,
+                holders,
+                catchUp,
+                scrubber,
+                moveDriver,
+                requests,
+                borderInbox);
+    }
+
+    private boolean hasReplicatedState() {
+        return recovery.hasData() || !partitions.getGroups().stream().allMatch(RaftGroup::isEmpty);
+    }
+}
