@@ -61,7 +61,8 @@ final class RandomMessages {
                         .findValueByNumberCreatingIfUnknown(
                                 random.nextInt(field.getEnumType().getValues().size() + 1));
             case MESSAGE -> fillFields(parent.newBuilderForField(field), random).build();
-            case FLOAT, DOUBLE -> throw new IllegalArgumentException("no schema has a floating-point field");
+            case FLOAT -> Float.intBitsToFloat(random.nextInt());
+            case DOUBLE -> Double.longBitsToDouble(random.nextLong());
         };
     }
 }
