@@ -76,8 +76,9 @@ public final class BorderInbox {
         this.driver = driver;
         this.locator = locator;
         destination = new Destination(counters, border);
-        stager = new ChunkStager(counters, health, border);
+
         stagingTask = scheduler.createTask(WorkClass.MOVE, this::dispatchQueuedChunk);
+        stager = new ChunkStager(settings, counters, health, border, this::resumeStaging);
         maxQueuedBytes = settings.getMoveWindowBytes();
     }
 
@@ -164,11 +165,22 @@ public final class BorderInbox {
         }
     }
 
+    private void resumeStaging() {
+        if (!queuedChunks.isEmpty()) {
+            stagingTask.wakeTask();
+        }
+    }
+
     private boolean dispatchQueuedChunk() {
         while (!queuedChunks.isEmpty()) {
+            boolean isExpired = clock.getNowMillis() >= queuedChunks.element().deadlineMillis();
+            if (!isExpired && stager.isSaturated()) {
+                stagingTask.wakeTaskAt(clock.getNowMillis());
+                return false;
+            }
             QueuedChunk queued = queuedChunks.remove();
             queuedBytes -= queued.byteCount();
-            if (clock.getNowMillis() < queued.deadlineMillis()) {
+            if (!isExpired) {
                 router.dispatch(queued.task());
                 break;
             }

@@ -1,6 +1,7 @@
 package io.domicile.core.move;
 
 import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
@@ -28,20 +29,29 @@ import io.domicile.protocol.wire.StreamChunk;
  * are pipelined like writes.
  */
 final class ChunkStager {
-    /** About half of a follower's replication window, so that other customers' writes do not wait behind chunks. */
-    private static final int MAX_UNCOMMITTED_CHUNKS = 48;
-
-    private static final int MAX_UNCOMMITTED_FRAGMENTS = 4;
+    /** In multiples of {@link ShardSettings#chunkBytes}. It leaves room in a follower's window for other customers' writes. */
+    private static final int MAX_UNCOMMITTED_CHUNKS = 6;
 
     private final Counters counters;
     private final ShardHealth health;
     private final Border border;
+    private final Runnable onCommitted;
+    private final long maxUncommittedBytes;
     private final ProtoWriter encodedChange = new ProtoWriter();
+    private long uncommittedBytes;
 
-    ChunkStager(Counters counters, ShardHealth health, Border border) {
+    /** {@code onCommitted} runs whenever a chunk is committed or abandoned. */
+    ChunkStager(ShardSettings settings, Counters counters, ShardHealth health, Border border, Runnable onCommitted) {
         this.counters = counters;
         this.health = health;
         this.border = border;
+        this.onCommitted = onCommitted;
+        maxUncommittedBytes = (long) MAX_UNCOMMITTED_CHUNKS * settings.chunkBytes();
+    }
+
+    /** Returns whether all but the first and the final chunks of moves must wait for a commit or a checkpoint. */
+    boolean isSaturated() {
+        return uncommittedBytes >= maxUncommittedBytes || health.isCheckpointLagging();
     }
 
     /** Returns false if the chunk must wait for a checkpoint, or for an earlier chunk to arrive or to commit. */
@@ -63,7 +73,8 @@ final class ChunkStager {
             counters.count(Counter.MOVE_CHUNKS_REFUSED);
         } else if (data.getIndex() < proposedCount) {
             sendAcknowledgement(message, createAcknowledgement(data, committedCount));
-        } else if (data.getIndex() > proposedCount || mustWait(message.getChunk(), proposedCount - committedCount)) {
+        } else if (data.getIndex() > proposedCount
+                || (data.getIndex() > 0 && !message.getChunk().hasFinalState() && isSaturated())) {
             return false;
         } else if (data.getIndex() == 0 && !hasResumedChunks(customer, stagedStream, message.getChunk())) {
             counters.count(Counter.MOVE_RESUMPTIONS_REFUSED);
@@ -94,12 +105,6 @@ final class ChunkStager {
                 : resumedStream == customer.getPlacement().getResumedStream();
     }
 
-    private boolean mustWait(MoveChunk chunk, long uncommittedCount) {
-        StreamChunk data = chunk.getData();
-        return uncommittedCount >= (data.getIncomplete() ? MAX_UNCOMMITTED_FRAGMENTS : MAX_UNCOMMITTED_CHUNKS)
-                || (data.getIndex() > 0 && !chunk.hasFinalState() && health.isCheckpointLagging());
-    }
-
     private void stageChunk(OwnedCustomer customer, BorderMessage message) {
         StreamChunk data = message.getChunk().getData();
         // The proposal outlives this call, and must not retain the contents.
@@ -116,7 +121,11 @@ final class ChunkStager {
                 counters.count(Counter.MOVE_CHUNKS_REFUSED);
                 return;
             }
+            int byteCount = encodedChange.getLength();
+            uncommittedBytes += byteCount;
             customer.propose(encodedChange.getSlice(), committed -> {
+                uncommittedBytes -= byteCount;
+                onCommitted.run();
                 if (committed) {
                     sendAcknowledgement(address, acknowledgement);
                 }
