@@ -27,13 +27,21 @@ and a cgroup left 140 to 180 MB of page cache for 3.8 GB. The third column sampl
 
 With 14.4 GB of data in 3.4 GB of memory, the p99 was 15 and 29 ms at 2,500 operations/s. An earlier build gave 53 and 78 ms
 at 5,000 on six cores. **No load passed.** The shards no longer wait for the disk, but they waited for a core 14 to 39% of the time,
-and this machine fails the limits in memory too. A quiet machine was not tried.
+and this machine fails the limits in memory too.
 
 A load costs 110 to 170 µs of CPU time here, much of it in wake-ups and virtual device exits. One thread now reads up to
 four ranges of a task; that change was not measured alone.
+
+## Overlapped reads
+
+At 20,000 operations/s in one jurisdiction, that machine was short of CPU time. Loads, checkpoints and the cleaner now start
+several reads at once with `madvise`, which needs no more threads. A load reuses its buffer and takes at most two rounds, and the
+record cache does not read ahead while the page cache misses. These changes were not timed one by one.
+
+With 14.5 GB in 3.6 GB, the p99 is now 7.6 and 15 ms at 8,000 operations/s; load threads wait 3.2 cores for 0.8 that they use.
+On 18 cores, with the page cache evicted instead of limited, 30,000 operations/s passed with 2.8 and 7.1 ms.
 
 ## What went wrong
 
 - The simulator's disk reports a miss at a fixed interval. Two of its seeds then failed liveness: on a slow disk, 32 rounds
   of loads outlasted the timeout of a request or a copy, which started again. The rounds now also end after 250 ms.
-- Checkpoints still read what they merge one customer at a time. That did not limit these rates, and higher ones were not run.
