@@ -1,7 +1,7 @@
 # Comparing with RheaKV and etcd
 
 The target is 5 times RheaKV's `kv` operations per server CPU second. The ratio was 1.05 at `7e67a02` (1.06, 1.05 and 0.92 by
-round), to which the first four sections refer, 1.5 to 1.6 at `1ff30ee`, and 1.9 at `7174196` after a longer warm-up. The method and the hardware are in [docs/comparison.md](../docs/comparison.md).
+round), to which the first four sections refer, 1.5 to 1.6 at `1ff30ee`, 1.9 at `7174196` after a longer warm-up, and 2.0 to 2.4 at `54f88f10`. The method and the hardware are in [docs/comparison.md](../docs/comparison.md).
 
 ## Design
 
@@ -110,7 +110,18 @@ Single requests at `98d27b1`, in ms, one run. In the first pass, a put of 4 MiB 
 
 ## Third comparison
 
-`docs/comparison.md` has the figures of `7174196`, with the rewritten data path. With the usual warm-up of 25 s **there was no gain:**
+These are the medians of `7174196`, with the rewritten data path, on two 8-core machines.
+
+| Machine | Store | Warm-up, s | Operations/s | Per server CPU second | Server cores | Get p50 / p99, ms | Put p50 / p99, ms |
+|---|---|---|---|---|---|---|---|
+| A | Domicile | 75 | 458,200 (400,700-463,200) | 98,700 (85,100-104,100) | 4.6 | 34 / 56 | 37 / 63 |
+| A | Domicile | 25 | 391,100 (285,700-403,900) | 75,600 (58,200-80,300) | 5.0 | 35 / 159 | 44 / 181 |
+| A | Domicile, 1 shard per node | 25 | 397,100 (360,500-467,600) | 91,000 (82,500-110,100) | 4.4 | 40 / 61 | 45 / 92 |
+| A | RheaKV 1.3.15, in memory, 1 group | 25 | 228,100 (198,100-289,400) | 50,700 (44,100-62,700) | 4.5 | 73 / 145 | 48 / 173 |
+| B | Domicile, 1 shard per node | 75 | 473,800 (424,500-474,200) | 121,300 (112,200-122,100) | 3.9 | 35 / 47 | 38 / 53 |
+| B | RheaKV, in memory, 1 group | 25 | 230,500 (222,400-247,200) | 51,000 (50,900-55,600) | 4.5 | 73 / 142 | 47 / 125 |
+
+With the usual warm-up of 25 s **there was no gain:**
 1.50, 1.32 and 1.54 times RheaKV by round. Each node's `heap` thread was still moving 3.7 GiB to huge pages, at 0.2 cores, until about
 70 s after the start. After 75 s the ratio is 1.9. Compilation has more time then too; the two effects were not separated.
 
@@ -127,6 +138,26 @@ Three alternating runs against the release, on a third machine, with 75 s of war
 An operation costs 10 µs, and 5 times RheaKV needs 4. In 8 s of `perf` on warm nodes, the shards had 66% of the samples, the record store 15%,
 log commits 13%, garbage collection 3% and the compiler 2%. The kernel had 29% across all threads, led by context switches. The driver's two
 threads were about 90% busy in one sample, and the shards 47%, so a faster driver might give larger batches. That was not measured.
+
+## Fourth comparison
+
+`docs/comparison.md` has the figures: `54f88f10` on 6 cores, and a build from shortly before it on 12. Domicile's adapter now reads results in place, and a node
+has one shard per two cores, as with `local start`.
+
+- A failed RheaKV run had overflowed its client's queue of 600 callbacks. With `bolt.tp.queue` raised, nine runs of nine succeeded.
+- The shared driver no longer misses the cache for its keys. It gave no clear gain: 511,000 and 522,000 operations/s, one run each.
+
+Wrong guess: a faster driver would give larger batches, and so the missing factor. In a profile at 8.6 µs per operation, only spinning and sockets
+depend on the batches. Without both, the ratio would be about 3 (extrapolated).
+
+| Work of a node | Share |
+|---|---|
+| Decoding and running requests | 26% |
+| The store's threads, mostly checkpoints | 22% |
+| Receiving appends and applying entries | 17% |
+| Sockets and TLS | 12% |
+| Log commits | 8% |
+| Spinning | 7% |
 
 ## Regression runs: `7174196` against `02d99eb`
 
