@@ -61,6 +61,10 @@ over half busy, for a reason that we did not profile. There is no run on a large
 In the first run the scrubber hashed the staged copy, with a third of the destination's loop, and the cluster had 28 elections. The later
 runs had none. A value of 4 MiB is still read, and later joined, in one step.
 
+In `large-move-failover` the copy resumed twice: after the kill of the source's leader, and after its failback. It sent about 16,900 chunks,
+against 16,700 without a fault. Each resumption first sent nothing for 11 s, on a machine that was also compiling. We suspect that the scan for
+the delta loads one extent at a time, and did not check that.
+
 ## Small moves
 
 At 55 moves/s, moves and re-homes took 3.4% of a loop, and 3.8% during an outage. Signatures were already off the loop, and no method had
