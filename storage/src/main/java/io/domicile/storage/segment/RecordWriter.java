@@ -103,7 +103,7 @@ final class RecordWriter {
         return customer != null
                 && customer.isPresent()
                 && !customer.isDamaged()
-                && (pending == null || (pending.spillingMemtable == null && pending.spilledExtents.length == 0));
+                && (pending == null || !pending.hasSpilled());
     }
 
     Import beginDeltaImport(Digest digest) {

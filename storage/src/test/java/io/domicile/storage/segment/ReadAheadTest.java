@@ -73,6 +73,30 @@ class ReadAheadTest {
     }
 
     @Test
+    void cachesNothingStaleAfterDeltaThatSpilled() {
+        createCustomers(4 << 20);
+        IntStream.range(0, 100).forEach(this::compareCustomer);
+        for (int customer = 100; customer < 140; customer++) {
+            List<StoredRecord> delta = List.of(
+                    createRecord("card/1"),
+                    createRecord("document").toBuilder()
+                            .setValue(ByteString.copyFrom(new byte[20 << 10]))
+                            .build());
+            CustomerHeader header =
+                    CustomerHeader.newBuilder().setSequence(version).build();
+            RecordStore.Import records = store.beginDeltaImport(createDigest(customer));
+            records.add(delta);
+            simulated.scheduler.runUntilIdle();
+            records.install(header);
+            model.apply(createDigest(customer), header, false, delta);
+            compareRecord(customer, "card/0");
+        }
+        simulated.scheduler.runUntilIdle();
+
+        IntStream.range(100, 140).forEach(this::compareCustomer);
+    }
+
+    @Test
     void refusesHintsWhenTheCacheIsFull() {
         createCustomers(64 << 10);
         IntStream.range(0, CUSTOMER_COUNT).forEach(this::compareCustomer);

@@ -161,7 +161,7 @@ public final class ChangeBuffer {
         Changes pending = customer.pending;
         return customer.isPresent()
                 && customer.flushing == null
-                && (pending == null || !pending.cleared)
+                && (pending == null || (!pending.cleared && !pending.hasSpilled()))
                 && customer.getUnsortedBytes() + (pending == null ? 0 : pending.memtable.getEncodedBytes())
                         <= (long) MAX_NODE_PAGES * maxPageBytes;
     }

@@ -79,4 +79,9 @@ public final class Changes {
         }
         cursor.addRuns(spilledExtents, 0, spilledExtents.length);
     }
+
+    /** Returns whether some of the records have left {@link #memtable}. */
+    public boolean hasSpilled() {
+        return spillingMemtable != null || spilledExtents.length > 0;
+    }
 }

@@ -37,7 +37,7 @@ public final class Spiller implements Job {
         changes.abandoned = true;
         buffer.releaseBytes(changes.memtable.getMemoryBytes());
         changes.memtable = buffer.createMemtable();
-        if (changes.spillingMemtable != null || changes.spilledExtents.length > 0) {
+        if (changes.hasSpilled()) {
             queueSpill(changes);
         }
     }

@@ -91,8 +91,6 @@ final class LayerReader {
 
     private static boolean isLarge(@Nullable Changes changes) {
         return changes != null
-                && (changes.memtable.getEncodedBytes() > MAX_FILTERED_MEMTABLE_BYTES
-                        || changes.spillingMemtable != null
-                        || changes.spilledExtents.length > 0);
+                && (changes.memtable.getEncodedBytes() > MAX_FILTERED_MEMTABLE_BYTES || changes.hasSpilled());
     }
 }
