@@ -42,7 +42,8 @@ final class ResidencyChecker implements PlacementTracker.MoveListener {
     }
 
     void checkDiskWrite(Device device, String text) {
-        int customerMask = Markers.findCustomers(text, true);
+        // In seed 14172, the checksum of a sector that cut a marker spelled the index of a nonexistent customer.
+        int customerMask = Markers.findCustomers(text, true) & ((1 << customers.size()) - 1);
         device.writtenCustomerMask |= customerMask;
         device.heldCustomerMask |= customerMask & ~device.restoredReplicaMask;
         for (customerMask &= ~device.restoredCustomerMask; customerMask != 0; customerMask &= customerMask - 1) {
