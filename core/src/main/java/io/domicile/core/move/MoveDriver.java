@@ -298,6 +298,8 @@ public final class MoveDriver {
         });
         if (leader == null || !header.hasUnfinishedMoves()) {
             closeTransfer(progress);
+            // A further step of this task would run a second transfer beside that of the customer's next task.
+            progress.task.cancelTask();
             progressByCustomer.remove(digest, progress);
             return false;
         }

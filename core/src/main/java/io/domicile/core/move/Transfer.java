@@ -71,6 +71,9 @@ final class Transfer {
 
     private boolean finalChunkRead;
 
+    /** The customer's version when the last batch was read. */
+    private long batchVersion;
+
     Transfer(
             ShardSettings settings,
             LocalClock clock,
@@ -130,6 +133,7 @@ final class Transfer {
      */
     long advance(OwnedCustomer customer, Move move, long maxWindowBytes, ProtoWriter batch) {
         boolean frozen = move.getState() == MoveState.MOVE_STATE_CUTTING_OVER;
+        finalChunkRead &= frozen && customer.getHeader().getVersion() == batchVersion;
         checkProgress(customer.getDigest());
         long nowMillis = clock.getNowMillis();
         if (frozen && freezeTimer.isThawDue(nowMillis, progressMillis)) {
@@ -217,6 +221,7 @@ final class Transfer {
         advanceDeltaRound();
         readAhead.consumeBytes(export.readRecords(batch, stream.getBatchBytes()));
         roundReadBytes += readsDelta ? batch.getLength() : 0;
+        batchVersion = header.getVersion();
         finalChunkRead = frozen && export.isComplete();
         // The first chunk shows that the destination is available, before any freeze.
         if (batch.getLength() > 0 || finalChunkRead || stream.getNextIndex() == 0) {

@@ -59,7 +59,10 @@ public final class LoopScheduler {
             }
         }
 
-        /** Wakes the task at the first tick from {@code newDueMillis} on. It replaces an earlier timer. */
+        /**
+         * Wakes the task at the first tick from {@code newDueMillis} on, unless another of its steps starts before. It
+         * replaces an earlier timer.
+         */
         public void wakeTaskAt(long newDueMillis) {
             cancelTimer();
             hasTimer = true;
@@ -231,7 +234,7 @@ public final class LoopScheduler {
 
     private long runNextStep(Account account) {
         Task task = account.readyTasks.getFirst();
-        task.dequeueTask();
+        task.cancelTask();
         long startNanos = clock.getNowNanos();
         stepCostFactor = 1;
         if (task.step.runStep()) {

@@ -104,6 +104,18 @@ class LoopSchedulerTest implements Clock {
     }
 
     @Test
+    void cancelsTheTimerOfAQueuedTaskWhenItsStepStarts() {
+        LoopScheduler.Task task = createNamedTask("step");
+        task.wakeTask();
+        task.wakeTaskAt(10);
+        scheduler.runSlice(CYCLE_NANOS);
+        nowNanos = 30_000_000;
+        scheduler.tick();
+        scheduler.runSlice(CYCLE_NANOS);
+        assertThat(stepNames).containsExactly("step");
+    }
+
+    @Test
     void movesAQueuedTaskToItsNewClass() {
         createNamedTask("move").wakeTask();
         LoopScheduler.Task cutover = createNamedTask("cutover");
