@@ -26,6 +26,9 @@ public abstract class Call {
     /** The value of a region index that is not known. */
     public static final int NONE = -1;
 
+    /** The client and the shard each truncate their clock to milliseconds. */
+    private static final long DEADLINE_ROUNDING_MILLIS = 2;
+
     private static final int MAX_RECORDED_REDIRECTS = 16;
 
     /** The longest timeout. The result of an older call may have expired before another attempt arrives. */
@@ -309,6 +312,11 @@ public abstract class Call {
     final boolean isOverdue(long nowNanos) {
         return getAgeMillis(nowNanos) * 3
                 >= 2 * (timeoutMillis > 0 ? timeoutMillis : ClientSettings.DEFAULT.requestTimeoutMillis());
+    }
+
+    /** Returns whether a shard may consider the deadline passed. The call itself expires only at a later tick. */
+    final boolean isPastDeadline(long nowNanos) {
+        return timeoutMillis > 0 && getAgeMillis(nowNanos) >= timeoutMillis - DEADLINE_ROUNDING_MILLIS;
     }
 
     final boolean canChangeState() {

@@ -246,7 +246,10 @@ final class Router {
             call.lastFailure = failure;
             backOff(call, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
         } else if (failure.getCode() == FailureCode.FAILURE_CODE_OVERLOADED) {
-            call.lastFailure = failure;
+            // Even an idle shard refuses an attempt at its deadline, so the earlier failure is the timeout's cause.
+            if (call.lastFailure == null || !call.isPastDeadline(nowNanos)) {
+                call.lastFailure = failure;
+            }
             backOff(call, MIN_OVERLOAD_BACKOFF_NANOS, MAX_OVERLOAD_BACKOFF_NANOS);
         } else if (call.hasUnknownOutcome && call.requestId != null) {
             calls.failCall(call, failure);

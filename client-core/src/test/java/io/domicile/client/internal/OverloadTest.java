@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OverloadTest {
     private static final int TICKS_PER_SECOND = 100;
@@ -86,6 +88,21 @@ class OverloadTest {
         assertThat(call.getFailureCode()).isEqualTo(FailureCode.FAILURE_CODE_UNAVAILABLE);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, FAILURE_CODE_OVERLOADED", "2, FAILURE_CODE_UNAVAILABLE", "0, FAILURE_CODE_UNAVAILABLE"})
+    void keepsTheEarlierFailureOnlyIfARefusalArrivesAtTheDeadline(long remainingMillis, FailureCode expectedCode) {
+        cluster.answerRequests(attempt -> null);
+        long deadlineMillis = cluster.nowMillis + TIMEOUT_MILLIS;
+        RecordedCall call = cluster.runCall(createRead(1));
+        cluster.sendResponse(getLastAttempt(), fail(FailureCode.FAILURE_CODE_UNAVAILABLE));
+        cluster.advanceMillis(TIMEOUT_MILLIS - ClientCore.TICK_MILLIS);
+        cluster.nowMillis = deadlineMillis - remainingMillis;
+        cluster.sendResponse(getLastAttempt(), fail(FAILURE_CODE_OVERLOADED));
+        cluster.advanceMillis(ClientCore.TICK_MILLIS);
+
+        assertThat(call.getFailureCode()).isEqualTo(expectedCode);
+    }
+
     @Test
     void keepsTheOrderOfACallWhoseConfirmationWasRenewedWhileItWaited() {
         cluster = new ScriptedCluster(ClientSettings.DEFAULT);
@@ -142,13 +159,13 @@ class OverloadTest {
         return calls;
     }
 
+    private ScriptedCluster.Attempt getLastAttempt() {
+        return cluster.attempts.get(cluster.attempts.size() - 1);
+    }
+
     private void extendWindow(int callCount) {
         ResponseFrame frame = ResponseFrame.newBuilder()
-                .setMaxCallId(cluster.attempts
-                                .get(cluster.attempts.size() - 1)
-                                .request()
-                                .getCallId()
-                        + callCount)
+                .setMaxCallId(getLastAttempt().request().getCallId() + callCount)
                 .build();
         cluster.core.receiveFrame(new ShardAddress(0, 0), new Slice().wrap(frame.toByteArray()));
         cluster.deliverEvents();
