@@ -239,8 +239,11 @@ final class SimulatedShard implements Network {
         String text = frame.toString(ISO_8859_1);
         environment.hashEvent(text.hashCode() + to.id);
         cluster.monitor.residency.checkMessage(machine, to, text);
-        cluster.traffic.recordMessage(
-                crossesBorder ? TrafficMeter.Kind.BORDER_FRAMES : TrafficMeter.Kind.SHARD_FRAMES, machine, to);
+        if (crossesBorder) {
+            cluster.traffic.recordBorderFrame(machine, to, frame);
+        } else {
+            cluster.traffic.recordMessage(TrafficMeter.Kind.SHARD_FRAMES, machine, to);
+        }
         long durablePosition = log.getDurablePosition();
         int timeSkipCount = cluster.network.timeSkipCount;
         sendQueues.sendFrame(target, lane, frame.size(), () -> {

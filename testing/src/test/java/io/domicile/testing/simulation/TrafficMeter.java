@@ -1,5 +1,8 @@
 package io.domicile.testing.simulation;
 
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.BorderMessage;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +28,9 @@ final class TrafficMeter {
         int sentCount;
     }
 
+    private record WitnessPair(Machine reporter, Machine witness) {}
+
+    private final Set<WitnessPair> pairsAwaitingReply = new HashSet<>();
     private final Map<Kind, Map<Machine, Usage>> usages = new EnumMap<>(Kind.class);
     private boolean started;
 
@@ -37,6 +43,21 @@ final class TrafficMeter {
             getUsage(kind, from).sentCount++;
             getUsage(kind, from).peers.add(to);
             getUsage(kind, to).peers.add(from);
+        }
+    }
+
+    /**
+     * Counts the first reply to a disk report at the time of the report. Otherwise network jitter could put the replies
+     * of {@code n + 1} periodic reports into an interval of {@code n} periods.
+     */
+    void recordBorderFrame(Machine from, Machine to, ByteString frame) {
+        BorderMessage message = Slice.copyOf(frame).parseMessage(BorderMessage.parser());
+        if (message.hasDiskReport()) {
+            pairsAwaitingReply.add(new WitnessPair(from, to));
+            recordMessage(Kind.BORDER_FRAMES, /* from= */ to, /* to= */ from);
+        }
+        if (!message.hasDiskReportReply() || !pairsAwaitingReply.remove(new WitnessPair(to, from))) {
+            recordMessage(Kind.BORDER_FRAMES, from, to);
         }
     }
 
