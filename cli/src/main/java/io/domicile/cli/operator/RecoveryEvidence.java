@@ -26,7 +26,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** The erasures and revocations that receipts and audit logs show. Only the jurisdiction of an erasure knows of it. */
+/** The erasures and revocations that receipts and audit logs show. */
 final class RecoveryEvidence {
     private static final ObjectMapper MAPPER = Json.createMapper();
 

@@ -160,14 +160,13 @@ public final class AuditLog implements AutoCloseable {
         }
         LockSupport.parkNanos(nextSyncNanos - System.nanoTime());
         waitingLines.drainTo(batch);
-        boolean hasOrder = batch.stream().anyMatch(waiting -> waiting.line() instanceof OrderLine);
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         for (WaitingLine waiting : batch) {
             text.writeBytes(StrictJson.encode(waiting.line()));
             text.write('\n');
         }
         try {
-            appendText(directory.resolve(LocalDate.now(ZoneOffset.UTC) + ".jsonl"), text.toByteArray(), hasOrder);
+            appendDurably(directory.resolve(LocalDate.now(ZoneOffset.UTC) + ".jsonl"), text.toByteArray());
             isFailing = false;
             batch.forEach(waiting -> waiting.durable().complete(true));
         } catch (IOException e) {
@@ -181,7 +180,7 @@ public final class AuditLog implements AutoCloseable {
     }
 
     /** Opens the file for each batch, so that an operator can move it away at any time. */
-    private void appendText(Path file, byte[] text, boolean syncs) throws IOException {
+    private void appendDurably(Path file, byte[] text) throws IOException {
         if (!hasCreatedDirectory) {
             createDirectory();
         }
@@ -197,10 +196,9 @@ public final class AuditLog implements AutoCloseable {
             while (output.hasRemaining()) {
                 channel.write(output, size + output.position());
             }
-            if (syncs) {
-                nextSyncNanos = System.nanoTime() + MIN_SYNC_INTERVAL_NANOS;
-                channel.force(false);
-            }
+            nextSyncNanos = System.nanoTime() + MIN_SYNC_INTERVAL_NANOS;
+            // Results need the sync too: 'region recover' repeats an erasure only if its result is 'accepted'.
+            channel.force(false);
             if (size == 0) {
                 syncDirectory(directory);
             }
