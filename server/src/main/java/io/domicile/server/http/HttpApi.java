@@ -90,7 +90,7 @@ public final class HttpApi {
             return gateway.executeRequest(caller, head, body);
         };
         Identity anonymous = new Identity("", "", "", Role.MONITOR, "anonymous");
-        PortLimits probeLimits = PortLimits.createForProcess("health_port");
+        PortLimits probeLimits = PortLimits.createAnonymous("health_port");
         return bindListener(loop, address, channel -> {
             connections.add(channel);
             new HttpConnection(channel, anonymous, probes, probeLimits, metrics).addToPipeline(channel.pipeline());

@@ -9,7 +9,7 @@ import java.lang.management.ManagementFactory;
 
 /**
  * What all clients of one port may use together. Each port has its own limits, so the clients of one cannot displace
- * those of another. The ports of a node take at most 11/16 of its file descriptors.
+ * those of another. The ports of a node take at most 3/4 of its file descriptors.
  *
  * @param handshakes the connections whose peer is not admitted yet
  * @param connections the connections of applications and operators
@@ -36,6 +36,12 @@ public record PortLimits(
                         Math.min(descriptorCount / 4, memoryBytes / MEMORY_BYTES_PER_CONNECTION)),
                 new MemoryBudget(Math.max(MIN_BUDGET_BYTES, memoryBytes / 8), System::nanoTime),
                 new TransferQueue());
+    }
+
+    /** Like {@link #createForProcess}, for a port without authentication. Its connections count as handshakes. */
+    public static PortLimits createAnonymous(String name) {
+        PortLimits limits = createForProcess(name);
+        return new PortLimits(limits.handshakes, limits.handshakes, limits.memory, limits.transfers);
     }
 
     /** Counts the connection of an authenticated client. */
