@@ -48,6 +48,8 @@ class DiskIdentityTest extends ClusterFixture {
         String request = new String(StrictJson.encode(new AdminRequest.RetireDisk(NODE, diskId)), UTF_8);
         assertThat(nodes.sendRequest("eu-app", "POST", "/v1/admin", request).statusCode())
                 .isEqualTo(403);
+        assertThat(nodes.sendRequest("eu-app", "GET", "/v1/status", "").statusCode())
+                .isEqualTo(403);
         assertThat(nodes.sendRequest("eu-admin", "POST", "/v1/admin", request).body())
                 .contains("the disk is not destroyed");
         nodes.stopNode(NODE);

@@ -18,10 +18,6 @@ import java.util.Locale;
 public final class Bench {
     private Bench() {}
 
-    public static List<String> listBuiltInWorkloads() {
-        return WorkloadReader.BUILT_IN_NAMES;
-    }
-
     /**
      * Runs the benchmark. It resumes or restarts every node that it stopped, also when it fails or is interrupted.
      *

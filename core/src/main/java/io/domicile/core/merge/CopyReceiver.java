@@ -92,10 +92,6 @@ final class CopyReceiver {
         return pendingCopies.containsKey(digest);
     }
 
-    boolean hasRequestInFlight() {
-        return inFlight != null;
-    }
-
     void request(Digest digest, long minSequence, RemoteReplica peer) {
         if (pendingCopies.size() < MAX_QUEUED_CUSTOMERS) {
             pendingCopies.putIfAbsent(digest, new PendingCopy(peer, minSequence));

@@ -116,6 +116,16 @@ class LoopSchedulerTest implements Clock {
     }
 
     @Test
+    void reachesEveryTaskWhenMoreAreReadyThanOneSliceRuns() {
+        for (int index = 0; index < 100; index++) {
+            String name = "task-" + index;
+            scheduler.createTask(WorkClass.MOVE, () -> stepNames.add(name)).wakeTask();
+        }
+        runCycles(10, 0, 10 * LoopScheduler.MIN_STEP_NANOS);
+        assertThat(stepNames).hasSize(100).doesNotHaveDuplicates();
+    }
+
+    @Test
     void movesAQueuedTaskToItsNewClass() {
         createNamedTask("move").wakeTask();
         LoopScheduler.Task cutover = createNamedTask("cutover");
