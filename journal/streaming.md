@@ -78,3 +78,4 @@ for a lost holder polls every 1 to 6 s in place of every second, which also spre
 At these 550 moves/s a profiled loop was idle for 39% of the time. The probable cause of the late `done` is the log's eraser, which reads, writes
 and reads back each scattered block in turn. It now uses up to four threads when a purge has many customers, and the audit log syncs less often.
 With one jurisdiction on 8 cores and its own disk, that changed nothing: `done` p99 was 3.2 s before and 3.4 s after.
+Leaving the audit log's results unsynced was a mistake, since `region recover` needs them. Only the 25 ms between syncs remain.

@@ -22,6 +22,8 @@ What the first version got wrong, seen in Chromium at 4,000 operations/s and in 
 
 The page had health rules of its own, and showed a full disk in green. Now a node computes the health, and the page prints it.
 A node that is cut off sees a jurisdiction without a quorum, so the command line prefers an answer that says "serving".
+Changes still went to the first node, so `cert revoke` failed after 15 s while that one was cut off. They now go to the node
+that a status request selects (`AdminFailoverIT`).
 
 Seen in Chromium with 500 operations/s, which the page showed as 499:
 

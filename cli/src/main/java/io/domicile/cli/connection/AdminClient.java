@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls the admin API of one jurisdiction, on whichever node answers. Thread-safe. */
 public final class AdminClient implements AutoCloseable {
-
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(60);
     /** A read that takes longer is also sent to the next node. */
@@ -70,7 +69,10 @@ public final class AdminClient implements AutoCloseable {
     }
 
     public <T> T executeRequest(AdminRequest request, Class<T> resultType) {
-
+        if (preferredNode.isEmpty()) {
+            // Selects a node that has a quorum. One that is cut off would answer unavailable.
+            fetchStatus();
+        }
         return StrictJson.parseUnbounded(
                 sendRequest("/v1/admin", StrictJson.encode(request), CHANGE_TIMEOUT, CHANGE_TIMEOUT, _ -> true),
                 resultType);
