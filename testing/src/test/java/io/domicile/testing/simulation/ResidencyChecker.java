@@ -42,7 +42,7 @@ final class ResidencyChecker implements PlacementTracker.MoveListener {
     }
 
     void checkDiskWrite(Device device, String text) {
-        // In seed 14172, the checksum of a sector that cut a marker spelled the index of a nonexistent customer.
+        // The checksum of a sector that cuts a marker can spell the index of a nonexistent customer.
         int customerMask = Markers.findCustomers(text, true) & ((1 << customers.size()) - 1);
         device.writtenCustomerMask |= customerMask;
         device.heldCustomerMask |= customerMask & ~device.restoredReplicaMask;
