@@ -221,3 +221,4 @@ These failures were faults of the tests or of their machine:
 | **A move lost seven acknowledged writes** (simulator, `ONE_HOME`, seed 65387). | A queued task kept its timer, so it ran again after the move driver had dropped it. It opened a second transfer, which thawed the first one's freeze. The first then committed on the acknowledgement of its outdated final chunk. | A step cancels its task's timer, and the driver cancels a dropped task. A transfer commits only while the customer is frozen at the final chunk's version. | `LoopSchedulerTest`; the seed passes with each of the three changes alone |
 | A read in an idle jurisdiction without a leader timed out as `overloaded`. | The shard refused the last attempt at its deadline, before the client's next tick expired the call, and that refusal replaced `unavailable`. | A refusal at the deadline replaces no earlier failure. | `OverloadTest`, `SurvivorRebuildTest` |
 | The simulator counted 362 idle border frames in 5 s, although 180 disk reports were sent. | Network jitter put the replies to 11 reports into the interval for two witnesses. | `TrafficMeter` counts a reply at the time of its report. The limit is unchanged. | `ScaleSimulationTest` |
+| The simulator reported two headers for one sequence number after a recovery (`ONE_HOME`, seed 43478), although no replica had the first. | The survivor applied an in-flight append 5 ms after the disaster, and lost power before its log was synced. The checker assumed that every header applied after a disaster survives. | At the survivor's first restart, a header from before the disaster counts as lost if no other replica has applied it since and the reopened store lacks it. | `SurvivorHeadersTest` |

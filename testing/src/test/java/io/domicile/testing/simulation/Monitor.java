@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** The checks that run as events happen. It sees all machines at once, which no part of the product does. */
@@ -99,9 +100,16 @@ final class Monitor {
         devices.add(device);
     }
 
-    void observeHeader(Machine machine, Digest digest, CustomerHeader header) {
+    void observeRestart(Machine machine, String shardName, Function<Digest, CustomerHeader> headerReader) {
+        for (Customer customer : customers) {
+            getTracker(customer)
+                    .observeRestart(machine.jurisdiction, shardName, () -> headerReader.apply(customer.digest()));
+        }
+    }
+
+    void observeHeader(Machine machine, String shardName, Digest digest, CustomerHeader header) {
         if (!digest.isCatalog()) {
-            trackersByDigest.get(digest).observeHeader(machine, header);
+            trackersByDigest.get(digest).observeHeader(machine, shardName, header);
         }
     }
 

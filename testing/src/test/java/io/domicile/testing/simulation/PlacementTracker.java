@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -38,6 +39,9 @@ final class PlacementTracker {
     private final CustomerHeader[] latestHeaders = new CustomerHeader[Scenario.JURISDICTIONS.size()];
     /** Unlike {@link #latestHeaders}, it includes those that only witness an erasure. */
     private final CustomerHeader[] storedHeaders = new CustomerHeader[Scenario.JURISDICTIONS.size()];
+
+    /** Has an entry from a jurisdiction's disaster until its recovery. */
+    private final Map<Integer, SurvivorHeaders> survivorHeadersByJurisdiction = new HashMap<>();
 
     private final NavigableMap<Integer, TrackedMove> movesByAttempt = new TreeMap<>();
     private int owner;
@@ -124,6 +128,9 @@ final class PlacementTracker {
         int mask = TrackedMove.getJurisdictionMask(jurisdiction);
         disasterMask |= mask;
         storedHeaders[jurisdiction] = null;
+        survivorHeadersByJurisdiction.put(
+                jurisdiction,
+                new SurvivorHeaders(headersBySequence.get(jurisdiction).values()));
         headersBySequence.get(jurisdiction).clear();
         if (hasLostHistory || latestHeaders[jurisdiction] != null || (allowedMask & mask) != 0) {
             // The source can still commit a move on the acknowledgement of a copy that is now lost.
@@ -139,7 +146,30 @@ final class PlacementTracker {
         }
     }
 
+    /** Adds to a disaster's loss the headers that only this shard had applied, and that its reopened store lacks. */
+    void observeRestart(int jurisdiction, String shardName, Supplier<CustomerHeader> headerReader) {
+        SurvivorHeaders survivorHeaders = survivorHeadersByJurisdiction.get(jurisdiction);
+        List<Long> sequences = survivorHeaders == null ? List.of() : survivorHeaders.observeRestart(shardName);
+        if (sequences.isEmpty()) {
+            return;
+        }
+        CustomerHeader savedHeader = headerReader.get();
+        long savedSequence = savedHeader == null ? 0 : savedHeader.getSequence();
+        Map<Long, CustomerHeader> headers = headersBySequence.get(jurisdiction);
+        if (headers.keySet().removeIf(sequence -> sequence > savedSequence && sequences.contains(sequence))) {
+            storedHeaders[jurisdiction] = null;
+            latestHeaders[jurisdiction] = null;
+            for (CustomerHeader header : new TreeMap<>(headers).values()) {
+                storedHeaders[jurisdiction] = header;
+                if (!isOnlyWitness(header.getPlacement())) {
+                    latestHeaders[jurisdiction] = header;
+                }
+            }
+        }
+    }
+
     void endLoss(int jurisdiction) {
+        survivorHeadersByJurisdiction.remove(jurisdiction);
         unrecoveredMask &= ~TrackedMove.getJurisdictionMask(jurisdiction);
         if (hasLostHistory) {
             checkRecoveredHome();
@@ -223,7 +253,7 @@ final class PlacementTracker {
         }
     }
 
-    void observeHeader(Machine machine, CustomerHeader header) {
+    void observeHeader(Machine machine, String shardName, CustomerHeader header) {
         int jurisdiction = machine.jurisdiction;
         environment.trace(
                 TraceLevel.REQUESTS, () -> machine + " applies sequence " + header.getSequence() + " of " + customer);
@@ -233,6 +263,10 @@ final class PlacementTracker {
                 Invariant.ONE_HOME,
                 () -> machine + " applies " + describeHeader(header) + ", and another replica "
                         + describeHeader(other));
+        SurvivorHeaders survivorHeaders = survivorHeadersByJurisdiction.get(jurisdiction);
+        if (survivorHeaders != null) {
+            survivorHeaders.observeHeader(shardName, header);
+        }
         if (header.getPlacement().getErasingJurisdictionsCount() > 0) {
             witnessMask |= TrackedMove.getJurisdictionMask(jurisdiction);
         }

@@ -77,11 +77,16 @@ final class SimulatedShard implements Network {
                     monitor.leaders.observeLogRecord(machine, record);
                     cluster.membershipChecker.checkLogRecord(machine, record);
                 });
+        String shardName = machine + "/" + index;
         store = new ObservedStore(
                 SegmentStore.open(openDirectory(getStoreDirectory(index)), cluster.scenario.storeSettings(), scheduler),
-                (digest, header) -> monitor.observeHeader(machine, digest, header),
+                (digest, header) -> monitor.observeHeader(machine, shardName, digest, header),
                 () -> monitor.allowsSequenceGaps(machine.jurisdiction));
         DeviceChecker.checkRecoveredState(cluster, node.getDevice(), index, log, store);
+        monitor.observeRestart(
+                machine,
+                shardName,
+                digest -> node.getDevice().disk.callWithoutReadFailures(() -> store.getHeader(digest)));
         Host host = new Host(
                 machine.clock,
                 random.split(),
