@@ -208,6 +208,7 @@ These failures were faults of the tests or of their machine:
 | `region recover` accepted a healthy jurisdiction just after a node restarted. | Until it learns the commit index, the replica reports the finished reconciliation in its log as running. | That report does not count if a leader of at least its term has finished. | Simulator seed 13352 at `db113cf`; `RecoveryProcedureTest` |
 | One request of 23 MiB, from any client, took 972 MiB of heap. | Only a transaction's fields were counted before decoding. A recovery order with 12 M empty disks was decoded before the role check. | Every command has a limit on its fields. | `RequestViewTest` |
 | 30 s into a failback, customers of the returning region were re-homed to the next one. | The node led their groups already, while its applications stayed away until it was ready. | Homes do not follow traffic while another region leads one of the shard's home groups. | `HomeFollowingTest.customerStaysWhileItsRegionTakesItsGroupsBack` |
+| While a node was dead, a healthy node of another region distrusted its disk. Three partitions had no leader for 111 s, until the dead node returned. | A former peer had missed the replacement of that disk. A replica move put the new disk into a holder set that never had the old one, which counted as proof that it was the earlier one. | A node reports the disks that precede its own in its holder sets. **Still open** if it no longer has a partition that the old disk held. | Fault harness, seed 278719733; `ReplacedDiskTest` |
 | `join()` in a callback hung other threads' calls past their timeouts. | It blocked the thread that completes calls and times them out. | The client's futures throw there. | `DomicileClientTest` |
 | A generated Java client threw on `"receipt": null`. | Generator 7.14 validates a required object without a null check. | The field is optional in the schema. | `OpenApiTest` |
 | A receipt that a Python client had saved failed verification. | Times were compared as text. | They are compared as instants. | `ReceiptCommandTest` |

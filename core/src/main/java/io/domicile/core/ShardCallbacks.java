@@ -11,6 +11,7 @@ import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.PeerFrameOrBuilder;
 import io.domicile.protocol.wire.RejectionReason;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the lower layers to the ones that are built on them. */
@@ -140,6 +141,11 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
     public void rejectDisk(Peer peer, RejectionReason reason) {
         shard.getDiskListener()
                 .handleRejectedDisk(DiskRejections.describeRejection(shard.getComponents().localShard, peer, reason));
+    }
+
+    @Override
+    public List<Long> listEarlierDiskIds(int nodeId, long diskId) {
+        return shard.getComponents().holders.listEarlierDiskIds(nodeId, diskId);
     }
 
     @Override

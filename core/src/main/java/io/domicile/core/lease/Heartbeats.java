@@ -59,6 +59,9 @@ public final class Heartbeats {
         /** Returns whether the holder sets show that a node had {@code diskId} before {@code otherDiskId}. */
         boolean isEarlierDisk(int nodeId, long diskId, long otherDiskId);
 
+        /** Lists a node's disks that precede {@code diskId} in a holder set that has both. */
+        List<Long> listEarlierDiskIds(int nodeId, long diskId);
+
         void attestRetirement(int nodeId, long diskId);
     }
 
@@ -258,6 +261,9 @@ public final class Heartbeats {
             reply.setReceivesBacklog(receivesBacklog);
             heartbeat.getRetiredDiskIdsList().forEach(diskId -> listener.attestRetirement(from.getNodeId(), diskId));
         }
+        if (frame.getPeerSession() != session.getId()) {
+            reply.addAllEarlierDiskIds(listener.listEarlierDiskIds(localShard.getNodeId(), localShard.getDiskId()));
+        }
         from.sendHeartbeatReply(frame.getSession(), reply);
     }
 
@@ -345,7 +351,18 @@ public final class Heartbeats {
     /** A replacement disk recovers with the voters alone, so a learner or a replaced voter can first meet it trusted. */
     private boolean hasLaterDisk(Peer peer, HeartbeatReply reply) {
         return reply.getDiskId() != peer.getDiskId()
-                && !listener.isEarlierDisk(peer.getNodeId(), reply.getDiskId(), peer.getDiskId());
+                && (!listener.isEarlierDisk(peer.getNodeId(), reply.getDiskId(), peer.getDiskId())
+                        || hasReplacedKnownDisk(peer, reply));
+    }
+
+    /**
+     * A partition that came to the node after a replacement lists only the later disk, so the peer's own holder sets
+     * decide. An old disk cannot list its successor. If a local set has the two in the opposite order, that prevails.
+     */
+    private boolean hasReplacedKnownDisk(Peer peer, HeartbeatReply reply) {
+        return reply.getEarlierDiskIdsList().contains(peer.getDiskId())
+                && !listener.listEarlierDiskIds(peer.getNodeId(), peer.getDiskId())
+                        .contains(reply.getDiskId());
     }
 
     private void sendHeartbeat(Peer peer, Link link, long nowMillis) {

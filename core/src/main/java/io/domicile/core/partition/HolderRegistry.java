@@ -85,11 +85,24 @@ public final class HolderRegistry {
     /** Returns whether a holder set has the node's {@code diskId} before {@code otherDiskId}, or without it. */
     public boolean isEarlierDisk(int nodeId, long diskId, long otherDiskId) {
         return partitions.getGroups().stream()
-                .anyMatch(group -> group.getHolders().stream()
-                        .filter(holder -> holder.getNodeId() == nodeId)
-                        .map(Holder::getDiskId)
+                .anyMatch(group -> streamDiskIds(group, nodeId)
                         .takeWhile(id -> id != otherDiskId)
                         .anyMatch(id -> id == diskId));
+    }
+
+    /** Lists the node's disks that precede {@code diskId} in a holder set that has both. */
+    public List<Long> listEarlierDiskIds(int nodeId, long diskId) {
+        return partitions.getGroups().stream()
+                .map(group -> streamDiskIds(group, nodeId).toList())
+                .flatMap(ids -> ids.stream().limit(Math.max(0, ids.indexOf(diskId))))
+                .distinct()
+                .toList();
+    }
+
+    private static Stream<Long> streamDiskIds(RaftGroup group, int nodeId) {
+        return group.getHolders().stream()
+                .filter(holder -> holder.getNodeId() == nodeId)
+                .map(Holder::getDiskId);
     }
 
     /** Lists the disks of the local holder sets that are not released. One is retired once it is in all of them. */
