@@ -223,3 +223,4 @@ These failures were faults of the tests or of their machine:
 | A read in an idle jurisdiction without a leader timed out as `overloaded`. | The shard refused the last attempt at its deadline, before the client's next tick expired the call, and that refusal replaced `unavailable`. | A refusal at the deadline replaces no earlier failure. | `OverloadTest`, `SurvivorRebuildTest` |
 | The simulator counted 362 idle border frames in 5 s, although 180 disk reports were sent. | Network jitter put the replies to 11 reports into the interval for two witnesses. | `TrafficMeter` counts a reply at the time of its report. The limit is unchanged. | `ScaleSimulationTest` |
 | The simulator reported two headers for one sequence number after a recovery (`ONE_HOME`, seed 43478), although no replica had the first. | The survivor applied an in-flight append 5 ms after the disaster, and lost power before its log was synced. The checker assumed that every header applied after a disaster survives. | At the survivor's first restart, a header from before the disaster counts as lost if no other replica has applied it since and the reopened store lacks it. | `SurvivorHeadersTest` |
+| A reverse scan omitted records (found by review; never released). | A scan that deletion markers had interrupted before its first record cached an empty list of newest records. The next put in the prefix then counted as its greatest key. | Such a scan caches nothing. | `DeletionMarkerScanTest` |

@@ -79,6 +79,20 @@ class DeletionMarkerScanTest {
         assertThat(interruptionCount).isPositive();
     }
 
+    @Test
+    void putDuringInterruptedReverseScanHidesNoGreaterKey() {
+        mutateRange(1, 3_000, false);
+        mutateRange(2, 3_000, true);
+        ScanView scan =
+                RecordCacheTest.createScan(Scan.newBuilder().setReverse(true).setLimit(5));
+        assertThat(store.scanPrefix(DIGEST.high(), DIGEST.low(), scan, _ -> true))
+                .isFalse();
+
+        mutateRange(0, 1, false);
+
+        assertThat(scanKeys("", true, 5)).containsExactly(formatKey(1), formatKey(0));
+    }
+
     private void mutateRange(int fromIndex, int toIndex, boolean deletes) {
         List<String> keys = IntStream.range(fromIndex, toIndex)
                 .mapToObj(DeletionMarkerScanTest::formatKey)

@@ -91,7 +91,8 @@ public final class NewestRecords {
      * @param complete the prefix has no other records
      */
     public void finishScan(Customer customer, Slice prefix, int maxRecordCount, boolean complete) {
-        if (hasOverflowed) {
+        // A scan that was interrupted before its first record has not found the greatest key.
+        if (hasOverflowed || (!complete && payloadBytes == PREFIX_OFFSET + prefix.getLength())) {
             return;
         }
         Bytes.putInt(payload, 0, maxRecordCount);
