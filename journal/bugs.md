@@ -220,6 +220,7 @@ These failures were faults of the tests or of their machine:
 | Each `bench` run had a latency spike in its first seconds. | The generator took new branches at time 0, so the JVM discarded its compiled request path; its heap also still grew. | The warm-up has phase boundaries, and the heap is touched first (`client-cpu.md`). | None; seen in the JVM's deoptimization log |
 | After a catch-up, a read returned an old version, and a payment could be applied twice (7 of 48,000 seeds; never released). | The read-ahead wrote a customer's unsaved changes through, but not the part of a delta that had spilled to disk. | Such a customer is not read ahead. | `ReadAheadTest` |
 | **A move lost seven acknowledged writes** (simulator, `ONE_HOME`, seed 65387). | A queued task kept its timer, so it ran again after the move driver had dropped it. It opened a second transfer, which thawed the first one's freeze. The first then committed on the acknowledgement of its outdated final chunk. | A step cancels its task's timer, and the driver cancels a dropped task. A transfer commits only while the customer is frozen at the final chunk's version. | `LoopSchedulerTest`; the seed passes with each of the three changes alone |
+| A move copied only 10 chunks per second, and was unfinished after 60 s (simulator, `LIVENESS`, seed 151607). | Reordered chunks waited in the router's wait list, which held two tasks in this scenario. The others were dropped, and each gap cost the source a timeout. | A shed chunk returns to the border inbox's queue, within its byte limit and the chunk's original deadline. | `LargeMoveTest` |
 | A read in an idle jurisdiction without a leader timed out as `overloaded`. | The shard refused the last attempt at its deadline, before the client's next tick expired the call, and that refusal replaced `unavailable`. | A refusal at the deadline replaces no earlier failure. | `OverloadTest`, `SurvivorRebuildTest` |
 | The simulator counted 362 idle border frames in 5 s, although 180 disk reports were sent. | Network jitter put the replies to 11 reports into the interval for two witnesses. | `TrafficMeter` counts a reply at the time of its report. The limit is unchanged. | `ScaleSimulationTest` |
 | The simulator reported two headers for one sequence number after a recovery (`ONE_HOME`, seed 43478), although no replica had the first. | The survivor applied an in-flight append 5 ms after the disaster, and lost power before its log was synced. The checker assumed that every header applied after a disaster survives. | At the survivor's first restart, a header from before the disaster counts as lost if no other replica has applied it since and the reopened store lacks it. | `SurvivorHeadersTest` |

@@ -27,7 +27,10 @@ import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.RelayedBorderMessage;
 import io.domicile.protocol.wire.StreamChunk;
 import io.domicile.storage.RecordStore;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +41,9 @@ public final class BorderInbox {
     /** A queued chunk is dropped after this time, which is before any holder signs its erasure. */
     private static final long MAX_QUEUE_MILLIS = 1_000;
 
-    private record QueuedChunk(BorderTask task, int byteCount, long deadlineMillis) {}
+    private static final long SHED_RETRY_MILLIS = 20;
+
+    private record QueuedChunk(RelayedBorderMessage relayed, int byteCount, long arrivalIndex, long deadlineMillis) {}
 
     private final LocalClock clock;
     private final Counters counters;
@@ -51,9 +56,16 @@ public final class BorderInbox {
     private final Destination destination;
     private final ChunkStager stager;
     private final LoopScheduler.Task stagingTask;
-    private final ArrayDeque<QueuedChunk> queuedChunks = new ArrayDeque<>();
+    private final LoopScheduler.Task retryTask;
+    private final PriorityQueue<QueuedChunk> queuedChunks =
+            new PriorityQueue<>(Comparator.comparingLong(QueuedChunk::arrivalIndex));
+
+    /** The chunks that did not fit in the router's wait list. They count toward {@link #queuedBytes}. */
+    private final List<QueuedChunk> shedChunks = new ArrayList<>();
+
     private final long maxQueuedBytes;
     private long queuedBytes;
+    private long arrivalCount;
 
     public BorderInbox(
             ShardSettings settings,
@@ -78,6 +90,7 @@ public final class BorderInbox {
         destination = new Destination(counters, border);
 
         stagingTask = scheduler.createTask(WorkClass.MOVE, this::dispatchQueuedChunk);
+        retryTask = scheduler.createTask(WorkClass.MOVE, this::requeueShedChunks);
         stager = new ChunkStager(settings, counters, health, border, this::resumeStaging);
         maxQueuedBytes = settings.getMoveWindowBytes();
     }
@@ -117,9 +130,9 @@ public final class BorderInbox {
             default -> {
                 if (Border.selectLane(message) == BorderLane.BULK
                         && message.getChunk().getData().getIndex() > 0) {
-                    queueChunk(new BorderTask(relayed));
+                    queueChunk(relayed);
                 } else {
-                    router.dispatch(new BorderTask(relayed));
+                    router.dispatch(new BorderTask(relayed, null));
                 }
             }
         }
@@ -156,13 +169,36 @@ public final class BorderInbox {
     }
 
     /** The chunks of a large move get a share of the loop's time. The delay of their acknowledgements slows the source. */
-    private void queueChunk(BorderTask task) {
-        int byteCount = task.message.getSerializedSize();
+    private void queueChunk(RelayedBorderMessage relayed) {
+        int byteCount = relayed.getMessage().getSerializedSize();
         if (queuedBytes < maxQueuedBytes) {
             queuedBytes += byteCount;
-            queuedChunks.add(new QueuedChunk(task, byteCount, clock.getNowMillis() + MAX_QUEUE_MILLIS));
+            queuedChunks.add(
+                    new QueuedChunk(relayed, byteCount, arrivalCount++, clock.getNowMillis() + MAX_QUEUE_MILLIS));
             stagingTask.wakeTask();
         }
+    }
+
+    /**
+     * The source would repeat a dropped chunk only after a timeout. The chunk keeps its deadline, and leaves room in the
+     * queue for the predecessor that it may be waiting for.
+     */
+    private void retainShedChunk(QueuedChunk chunk) {
+        long retryMillis = clock.getNowMillis() + SHED_RETRY_MILLIS;
+        if (retryMillis < chunk.deadlineMillis() && queuedBytes + chunk.byteCount() < maxQueuedBytes) {
+            if (shedChunks.isEmpty()) {
+                retryTask.wakeTaskAt(retryMillis);
+            }
+            queuedBytes += chunk.byteCount();
+            shedChunks.add(chunk);
+        }
+    }
+
+    private boolean requeueShedChunks() {
+        queuedChunks.addAll(shedChunks);
+        shedChunks.clear();
+        resumeStaging();
+        return false;
     }
 
     private void resumeStaging() {
@@ -181,7 +217,7 @@ public final class BorderInbox {
             QueuedChunk queued = queuedChunks.remove();
             queuedBytes -= queued.byteCount();
             if (!isExpired) {
-                router.dispatch(queued.task());
+                router.dispatch(new BorderTask(queued.relayed(), queued));
                 break;
             }
         }
@@ -191,8 +227,10 @@ public final class BorderInbox {
     private final class BorderTask extends RoutedTask {
         private final BorderMessage message;
         private final int hopCount;
+        private final @Nullable QueuedChunk queuedChunk;
 
-        BorderTask(RelayedBorderMessage relayed) {
+        BorderTask(RelayedBorderMessage relayed, @Nullable QueuedChunk queuedChunk) {
+            this.queuedChunk = queuedChunk;
             message = relayed.getMessage();
             resetTask(message.getDigestHigh(), message.getDigestLow(), relayed.getMinSequence(), false);
             hopCount = relayed.getHopCount();
@@ -265,6 +303,9 @@ public final class BorderInbox {
         @Override
         protected void refuse(CustomerHeader header, boolean overloaded) {
             // The sender repeats every message until it is answered.
+            if (overloaded && queuedChunk != null) {
+                retainShedChunk(queuedChunk);
+            }
         }
     }
 }

@@ -48,6 +48,30 @@ class LargeMoveTest {
         });
     }
 
+    @Test
+    void retainsReorderedChunksWhenWaitListIsFull() {
+        int maxPendingRequests = 2;
+        ShardSettings settings = new ShardSettings(
+                SETTINGS.supportMillis(),
+                SETTINGS.checkpointBytes(),
+                SETTINGS.retainedLogBytes(),
+                SETTINGS.chunkBytes(),
+                maxPendingRequests,
+                SETTINGS.maxTransfers(),
+                SETTINGS.idempotencyRetentionMillis(),
+                SETTINGS.homeFollowMillis(),
+                SETTINGS.scrubIntervalMillis(),
+                SETTINGS.busyRequestRate());
+        FaultScript.run(settings, script -> {
+            writeRecords(script);
+            script.cluster.network.addBorderNoise(new SimulatedNetwork.Noise(0, 0, 0.2, 60));
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_ERASING);
+
+            assertThat(script.sumCounters(EU, "move_chunks_repeated")).isLessThan(CHUNK_COUNT / 10);
+            assertRecordsArrived(script);
+        });
+    }
+
     /** The first keys are behind the resume point, the middle ones are staged beyond it, and the last are not sent yet. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
