@@ -5,6 +5,42 @@ extended the fault harness, and ran it. Another such model repeated the check af
 [bugs.md](bugs.md). Unless stated, each run had an 8-core virtual machine with 32 GiB, except those of e181db5, which had
 8 cores of a shared 32-core one.
 
+## The check after the shared log, deltas and streams
+
+A model that had written none of the code checked three commits. **It found no wrong answer, lost write or foreign copy, and
+two failures of liveness.** It wrote the fix `b24318d8`, which nobody else has reviewed. No later commit was run.
+
+Three nine-node clusters shared nine 8-core virtual machines. Each ran `bench` with 30,000 `bank` customers at 30,000 to 60,000
+operations/s, a third of them writes, and 40 moves/s. Heaps were 1 to 6 GiB, so that some backlogs were dropped. Power cuts hit
+one region for up to 85 s, whole jurisdictions, and peers during a catch-up. The first round also cut two regions, and all nine
+nodes. Pauses took up to 55 s. The later rounds added customers of 10 MB, with values of up to 900 KB. At the end, a scanner that
+shares no code with the product searched all files and `debug` logs.
+
+| | `2fcc3a1a` | `079bc93e` | `b24318d8` |
+|---|---|---|---|
+| Shards per node; measured seconds | 1, 4, 6; 520 | 1, 2, 4; 400 | 1, 2, 4; 300 |
+| Power cuts, counted per machine | 33 | 18 | 15 |
+| Answers; acknowledged writes; misses | 59.2 M; 18.3 M; 13.6 M | 41.7 M; 13.6 M; 2.3 M | 30.4 M; 9.9 M; 2.6 M |
+| Moves done; deltas received; move streams resumed | 62,503; 151,076; 265 | 43,035; 92,352; 234 | 35,826; 79,315; 59 |
+| Violations in answers, final scans and receipts (P1, P3, P4, at most once) | 0 | 0 | 0 |
+| `unfinished_move` | 0 | **4,766** | 0 |
+| Customers not on exactly the three nodes of one jurisdiction; markers in logs; findings of `audit` (P2, P4) | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+| Harness, 600 s (P1 to P5, fencing): seed, result | 1537214409, passed | 1342047969, passed | 1865486114, passed |
+| The same with `--nodes-per-region 2 --membership` | 278719733, **failed** | Not run | 278719733, passed |
+
+No `bench` run passed its limits, since all had misses. The last two plain harness runs had `--customers 96`.
+
+- **The harness failure** was a healthy disk that a peer took for an old one ([bugs](bugs.md), with the case that remains). A seed
+  does not repeat its timing, so the evidence for the fix is `ReplacedDiskTest`, which fails without it.
+- **The unfinished moves are not fixed.** Those that `status` listed waited for one restarted machine with 43 to 59% steal, whose
+  threads were erasing. They finished within 150 s of the restart, without an operator. The last round ended with the same faults, and in one cluster
+  no move finished for about 48 s; the limit is 60 s. The inferred cause is that one purge takes all waiting customers, and reports
+  none before its end.
+
+**These runs did not reveal two cache bugs that were present**, which `079bc93e` and `00fbc1c2` fix. The power cuts have the
+[gaps of the previous check](#not-covered). They also had no history check beyond that of `bench`, no check of P5, and no search at
+the time of `done`; only the harness had those.
+
 ## The check after the rewrite of the data path
 
 A model that wrote none of the code checked `be31b0d` and then `bf13917` with power cuts. **It found no violation.** Two
