@@ -2,7 +2,7 @@
 
 ## Problem
 
-`bank` passed at 30,000 operations/s. The aim was 300,000. **It is missed.**
+`bank` passed at 30,000 operations/s. The aim was 300,000, and then 500,000. The first round missed both; the [second](#second-round) follows it.
 
 The parts have their own entries, with the gains that were measured alone and the designs that lost:
 [reads](record-cache.md), [writes](write-path.md), [replication](replication-path.md), [catch-up](catch-up.md),
@@ -10,7 +10,7 @@ The parts have their own entries, with the gains that were measured alone and th
 [the loop and the JVM](loop-and-jvm.md) and [the client](client-cpu.md). They share the hand-written reader and writer of
 `protocol.codec`. No generator of flyweights was tried.
 
-## Every run
+## Every run of the first round
 
 Nine nodes on 20 of 32 cores, with 500,000 customers. Machine A is one virtual machine. Each run on B had a new one.
 Latencies are the worst region's p99 over the floor, as read / write. No run had a violation.
@@ -63,14 +63,35 @@ The cause of the new code's third result is not found.
 - Measurements on reserved cores could share a machine with builds. With autogroup scheduling, `nice` does not apply between
   sessions, so several changes have no measurement of their own.
 
-## What to try next
+## Second round
 
-1. The 20 s after a restart raise the write p99 in other jurisdictions too, so the cause is probably the disk or the
-   host's page faults. Pace the recovery's reads and the first purge, and measure steal per window.
-2. A survivor's loop is the bound at 300,000/s. In the outage it spends about a quarter of its time in sockets and TLS, and
-   an eighth on cache misses for the customers that it took over. Either move the socket work to a second thread, or build
-   commits that two shards share. Half of the 20 cores are idle.
-3. The fixed cost of 2,000 cycles per second is over a quarter of a core per node.
-4. Find the cause of the rare `done` times of 6-8 s.
-5. A restart with 2 M customers leads after 19.8 s, the index takes 207 B per customer, and reads of 4 MiB values have a
-   p50 of 74 ms against 17 in the store's mixed load. A write that is still in progress allocates.
+The largest gain in latency was [spinning](loop-and-jvm.md#spinning-measured-again). The other changes have their own entries: [the cost of a write](write-cost.md),
+[shared logs and delayed syncs](shared-log.md), [failback](failback.md), [catch-up](catch-up.md), [streaming](streaming.md),
+[the scheduler](overload.md) and [the client](client-tails.md).
+
+These runs were on machine A, with the nodes on 18 cores, the generator on 9 or 10, builds on 4, and 500,000 customers. None had a violation.
+
+| Commit | Operations/s; seconds | Steal | p99 | Result |
+|---|---|---|---|---|
+| `30cb495`, on 20 cores | 300,000; 200 | 0.3 | 37 / 142 | Failed. Writing a file of 700 MB beside it raised the write p99 to 760 ms. |
+| `c285f6d` | 300,000; 180 | 1.7 | 10.5 / 20.7 | Void. With spinning. |
+| `544dc41` | 350,000; 180 | 0.1 | 3.1 / 8.6 | Failed only the p99.9 of `eu-2`, by one slow period of 300 ms. |
+| After `1146afc` | 500,000; 180 | 0.4 | 194 / 196 | Failed, with a profiler. The survivors were 80-96% busy, and the outage took 3.7 s. |
+| Before `21ceed5` | 450,000; 150 | 0.7 | 27 / 34 | Void. A catch-up of 22 s and a quick failback cost 20 s of 35-130 ms, so both were slowed. |
+| `d964893` | 400,000; 150 | 1.6 | 16 / 26 | Void. |
+
+### Alternation with `02d99eb`
+
+`bank` at 300,000/s for 120 s with its faults, with 200,000 customers, on a machine B. Each commit ran its own generator.
+
+| Three runs each | `02d99eb` | `21ceed5` |
+|---|---|---|
+| Result | Failed three times, twice with misses | Passed three times |
+| Steal, cores | 0.14; 0.04; 0.03 | 0.01 |
+| Read p99 of the worst region | 10 s; 578; 4,850 | 2.9; 2.8; 3.1 |
+| Write p99 | 10 s; 602; 4,915 | 6.8; 8.8; 9.3 |
+| Write outage, s | 14.8; 2.0; 13.9 | 0.98; 0.99; 1.02 |
+| Server µs per operation | 56 | 40, with the spinning |
+| Generator µs per operation | 27; 23; 24 | 12 |
+| Device KB per write | 10.8; 10.9; 10.7 | 4.9 |
+

@@ -77,3 +77,14 @@ in which the first pending read can never match. The backtrack limit is unchange
 With that change, seeds 1 to 100,000 all passed.
 
 The duration and the counter coverage in `docs/simulator.md` are from the campaign at 69e4b63, where all 100,000 seeds passed too.
+
+## Campaigns after streaming, deltas and read-ahead
+
+Each change had passed a few hundred seeds. That was too few for the bugs between two changes. [bugs.md](bugs.md) has the causes.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| `2c937c4`, and shortly after | 15,518 | 13: a group did not return to its home |
+| `d824207` | 48,000 | 7: stale reads after a delta |
+| `079bc93` | 100,000 | A move lost acknowledged writes. Two more were errors of the checkers, which were corrected. |
+| `e015379` | Another 100,000; the result of the last seeds on one of 16 machines was not collected | A move was too slow. |
