@@ -95,3 +95,25 @@ These runs were on machine A, with the nodes on 18 cores, the generator on 9 or 
 | Generator µs per operation | 27; 23; 24 | 12 |
 | Device KB per write | 10.8; 10.9; 10.7 | 4.9 |
 
+### Full runs
+
+[Performance](../docs/performance.md) has the figures. One machine B ran these in turn: 400,000/s (`98cb045`, failed); 300,000/s three times
+(`58c64de`, passed; `98cb045`, failed; `58c64de`, void); `bank-steady` at 500,000/s (`98cb045`, failed); and 350,000/s (`58c64de`, failed under
+steal). Those commits precede the last fixes, and did not sync the audit log's results. The later runs at 300,000/s are of `95e608b`, on machine A.
+
+At 500,000/s the servers use 26 µs per operation, four times the cost model's.
+
+### Wrong guesses
+
+- Two shards per node would be the way to 500,000/s once they shared a log. Eighteen loops leave no core for spinning, and wait for cores.
+  The shared log is built, but `bank` was not run again with two shards.
+- Runs of 120 to 180 s would predict the full run. They ended before the periods of slow writes that failed three full runs.
+
+## What to try next
+
+1. On machine B, whole windows have a write p99 of 20 to 100 ms with normal reads and no steal, more often late in a run and at higher
+   loads. A sampler of the device's counters saw no such stall on A. It did see discards stall that device for up to 117 ms when a cluster was
+   deleted. So check whether deleted segments cause them, or else the host's writeback. Fewer bytes per write would help with both.
+2. At 500,000/s a survivor's loop needs about a quarter less work: move the follower's work, or encryption and sending, to another thread.
+3. The outage is 550 ms of lease and election, plus a backlog that meets cold caches.
+4. A purge has no size limit, so on a slow node no move of a large batch is `done` before all are.

@@ -85,6 +85,7 @@ Each change had passed a few hundred seeds. That was too few for the bugs betwee
 | Commit | Seeds | Failures |
 |---|---|---|
 | `2c937c4`, and shortly after | 15,518 | 13: a group did not return to its home |
-| `d824207` | 48,000 | 7: stale reads after a delta |
+| Shortly before `079bc93` | 48,000 | 7: stale reads after a delta |
 | `079bc93` | 100,000 | A move lost acknowledged writes. Two more were errors of the checkers, which were corrected. |
-| `e015379` | Another 100,000; the result of the last seeds on one of 16 machines was not collected | A move was too slow. |
+| `e015379` | Another 100,000 | A move was too slow. |
+| `be3a0f7` | 1 to 100,000 | None. All 48 planted bugs are revealed. |

@@ -53,3 +53,5 @@ At `079dffc`, in a new clone on an idle 32-core machine with downloaded dependen
 For two cores, the suite was divided among 18 machines at `2fb4b38`: 1,755 tests in 79 minutes of test time. Only
 `FaultHarnessIT` failed, by liveness: nine nodes of two shards and the proxy left 0-4% of the CPU idle. With one shard below
 18 cores, as at `02d99eb`, it passed 4 of 4. Small savings of CPU time in the product alone passed 1 of 4.
+
+At `95e608b`, with the browser tests and recorded seeds for all planted bugs, `.ci/run` took 9 min 7 s (one run, built in memory).
