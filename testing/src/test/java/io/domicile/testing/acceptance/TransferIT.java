@@ -77,6 +77,64 @@ class TransferIT {
         assertThat(attempts).hasSize(2).containsOnly(attempts.getFirst());
     }
 
+    @Test
+    void completesTransfersBehindAnErasedPayee() throws InterruptedException {
+        for (String name : List.of("outbox-payer", "outbox-erased", "outbox-payee")) {
+            openAccount("eu:" + name);
+        }
+        service.debitPayer(new Transfer("1", "eu:outbox-payer", "eu:outbox-erased", 10));
+        service.debitPayer(new Transfer("2", "eu:outbox-payer", "eu:outbox-payee", 20));
+        CLUSTER.runCommand("customer", "erase", "eu:outbox-erased", "--wait").requireSuccess();
+
+        assertThatThrownBy(() -> service.recoverOutbox("eu:outbox-payer")).hasMessageContaining("customer_not_found");
+
+        assertThat(readBalance("eu:outbox-payee")).isEqualTo(INITIAL_BALANCE + 20);
+        runMain("eu:outbox-payer", "eu:outbox-payee", 5).requireSuccess();
+        assertThat(readBalance("eu:outbox-payee")).isEqualTo(INITIAL_BALANCE + 25);
+    }
+
+    @Test
+    void doesNotReportFailedCreditAsDeclined() throws InterruptedException {
+        openAccount("eu:debited");
+        openAccount("eu:malformed");
+        router.sendRequest("eu:malformed", client -> client.put("eu:malformed", BALANCE_KEY, Contents.ofUtf8("100\n")));
+
+        CommandResult result = runMain("eu:debited", "eu:malformed", 250);
+
+        assertThat(result.stderr()).contains("the amount stays in the outbox");
+        assertThat(result.exitCode()).isEqualTo(2);
+    }
+
+    @Test
+    void findsMovedCustomerWhileItsIssuerIsUnavailable() throws InterruptedException {
+        openAccount("eu:emigrant");
+        new Curl(CLUSTER, "eu-1", "admin").moveCustomer("eu:emigrant", "us-1");
+        List<BlockingClient> attempts = new ArrayList<>();
+
+        Contents balance = router.sendRequest("eu:emigrant", client -> {
+            attempts.add(client);
+            if (client == attempts.getFirst()) {
+                throw new DomicileException(ErrorCode.UNAVAILABLE, "the issuer is down");
+            }
+            return client.get("eu:emigrant", BALANCE_KEY).value();
+        });
+
+        assertThat(balance.parseLong()).isEqualTo(INITIAL_BALANCE);
+    }
+
+    private static CommandResult runMain(String payer, String payee, long amount) {
+        return CommandResult.runCommand(List.of(
+                System.getProperty("java.home") + "/bin/java",
+                "-jar",
+                System.getProperty("domicile.home") + "/examples/transfer/target/transfer.jar",
+                "main",
+                payer,
+                payee,
+                Long.toString(amount),
+                CLUSTER.getCredentialFile("eu-1", "app", "ca").getParent().toString(),
+                CLUSTER.getNodeField("eu-1", "endpoint")));
+    }
+
     /** Returns the client of each attempt, if the first fails like an isolated replica with the hint us. */
     private static List<BlockingClient> listAttemptsAfterHint(CustomerRouter router) throws InterruptedException {
         Failure failure = Failure.newBuilder()

@@ -5,10 +5,13 @@ import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Runs a request in the jurisdiction where its customer resides, and retries it. Thread-safe.
@@ -36,6 +39,8 @@ public final class CustomerRouter {
         // A customer id starts with the jurisdiction that issued it, which has a hint if the customer has moved.
         String issuer = customerId.split(":", 2)[0];
         String jurisdiction = clientsByJurisdiction.containsKey(issuer) ? issuer : defaultJurisdiction;
+        Set<String> triedJurisdictions = new HashSet<>();
+        DomicileException outage = null;
         while (true) {
             BlockingClient client = clientsByJurisdiction.get(jurisdiction);
             if (client == null) {
@@ -45,17 +50,37 @@ public final class CustomerRouter {
                 return request.apply(client);
             } catch (DomicileException e) {
                 boolean isRedirect = e.getCode() == ErrorCode.WRONG_JURISDICTION;
-                if (!(isRedirect || e.isRetryable()) || System.nanoTime() - deadlineNanos >= 0) {
-                    throw e;
+                if (e.getCode() == ErrorCode.UNAVAILABLE) {
+                    outage = e;
                 }
-                // The hint of a retryable error may be stale, so without a client there the request is retried here.
-                jurisdiction = isRedirect
-                        ? e.getHintJurisdiction().orElse(issuer)
-                        : e.getHintJurisdiction()
-                                .filter(clientsByJurisdiction::containsKey)
-                                .orElse(jurisdiction);
+                if (!(isRedirect || e.isRetryable()) || System.nanoTime() - deadlineNanos >= 0) {
+                    throw isRedirect && outage != null ? outage : e;
+                }
+                if (outage != null && (isRedirect || e.getCode() == ErrorCode.UNAVAILABLE)) {
+                    triedJurisdictions.add(jurisdiction);
+                    jurisdiction = selectUntriedJurisdiction(e, triedJurisdictions);
+                } else {
+                    // The hint of a retryable error may be stale, so without a client there the request is retried
+                    // here.
+                    jurisdiction = isRedirect
+                            ? e.getHintJurisdiction().orElse(issuer)
+                            : e.getHintJurisdiction()
+                                    .filter(clientsByJurisdiction::containsKey)
+                                    .orElse(jurisdiction);
+                }
                 Thread.sleep(RETRY_INTERVAL.toMillis());
             }
         }
+    }
+
+    /** The customer may have left a jurisdiction that is unavailable, so each is asked in turn, the hinted one first. */
+    private String selectUntriedJurisdiction(DomicileException error, Set<String> triedJurisdictions) {
+        if (triedJurisdictions.size() == clientsByJurisdiction.size()) {
+            triedJurisdictions.clear();
+        }
+        return Stream.concat(error.getHintJurisdiction().stream(), clientsByJurisdiction.keySet().stream())
+                .filter(name -> clientsByJurisdiction.containsKey(name) && !triedJurisdictions.contains(name))
+                .findFirst()
+                .orElseThrow();
     }
 }

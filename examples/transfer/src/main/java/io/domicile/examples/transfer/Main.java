@@ -2,7 +2,6 @@ package io.domicile.examples.transfer;
 
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,14 +17,15 @@ public final class Main {
 
     private Main() {}
 
-    public static void main(String[] arguments) throws InterruptedException {
+    public static void main(String[] arguments) {
         if (arguments.length <= TRANSFER_ARGUMENT_COUNT || arguments.length % 2 != 0) {
             System.err.println(USAGE);
             System.exit(2);
         }
         try {
             System.exit(runTransfer(arguments) ? 0 : 1);
-        } catch (DomicileException | IllegalArgumentException | UncheckedIOException e) {
+        } catch (InterruptedException | RuntimeException | Error e) {
+            // After an uncaught exception the JVM would exit with 1, which means that the transfer was declined.
             System.err.println("error: " + e.getMessage());
             System.exit(2);
         }
@@ -39,7 +39,11 @@ public final class Main {
                 clients.add(openClient(Path.of(arguments[index]), arguments[index + 1]));
             }
             TransferService service = new TransferService(new CustomerRouter(clients, STEP_TIMEOUT));
-            System.out.println("Interrupted transfers completed: " + service.recoverOutbox(transfer.payer()));
+            try {
+                System.out.println("Interrupted transfers completed: " + service.recoverOutbox(transfer.payer()));
+            } catch (DomicileException | IllegalStateException e) {
+                System.err.println("warning: the payer's outbox may still hold an earlier transfer: " + e.getMessage());
+            }
             boolean accepted = service.runTransfer(transfer);
             System.out.println(accepted ? "Transferred." : "Declined: the balance is too low.");
             return accepted;

@@ -7,7 +7,9 @@ import io.domicile.client.ErrorCode;
 import io.domicile.client.Operation;
 import io.domicile.client.ScanPage;
 import io.domicile.client.ScanQuery;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 
 /**
@@ -45,20 +47,34 @@ public final class TransferService {
         return true;
     }
 
-    /** Completes the transfers of {@code payer} that a crash left in its outbox, and returns their count. */
+    /**
+     * Completes the transfers of {@code payer} that a crash left in its outbox, and returns their count. One that cannot
+     * be credited stays there; the first such failure is thrown after all others are complete.
+     */
     public int recoverOutbox(String payer) throws InterruptedException {
         int recoveredCount = 0;
-        ScanPage page;
-        do {
-            page = router.sendRequest(payer, client -> client.scan(payer, ScanQuery.ofPrefix(OUTBOX_PREFIX)));
+        List<RuntimeException> failures = new ArrayList<>();
+        Optional<ScanQuery> nextQuery = Optional.of(ScanQuery.ofPrefix(OUTBOX_PREFIX));
+        while (nextQuery.isPresent()) {
+            ScanQuery query = nextQuery.get();
+            ScanPage page = router.sendRequest(payer, client -> client.scan(payer, query));
             for (ScanPage.Entry entry : page.records()) {
                 String id = entry.key().decodeUtf8().substring(OUTBOX_PREFIX.length());
                 Transfer transfer = Transfer.decodeValue(id, payer, entry.value());
-                creditPayee(transfer);
+                try {
+                    creditPayee(transfer);
+                } catch (DomicileException | IllegalStateException e) {
+                    failures.add(e);
+                    continue;
+                }
                 clearOutboxRecord(transfer);
                 recoveredCount++;
             }
-        } while (page.nextQuery().isPresent());
+            nextQuery = page.nextQuery();
+        }
+        if (!failures.isEmpty()) {
+            throw failures.get(0);
+        }
         return recoveredCount;
     }
 

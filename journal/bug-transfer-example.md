@@ -1,0 +1,13 @@
+# The transfer example misreported and abandoned transfers
+
+**Found by** models that tested the clients.
+
+**Symptom.** It exited with 1, which means declined, after it had debited the payer. An erased payee blocked all later transfers of its payer. A transfer between two residents of us failed while eu, the issuer of one id, was down.
+
+**Cause.** An uncaught `IllegalStateException` gave the JVM's exit code 1. `recoverOutbox` stopped at its first failure. `CustomerRouter` left the issuer only on a hint.
+
+**Fix.** Every failure exits with 2. `recoverOutbox` completes all other transfers before it reports the failure, and `Main` goes on after it. After `unavailable`, the router asks each jurisdiction in turn.
+
+**Test.** `TransferIT.doesNotReportFailedCreditAsDeclined`, `completesTransfersBehindAnErasedPayee` and `findsMovedCustomerWhileItsIssuerIsUnavailable`.
+
+**Cost.** During an outage, residence probes go to the other jurisdictions too.
