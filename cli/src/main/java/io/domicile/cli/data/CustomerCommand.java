@@ -14,8 +14,6 @@ import io.domicile.client.PlacementOptions;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Role;
 import io.domicile.server.json.PlacementJson;
-import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Map;
@@ -135,11 +133,9 @@ public final class CustomerCommand {
             description = "Replace the records of a customer who is damaged on every replica with those of an export.")
     void restoreCustomer(
             @Mixin CustomerOptions customer,
-            @Parameters(index = "1", paramLabel = "FILE", description = "The export; - for stdin.") Path file)
-            throws IOException {
-        try (InputStream export = console.openInput(file);
-                Router router = customer.connection.connectForContents(Role.ADMIN, UnaryOperator.identity())) {
-            long recordCount = new CustomerRestorer(router, customer.id).restoreRecords(export);
+            @Parameters(index = "1", paramLabel = "FILE", description = "The export; - for stdin.") Path file) {
+        try (Router router = customer.connection.connectForContents(Role.ADMIN, UnaryOperator.identity())) {
+            long recordCount = new CustomerRestorer(router, customer.id).restoreRecords(console, file);
             console.printResult(Map.of("record_count", recordCount), () -> "restored " + recordCount + " records");
         }
     }

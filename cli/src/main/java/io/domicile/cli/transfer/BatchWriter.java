@@ -7,12 +7,13 @@ import io.domicile.client.BlockingClient;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
+import io.domicile.client.RequestOptions;
 import io.domicile.client.ScanQuery;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Writes one batch of an import, and creates its customer if that is missing. Thread-safe. */
-final class BatchWriter {
+class BatchWriter {
     private final Router router;
 
     /** Locating a region merges the clients' maps, which costs more than a small batch. */
@@ -38,10 +39,11 @@ final class BatchWriter {
         String customerId = batch.target().customerId();
         String home = batch.target().home();
         if (home == null) {
-            router.routeClient(customerId, client -> createAndWrite(client, batch, client.getRegion()));
+            Retries.sendRequest(
+                    () -> router.routeClient(customerId, client -> createAndWrite(client, batch, client.getRegion())));
         } else {
             // No hint is followed: the line says in which jurisdiction its contents belong.
-            createAndWrite(router.getClient(getJurisdictionOfRegion(home)), batch, home);
+            Retries.sendRequest(() -> createAndWrite(router.getClient(getJurisdictionOfRegion(home)), batch, home));
         }
     }
 
@@ -60,6 +62,9 @@ final class BatchWriter {
             // The cheapest request that fails unless the customer resides in the client's jurisdiction.
             client.asBlocking()
                     .scan(customerId, ScanQuery.ofPrefix("").withLimit(1).withKeysOnly(true));
+        }
+        if (batch.target().pinned()) {
+            client.asBlocking().rehome(customerId, home, true, RequestOptions.DEFAULT);
         }
         return batch;
     }

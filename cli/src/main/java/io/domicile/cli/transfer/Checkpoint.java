@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param rejectedCount the finished lines that were reported as errors
  * @param outputBytes the size of an export's output after those lines
  * @param outputChecksum the CRC32C of that output; null in version 1, from which only an import can resume
+ * @param outputFile the absolute path of an export's output; null before version 3
+ * @param finished whether the command reached the end of its input; null before version 3
  */
 record Checkpoint(
         int formatVersion,
@@ -26,18 +28,21 @@ record Checkpoint(
         long recordCount,
         long rejectedCount,
         long outputBytes,
-        @Nullable Long outputChecksum) {
-    private static final int FORMAT_VERSION = 2;
+        @Nullable Long outputChecksum,
+        @Nullable String outputFile,
+        @Nullable Boolean finished) {
+    private static final int FORMAT_VERSION = 3;
 
     /** Returns the checkpoint in {@code file}, or an empty one, and advances {@code input} to it. */
     static Checkpoint resume(@Nullable Path file, String clusterId, LineReader input) throws IOException {
         if (file == null || !Files.exists(file)) {
-            return new Checkpoint(FORMAT_VERSION, clusterId, null, 0, 0, 0, 0, 0, 0L);
+            return new Checkpoint(FORMAT_VERSION, clusterId, null, 0, 0, 0, 0, 0, 0L, null, false);
         }
         Checkpoint saved = CommandFiles.readJson(file, Checkpoint.class);
         input.skipLines(saved.lineCount);
         CommandException.requireArgument(
-                (saved.formatVersion == 1 || saved.formatVersion == FORMAT_VERSION)
+                saved.formatVersion >= 1
+                        && saved.formatVersion <= FORMAT_VERSION
                         && saved.clusterId.equals(clusterId)
                         && saved.lineCount == input.getLineCount()
                         && saved.inputChecksum == input.getChecksum(),
@@ -67,6 +72,27 @@ record Checkpoint(
                 recordCount + records,
                 rejectedCount + rejections,
                 outputBytes + bytes,
-                newOutputChecksum);
+                newOutputChecksum,
+                outputFile,
+                false);
+    }
+
+    boolean hasReachedEnd() {
+        return Boolean.TRUE.equals(finished);
+    }
+
+    Checkpoint withState(@Nullable String newOutputFile, boolean isFinished) {
+        return new Checkpoint(
+                FORMAT_VERSION,
+                clusterId,
+                jurisdiction,
+                lineCount,
+                inputChecksum,
+                recordCount,
+                rejectedCount,
+                outputBytes,
+                outputChecksum,
+                newOutputFile,
+                isFinished);
     }
 }

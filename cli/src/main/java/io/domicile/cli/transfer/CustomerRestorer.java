@@ -4,70 +4,115 @@ import static io.domicile.cli.console.CommandException.requireArgument;
 
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.Console;
+import io.domicile.cli.console.Problems;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
 import io.domicile.client.Operation;
 import io.domicile.protocol.Limits;
+import io.domicile.server.json.ProblemJson;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Replaces the records of a customer who is damaged on every replica with its lines of an export. */
 public final class CustomerRestorer {
-    private final Router router;
     private final String customerId;
+    private final Consumer<List<Operation>> restoreSender;
+    private final Consumer<List<Operation>> transactionSender;
     private final List<Operation> pendingPuts = new ArrayList<>();
     private long pendingBytes;
+    private long recordCount;
+    private boolean hasLine;
     private boolean isReplaced;
 
+    /** The customer's lines before this one are in {@link #pendingPuts}, or have been written. */
+    private long nextLineNumber = 1;
+
     public CustomerRestorer(Router router, String customerId) {
-        this.router = router;
+        this(
+                customerId,
+                puts -> router.route(customerId, client -> client.restoreCustomer(customerId, puts)),
+                puts -> Retries.sendRequest(
+                        () -> router.route(customerId, client -> client.transact(customerId, puts))));
+    }
+
+    CustomerRestorer(
+            String customerId, Consumer<List<Operation>> restoreSender, Consumer<List<Operation>> transactionSender) {
         this.customerId = customerId;
+        this.restoreSender = restoreSender;
+        this.transactionSender = transactionSender;
     }
 
     /** Returns the number of records. Those beyond the limits of one restore follow it as ordinary writes. */
-    public long restoreRecords(InputStream export) throws IOException {
-        LineReader input = new LineReader(export, ImportWindow.MAX_LINE_BYTES);
-        boolean hasLine = false;
-        long recordCount = 0;
-        for (ImportWindow window = ImportWindow.read(input); !window.isEmpty(); window = ImportWindow.read(input)) {
-            if (!window.rejections().isEmpty()) {
-                Rejection rejection = window.rejections().getFirst();
-                throw CommandException.createInvalidArgument("line %d: %s; %s"
-                        .formatted(
-                                rejection.lineNumber(),
-                                rejection.error().detail(),
-                                isReplaced
-                                        ? "the restore is incomplete, so correct the line and run 'import'"
-                                        : "nothing was changed"));
+    public long restoreRecords(Console console, Path exportFile) {
+        try {
+            // A pipe can be read only once, so its lines are validated while they are restored.
+            if (Files.isRegularFile(exportFile)) {
+                readBatches(console, exportFile, _ -> {});
             }
-            for (ImportWindow.Batch batch : window.batches()) {
-                if (batch.target().customerId().equals(customerId)) {
-                    hasLine = true;
-                    recordCount += batch.operations().size();
-                    addPuts(batch.operations());
-                }
-            }
+            readBatches(console, exportFile, this::addBatch);
+            requireArgument(hasLine, "the file has no line of the customer");
+            replaceRecords();
+            return recordCount;
+        } catch (CommandException | DomicileException | IOException e) {
+            ProblemJson problem = Problems.create(e);
+            throw new CommandException(problem.code(), problem.detail() + "; " + describeOutcome(e), e);
         }
-        requireArgument(hasLine, "the file has no line of the customer; nothing was changed");
-        replaceRecords();
-        return recordCount;
     }
 
-    private void addPuts(List<Operation> puts) {
-        pendingBytes += puts.stream().mapToLong(Operation::getEncodedBytes).sum();
+    private void readBatches(Console console, Path exportFile, Consumer<ImportWindow.Batch> consumer)
+            throws IOException {
+        try (InputStream export = console.openInput(exportFile)) {
+            LineReader input = new LineReader(export, ImportWindow.MAX_LINE_BYTES);
+            for (ImportWindow window = ImportWindow.read(input); !window.isEmpty(); window = ImportWindow.read(input)) {
+                if (!window.rejections().isEmpty()) {
+                    Rejection rejection = window.rejections().getFirst();
+                    throw CommandException.createInvalidArgument("line " + rejection.lineNumber() + ": "
+                            + rejection.error().detail());
+                }
+                window.batches().stream()
+                        .filter(batch -> batch.target().customerId().equals(customerId))
+                        .forEachOrdered(consumer);
+            }
+        }
+    }
+
+    private String describeOutcome(Exception failure) {
+        String advice = ("copy this customer's lines from line %d on, if any, into a new file and 'import' that file;"
+                        + " importing the whole export would overwrite the newer records of every customer in it")
+                .formatted(nextLineNumber);
+        if (isReplaced) {
+            return "the restore is incomplete: " + advice;
+        }
+        return failure instanceof DomicileException e && e.getCode() == ErrorCode.OUTCOME_UNKNOWN
+                ? "the restore may have taken effect, so repeat the command; if the customer is then intact, " + advice
+                : "nothing was changed";
+    }
+
+    private void addBatch(ImportWindow.Batch batch) {
+        List<Operation> puts = batch.operations();
+        hasLine = true;
+        recordCount += puts.size();
+        pendingBytes += batch.countBytes();
         if (!isReplaced
                 && pendingBytes <= Limits.MAX_TRANSACTION_BYTES
                 && pendingPuts.size() + puts.size() <= Limits.MAX_RESTORED_RECORDS) {
             pendingPuts.addAll(puts);
         } else if (!puts.isEmpty()) {
             replaceRecords();
-            router.route(customerId, client -> client.transact(customerId, puts));
+            transactionSender.accept(puts);
         }
+        nextLineNumber = batch.lineNumbers().getLast() + 1;
     }
 
     private void replaceRecords() {
         if (!isReplaced) {
-            router.route(customerId, client -> client.restoreCustomer(customerId, pendingPuts));
+            restoreSender.accept(pendingPuts);
             isReplaced = true;
         }
     }

@@ -9,6 +9,7 @@ import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -75,6 +76,7 @@ public final class ExportCommand implements Callable<Integer> {
                         + " a line break as a JSON string");
         requireArgument(checkpointFile == null || outputFile != null, "--checkpoint needs --file");
         try (ExportFile file = outputFile == null ? null : new ExportFile(outputFile, checkpointFile);
+                FileChannel _ = FileLocks.lockCheckpoint(checkpointFile);
                 InputStream stream = openCustomerIds();
                 Router router = connection.connectForContents(TransferProgress::configureClient);
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -82,13 +84,17 @@ public final class ExportCommand implements Callable<Integer> {
             TransferProgress progress = new TransferProgress(console, "exported", checkpointFile, router, input);
             Checksum checksum = new CRC32C();
             if (file != null) {
-                file.openAt(progress.getCheckpoint(), checksum);
+                file.verifySavedBytes(progress.getCheckpoint(), checksum);
+                progress.requireUnfinishedCheckpoint();
+                progress.startRun(file.getPath());
+                file.openFile();
             }
             try (CheckedOutputStream output = new CheckedOutputStream(
                     new BufferedOutputStream(file != null ? file : console.getOutput(), BUFFER_BYTES), checksum)) {
                 new Exporter(router, executor, output, progress).exportCustomers(input);
                 if (file != null) {
                     file.publishFile();
+                    progress.finishRun();
                 }
             }
             if (outputFile == null) {

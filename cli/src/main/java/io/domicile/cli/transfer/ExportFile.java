@@ -48,13 +48,13 @@ final class ExportFile extends OutputStream {
         }
     }
 
-    /** Continues after the bytes that {@code checkpoint} counts, and adds them to {@code checksum}. */
-    void openAt(Checkpoint checkpoint, Checksum checksum) throws IOException {
+    /** Fails unless the file has the bytes that {@code checkpoint} counts, and adds them to {@code checksum}. */
+    void verifySavedBytes(Checkpoint checkpoint, Checksum checksum) throws IOException {
         savedBytes = checkpoint.outputBytes();
         published = resuming && Files.exists(finalFile, NOFOLLOW_LINKS);
+        String advice = "; resume with the original --file, or use a new --checkpoint";
         if (published || savedBytes > 0) {
             Path savedFile = published ? finalFile : partialFile;
-            String advice = "; resume with the original --file, or use a new --checkpoint";
             requireArgument(
                     Files.exists(savedFile),
                     "%s does not exist, but checkpoint %s counts %d bytes of output%s"
@@ -64,7 +64,21 @@ final class ExportFile extends OutputStream {
                     (published ? fileBytes == savedBytes : fileBytes >= savedBytes)
                             && checkpoint.hasOutputChecksum(computeChecksum(savedFile, checksum)),
                     "%s is not the output that checkpoint %s describes%s".formatted(savedFile, checkpointFile, advice));
+        } else {
+            // Without saved bytes, only the path ties a partial file to the checkpoint.
+            requireArgument(
+                    !Files.exists(partialFile, NOFOLLOW_LINKS) || getPath().equals(checkpoint.outputFile()),
+                    "%s is not the output that checkpoint %s describes%s"
+                            .formatted(partialFile, checkpointFile, advice));
         }
+    }
+
+    String getPath() {
+        return finalFile.toString();
+    }
+
+    /** Continues after the saved bytes. */
+    void openFile() throws IOException {
         if (!published) {
             openPartialFile();
         }
@@ -114,6 +128,7 @@ final class ExportFile extends OutputStream {
                         StandardOpenOption.DSYNC,
                         NOFOLLOW_LINKS),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        FileLocks.lockChannel(channel, partialFile);
         OutputStream output = Channels.newOutputStream(channel);
         partialOutput = output;
         if (checkpointFile == null) {

@@ -5,6 +5,9 @@ import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Problems;
 import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
+import io.domicile.client.Placement;
+import io.domicile.client.RequestOptions;
 import io.domicile.client.ScanPage;
 import io.domicile.client.ScanQuery;
 import io.domicile.protocol.Limits;
@@ -28,6 +31,10 @@ final class Exporter {
     // The first pages of the customers of several windows are fetched concurrently, and held in memory.
     private static final int WINDOW_CUSTOMERS = 128;
     private static final int MAX_PENDING_WINDOWS = 4;
+    private static final RequestOptions PREFETCH_OPTIONS = RequestOptions.DEFAULT.withMaxReadBytes(32 << 10);
+
+    /** A first page above the prefetch's limit is fetched at most this many customers ahead of the output. */
+    private static final int MAX_LARGE_PAGES = 4;
 
     private static final ScanQuery FIRST_QUERY = ScanQuery.ofPrefix("").withLimit(Limits.MAX_SCAN_RECORDS);
 
@@ -47,7 +54,7 @@ final class Exporter {
             int recordCount,
             Optional<ScanQuery> nextQuery) {}
 
-    private record PendingCustomer(long lineNumber, CompletableFuture<EncodedPage> firstPage) {}
+    private record PendingCustomer(LineReader.Line line, CompletableFuture<EncodedPage> firstPage) {}
 
     /** The customers between two checkpoints, and the input position after them. */
     private record Window(List<PendingCustomer> customers, long lineCount, long inputChecksum) {}
@@ -89,7 +96,7 @@ final class Exporter {
                         Router.getIssuer(new String(line.bytes(), StandardCharsets.UTF_8).replace("\"", "")));
             }
             customers.add(new PendingCustomer(
-                    line.number(), CompletableFuture.supplyAsync(() -> fetchFirstPage(line), executor)));
+                    line, CompletableFuture.supplyAsync(() -> fetchFirstPage(line, PREFETCH_OPTIONS), executor)));
         }
         return new Window(customers, customerIds.getLineCount(), customerIds.getChecksum());
     }
@@ -98,18 +105,15 @@ final class Exporter {
         List<Rejection> rejections = new ArrayList<>();
         windowRecordCount = 0;
         windowByteCount = 0;
+        Queue<PendingCustomer> nextCustomers = new ArrayDeque<>();
         for (PendingCustomer customer : window.customers()) {
-            EncodedPage firstPage;
-            try {
-                firstPage = customer.firstPage().join();
-            } catch (CompletionException e) {
-                if (e.getCause() instanceof DomicileException cause && cause.isRetryable()) {
-                    throw progress.createInterruption(cause);
-                }
-                rejections.add(new Rejection(customer.lineNumber(), Problems.create(e)));
-                continue;
+            nextCustomers.add(refetchLargePage(customer));
+            if (nextCustomers.size() == MAX_LARGE_PAGES) {
+                finishCustomer(nextCustomers.remove(), rejections);
             }
-            writeCustomer(firstPage);
+        }
+        while (!nextCustomers.isEmpty()) {
+            finishCustomer(nextCustomers.remove(), rejections);
         }
         output.flush();
         progress.finishLines(
@@ -119,6 +123,31 @@ final class Exporter {
                 rejections,
                 windowByteCount,
                 output.getChecksum().getValue());
+    }
+
+    private PendingCustomer refetchLargePage(PendingCustomer customer) {
+        return new PendingCustomer(
+                customer.line(),
+                customer.firstPage()
+                        .exceptionallyCompose(error -> error.getCause() instanceof DomicileException cause
+                                        && cause.getCode() == ErrorCode.TOO_LARGE
+                                ? CompletableFuture.supplyAsync(
+                                        () -> fetchFirstPage(customer.line(), RequestOptions.DEFAULT), executor)
+                                : CompletableFuture.failedFuture(error)));
+    }
+
+    private void finishCustomer(PendingCustomer customer, List<Rejection> rejections) throws IOException {
+        EncodedPage firstPage;
+        try {
+            firstPage = customer.firstPage().join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof DomicileException cause && cause.isRetryable()) {
+                throw progress.createInterruption(cause);
+            }
+            rejections.add(new Rejection(customer.line().number(), Problems.create(e)));
+            return;
+        }
+        writeCustomer(firstPage);
     }
 
     private void writeCustomer(EncodedPage firstPage) throws IOException {
@@ -135,7 +164,7 @@ final class Exporter {
         }
     }
 
-    private EncodedPage fetchFirstPage(LineReader.Line line) {
+    private EncodedPage fetchFirstPage(LineReader.Line line, RequestOptions options) {
         byte[] bytes = line.bytes();
         if (bytes == null) {
             throw new CommandException(CommandException.TOO_LARGE, "the line is too long for a customer id");
@@ -144,34 +173,33 @@ final class Exporter {
         // No id starts with a quote, since it starts with its issuer.
         String customerId =
                 bytes[0] == '"' ? StrictJson.parse(bytes, String.class) : new String(bytes, StandardCharsets.UTF_8);
-        return router.route(customerId, client -> {
-            ScanPage page = client.scan(customerId, FIRST_QUERY);
-            String home = page.trace().homeRegion();
-            return encodePage(
-                    customerId, home != null ? home : client.locate(customerId).home(), page);
-        });
+        return Retries.sendRequest(() -> router.route(customerId, client -> {
+            ScanPage page = client.scan(customerId, FIRST_QUERY, options);
+            Placement placement = client.locate(customerId);
+            return encodePage(customerId, placement.home(), placement.pinned(), page);
+        }));
     }
 
     private EncodedPage fetchNextPage(EncodedPage previous, ScanQuery query) {
         String customerId = previous.customerId();
         try {
-            ScanPage page = router.routeFrom(
+            ScanPage page = Retries.sendRequest(() -> router.routeFrom(
                     previous.jurisdiction(),
                     customerId,
-                    client -> client.asBlocking().scan(customerId, query));
-            return encodePage(customerId, previous.home(), page);
+                    client -> client.asBlocking().scan(customerId, query)));
+            return encodePage(customerId, previous.home(), false, page);
         } catch (DomicileException e) {
             // A part of the customer is written, so the line cannot simply be skipped.
             throw progress.createInterruption(e);
         }
     }
 
-    private static EncodedPage encodePage(String customerId, String home, ScanPage page) {
-        List<RecordLine> lines = page.records().isEmpty()
-                ? List.of(new RecordLine(customerId, home, null, null, null, null))
-                : page.records().stream()
-                        .map(entry -> createLine(customerId, home, entry))
-                        .toList();
+    private static EncodedPage encodePage(String customerId, String home, boolean pinned, ScanPage page) {
+        List<RecordLine> lines = new ArrayList<>();
+        if (pinned || page.records().isEmpty()) {
+            lines.add(new RecordLine(customerId, home, null, null, null, null, pinned ? true : null));
+        }
+        page.records().forEach(entry -> lines.add(createLine(customerId, home, entry)));
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         for (RecordLine line : lines) {
             bytes.writeBytes(StrictJson.encode(line));
@@ -195,6 +223,7 @@ final class Exporter {
                 entry.key().decodeUtf8(),
                 isText ? value.toStringUtf8() : null,
                 isText ? null : Base64.getEncoder().encodeToString(value.toByteArray()),
-                entry.version());
+                entry.version(),
+                null);
     }
 }

@@ -15,15 +15,15 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive input lines, parsed and grouped into transactions. A key occurs once per customer, with the value of
- * its last line, so the batches may be written in any order.
+ * Consecutive input lines, parsed and grouped into transactions. Among a customer's consecutive batches with one
+ * {@link Target}, a key occurs once, with the value of its last line, so those may be written in any order. The next
+ * target's batches must follow them, because each target is accepted or rejected by itself.
  *
  * @param lineCount the input position after the window
  * @param inputChecksum the input's checksum at that position
@@ -36,11 +36,20 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
     private static final int MAX_WINDOW_BYTES = 32 << 20;
     private static final int BATCH_BYTES = 512 << 10;
 
-    /** The customer of a line, and its {@code home} field. */
-    record Target(String customerId, @Nullable String home) {}
+    /** The customer of a line, and its fields {@code home} and {@code pinned}. */
+    record Target(String customerId, @Nullable String home, boolean pinned) {}
 
-    /** One transaction. {@code operations} is empty if the lines only create the customer. */
-    record Batch(Target target, List<Operation> operations, List<Long> lineNumbers) {}
+    /**
+     * One transaction.
+     *
+     * @param operations empty if the lines only create the customer
+     * @param lineNumbers includes the lines that the operations override; the last is the highest
+     */
+    record Batch(Target target, List<Operation> operations, List<Long> lineNumbers) {
+        long countBytes() {
+            return operations.stream().mapToLong(Operation::getEncodedBytes).sum();
+        }
+    }
 
     private sealed interface ParsedLine {}
 
@@ -54,15 +63,10 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
 
     private record BadLine(Rejection rejection) implements ParsedLine {}
 
-    /** Identifies what a later line overrides: a record, or the creation of a customer with one home. */
-    private record Subject(
-            String customerId,
-            @Nullable String key,
-            @Nullable String creationHome) {}
-
     /** Reads the next window. At the end of the input, it has no batch and no rejection. */
     static ImportWindow read(LineReader input) throws IOException {
-        Map<Subject, Entry> entries = new LinkedHashMap<>();
+        List<List<Entry>> groups = new ArrayList<>();
+        Map<String, List<Entry>> lastGroupsByCustomer = new HashMap<>();
         List<Rejection> rejections = new ArrayList<>();
         // On one thread, parsing is slower than the cluster writes.
         for (ParsedLine line :
@@ -71,15 +75,18 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
                 case BadLine bad -> rejections.add(bad.rejection());
                 case Entry entry -> {
                     Target target = entry.target();
-                    String creationHome = entry.key() == null ? target.home() : null;
-                    entries.put(new Subject(target.customerId(), entry.key(), creationHome), entry);
+                    List<Entry> group = lastGroupsByCustomer.get(target.customerId());
+                    if (group == null || !group.getFirst().target().equals(target)) {
+                        group = new ArrayList<>();
+                        groups.add(group);
+                        lastGroupsByCustomer.put(target.customerId(), group);
+                    }
+                    group.add(entry);
                 }
             }
         }
         List<Batch> batches = new ArrayList<>();
-        entries.values().stream()
-                .collect(Collectors.groupingBy(Entry::target, LinkedHashMap::new, Collectors.toList()))
-                .forEach((target, group) -> addBatches(target, group, batches));
+        groups.forEach(group -> addBatches(group.getFirst().target(), group, batches));
         return new ImportWindow(batches, rejections, input.getLineCount(), input.getChecksum());
     }
 
@@ -115,7 +122,8 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
             throw new CommandException(CommandException.TOO_LARGE, "the line exceeds " + MAX_LINE_BYTES + " bytes");
         }
         RecordLine fields = parseFields(bytes);
-        Target target = new Target(fields.customer(), fields.home());
+        Target target = new Target(fields.customer(), fields.home(), Boolean.TRUE.equals(fields.pinned()));
+        requireArgument(!target.pinned() || target.home() != null, "field 'pinned' needs field 'home'");
         String key = fields.key();
         if (key == null) {
             requireArgument(fields.value() == null && fields.valueBase64() == null, "field 'key' is missing or null");
@@ -169,7 +177,19 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         Batch batch = new Batch(target, new ArrayList<>(), new ArrayList<>());
         batches.add(batch);
         long byteCount = 0;
+        Map<String, List<Long>> lineNumbersByKey = new HashMap<>();
         for (Entry entry : entries) {
+            if (entry.key() != null) {
+                lineNumbersByKey
+                        .computeIfAbsent(entry.key(), _ -> new ArrayList<>())
+                        .add(entry.lineNumber());
+            }
+        }
+        for (Entry entry : entries) {
+            List<Long> lineNumbers = lineNumbersByKey.getOrDefault(entry.key(), List.of(entry.lineNumber()));
+            if (lineNumbers.getLast() != entry.lineNumber()) {
+                continue;
+            }
             if (batch.operations().size() == Limits.MAX_OPERATIONS || byteCount >= BATCH_BYTES) {
                 batch = new Batch(target, new ArrayList<>(), new ArrayList<>());
                 batches.add(batch);
@@ -178,7 +198,7 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
             if (entry.operation() != null) {
                 batch.operations().add(entry.operation());
             }
-            batch.lineNumbers().add(entry.lineNumber());
+            batch.lineNumbers().addAll(lineNumbers);
             byteCount += entry.byteCount();
         }
     }

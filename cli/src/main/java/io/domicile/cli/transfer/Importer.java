@@ -3,9 +3,12 @@ package io.domicile.cli.transfer;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Problems;
 import io.domicile.cli.transfer.ImportWindow.Batch;
+import io.domicile.cli.transfer.ImportWindow.Target;
 import io.domicile.client.DomicileException;
+import io.domicile.core.runtime.SteadyClock;
 import io.domicile.server.json.ProblemJson;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,19 +19,29 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes several windows of lines at a time. A customer's batches start only after its batches of the earlier windows
- * have finished, so the last line for a key wins.
+ * and targets have finished, so the last line for a key wins.
  */
 final class Importer {
     private static final int MAX_PENDING_WINDOWS = 3;
 
+    /** A request's timeout includes its time in the client's queue. This many bytes take 7 s at 10 Mbit/s. */
+    private static final int MAX_BYTES_IN_FLIGHT = 8 << 20;
+
+    /** A node refuses a write that was sent longer ago. Its clock may be up to 10% slow. */
+    private static final Duration MAX_WRITE_DELAY = Duration.ofMillis(SteadyClock.MAX_ATTEMPT_DELAY_MILLIS * 7 / 6);
+
     private final BatchWriter writer;
     private final Executor executor;
     private final TransferProgress progress;
+    private final Consumer<Duration> sleeper;
+    private final Semaphore bytePermits = new Semaphore(MAX_BYTES_IN_FLIGHT, true);
     private final Deque<PendingWindow> pendingWindows = new ArrayDeque<>();
 
     /** The first failure that says nothing against its lines, such as an outage. It ends the import. */
@@ -45,7 +58,11 @@ final class Importer {
             List<CompletableFuture<Optional<ProblemJson>>> errors,
             Map<String, CompletableFuture<?>> writesByCustomer) {}
 
-    Importer(BatchWriter writer, Executor executor, TransferProgress progress) {
+    /** The target of a customer's latest batch, and the writes that its batches wait for. */
+    private record Dependency(Target target, CompletableFuture<?> earlierWrites) {}
+
+    Importer(BatchWriter writer, Executor executor, TransferProgress progress, Consumer<Duration> sleeper) {
+        this.sleeper = sleeper;
         this.writer = writer;
         this.executor = executor;
         this.progress = progress;
@@ -53,7 +70,16 @@ final class Importer {
 
     /** Imports the remaining lines of {@code input}. */
     void importLines(LineReader input) throws IOException {
-        for (ImportWindow window = ImportWindow.read(input); !window.isEmpty(); window = ImportWindow.read(input)) {
+        ImportWindow firstWindow = ImportWindow.read(input);
+        if (firstWindow.isEmpty()) {
+            progress.requireUnfinishedCheckpoint();
+        }
+        progress.startRun(null);
+        if (progress.isResumingInterruptedRun()) {
+            // A delayed write of the interrupted run would overwrite this run's write of a later line.
+            sleeper.accept(MAX_WRITE_DELAY);
+        }
+        for (ImportWindow window = firstWindow; !window.isEmpty(); window = ImportWindow.read(input)) {
             pendingWindows.add(startWindow(window));
             if (pendingWindows.size() == MAX_PENDING_WINDOWS) {
                 finishWindow(pendingWindows.remove());
@@ -62,15 +88,24 @@ final class Importer {
         while (!pendingWindows.isEmpty()) {
             finishWindow(pendingWindows.remove());
         }
+        progress.finishRun();
     }
 
     private PendingWindow startWindow(ImportWindow window) {
         PendingWindow pending = new PendingWindow(window, new ArrayList<>(), new HashMap<>());
+        Map<String, Dependency> dependenciesByCustomer = new HashMap<>();
         for (Batch batch : window.batches()) {
             writer.selectJurisdiction(batch);
             String customerId = batch.target().customerId();
+            Dependency dependency = dependenciesByCustomer.get(customerId);
+            if (dependency == null || !dependency.target().equals(batch.target())) {
+                dependency = new Dependency(
+                        batch.target(),
+                        pending.writesByCustomer().getOrDefault(customerId, getEarlierWrites(customerId)));
+                dependenciesByCustomer.put(customerId, dependency);
+            }
             CompletableFuture<Optional<ProblemJson>> error =
-                    getEarlierWrites(customerId).thenApplyAsync(_ -> writeBatch(batch), executor);
+                    dependency.earlierWrites().thenApplyAsync(_ -> writeBatch(batch), executor);
             pending.errors().add(error);
             pending.writesByCustomer().merge(customerId, error, CompletableFuture::allOf);
         }
@@ -88,6 +123,8 @@ final class Importer {
     }
 
     private Optional<ProblemJson> writeBatch(Batch batch) {
+        int permitCount = Math.clamp(batch.countBytes(), 0, MAX_BYTES_IN_FLIGHT);
+        bytePermits.acquireUninterruptibly(permitCount);
         try {
             if (fatalError.get() == null) {
                 writer.writeBatch(batch);
@@ -100,6 +137,8 @@ final class Importer {
             return Optional.of(Problems.create(e));
         } catch (CommandException e) {
             return Optional.of(Problems.create(e));
+        } finally {
+            bytePermits.release(permitCount);
         }
     }
 

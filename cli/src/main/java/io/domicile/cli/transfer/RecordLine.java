@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param home where a missing customer is created; the line is never sent to another jurisdiction than this region's
  * @param value UTF-8 text
  * @param version written by an export and ignored by an import, because the cluster assigns versions
+ * @param pinned if true, the customer is pinned to {@code home}
  */
 @RefusesNull
 record RecordLine(
@@ -17,7 +18,8 @@ record RecordLine(
         @Nullable String key,
         @Nullable String value,
         @Nullable String valueBase64,
-        @Nullable Long version) {
+        @Nullable Long version,
+        @Nullable Boolean pinned) {
     /** Omits the contents. */
     @Override
     public String toString() {

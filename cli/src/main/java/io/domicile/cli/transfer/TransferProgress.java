@@ -8,23 +8,21 @@ import io.domicile.cli.console.ProgressThrottle;
 import io.domicile.client.ClientBuilder;
 import io.domicile.client.DomicileException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the finished lines of an import or export, reports progress and saves checkpoints. Not thread-safe. */
 final class TransferProgress {
-    /** Long enough to outlast a region loss or a move's cutover. */
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
-
     private final Console console;
     private final String verb;
     private final Router router;
     private final @Nullable Path checkpointFile;
     private final ProgressThrottle throttle;
     private final long resumedRecordCount;
+    private final boolean isResumingInterruptedRun;
     private final long startNanos = System.nanoTime();
     private Checkpoint checkpoint;
 
@@ -40,17 +38,41 @@ final class TransferProgress {
         this.checkpointFile = checkpointFile;
         this.throttle = new ProgressThrottle(console::printProgress);
         this.checkpoint = Checkpoint.resume(checkpointFile, router.getTopology().clusterId(), input);
+        this.isResumingInterruptedRun =
+                checkpointFile != null && Files.exists(checkpointFile) && !checkpoint.hasReachedEnd();
         resumeInJurisdiction(checkpoint.jurisdiction());
         this.resumedRecordCount = checkpoint.recordCount();
+    }
+
+    /** Returns whether an earlier run with the same checkpoint may have left requests in flight. */
+    boolean isResumingInterruptedRun() {
+        return isResumingInterruptedRun;
+    }
+
+    /** Fails if the checkpoint is that of a finished command, whose records this run would only report again. */
+    void requireUnfinishedCheckpoint() {
+        CommandException.requireArgument(
+                !checkpoint.hasReachedEnd(),
+                "nothing was %s, because checkpoint %s belongs to a run that has finished; delete it to start from the beginning"
+                        .formatted(verb, checkpointFile));
+    }
+
+    /** Saving now finds an unwritable file before any work, and makes a failure in the first lines resumable. */
+    void startRun(@Nullable String outputFile) {
         if (checkpoint.lineCount() > 0) {
             console.printProgress("resuming after line " + checkpoint.lineCount());
         }
-        // Saving now finds an unwritable file before any work, and makes a failure in the first lines resumable.
+        checkpoint = checkpoint.withState(outputFile, false);
+        saveCheckpoint();
+    }
+
+    void finishRun() {
+        checkpoint = checkpoint.withState(checkpoint.outputFile(), true);
         saveCheckpoint();
     }
 
     static ClientBuilder configureClient(ClientBuilder builder) {
-        return builder.setRequestTimeout(REQUEST_TIMEOUT);
+        return builder.setRequestTimeout(Retries.REQUEST_TIMEOUT);
     }
 
     Checkpoint getCheckpoint() {
@@ -114,11 +136,14 @@ final class TransferProgress {
         Summary summary = getSummary();
         return String.format(
                 Locale.ROOT,
-                "%s %,d records in %.1f s (%,d per second)",
+                "%s %,d records in %.1f s (%,d per second)%s",
                 verb,
-                summary.recordCount(),
+                summary.recordCount() - resumedRecordCount,
                 summary.seconds(),
-                summary.recordsPerSecond());
+                summary.recordsPerSecond(),
+                resumedRecordCount == 0
+                        ? ""
+                        : String.format(Locale.ROOT, ", after %,d in earlier runs", resumedRecordCount));
     }
 
     void requireNoRejection() {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.domicile.cli.console.CommandFiles;
+import io.domicile.client.Contents;
+import io.domicile.client.Operation;
 import io.domicile.protocol.Limits;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -74,14 +76,28 @@ class ImportWindowTest {
 
     @Test
     void keepsLastLineOfKey() throws IOException {
-        String lineWithHome = VALID_LINE.replace("{", "{\"home\": \"eu-2\", ");
-
-        ImportWindow window = readWindow(VALID_LINE + "\n" + lineWithHome);
+        ImportWindow window = readWindow(VALID_LINE + "\n" + createLine("a", "longer value"));
 
         assertThat(window.batches()).singleElement().satisfies(batch -> {
-            assertThat(batch.target().home()).isEqualTo("eu-2");
-            assertThat(batch.lineNumbers()).containsExactly(2L);
+            assertThat(batch.countBytes())
+                    .isEqualTo(
+                            Operation.put("a", Contents.ofUtf8("longer value")).getEncodedBytes());
+            assertThat(batch.lineNumbers())
+                    .as("the lines that a failure reports")
+                    .containsExactly(1L, 2L);
         });
+    }
+
+    @Test
+    void keepsLinesOfKeyWithDifferentHomesInOrder() throws IOException {
+        String lineWithHome = VALID_LINE.replace("{", "{\"home\": \"eu-2\", ");
+
+        ImportWindow window = readWindow(String.join("\n", VALID_LINE, lineWithHome, VALID_LINE));
+
+        assertThat(window.batches()).extracting(batch -> batch.target().home()).containsExactly(null, "eu-2", null);
+        assertThat(window.batches())
+                .flatExtracting(ImportWindow.Batch::lineNumbers)
+                .containsExactly(1L, 2L, 3L);
     }
 
     @Test
@@ -118,7 +134,8 @@ class ImportWindowTest {
         assertThatThrownBy(() -> Checkpoint.resume(file, "other", createReader("first\nsecond\nthird")))
                 .hasMessageContaining("another cluster or input");
 
-        CommandFiles.writeJson(file, new Checkpoint(1, "cluster", null, 2, firstRun.getChecksum(), 2, 0, 0, null));
+        CommandFiles.writeJson(
+                file, new Checkpoint(1, "cluster", null, 2, firstRun.getChecksum(), 2, 0, 0, null, null, null));
         Checkpoint version1 = Checkpoint.resume(file, "cluster", createReader("first\nsecond\nthird"));
         assertThat(version1.lineCount()).isEqualTo(2);
         assertThat(version1.hasOutputChecksum(0)).isFalse();

@@ -3,6 +3,9 @@ package io.domicile.testing.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import io.domicile.client.DomicileClient;
+import io.domicile.client.Placement;
+import io.domicile.client.RequestOptions;
 import io.domicile.testing.harness.Marker;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -14,6 +17,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -187,6 +192,12 @@ class ImportExportIT {
         }
         assertThat(directory).isDirectoryNotContaining("glob:**/missing*");
 
+        CommandResult repetition = runExport(output, checkpoint);
+        assertThat(repetition.exitCode()).isNotZero();
+        assertThat(repetition.stderr()).contains("nothing was exported", "has finished");
+        assertThat(output).hasContent(exported);
+        // The state after a crash between the rename and the last save.
+        Files.writeString(checkpoint, Files.readString(checkpoint).replace("true", "false"));
         runExport(output, checkpoint).requireSuccess();
         assertThat(output).hasContent(exported);
         runExport(directory.resolve("second.tmp"), directory.resolve("second")).requireSuccess();
@@ -235,6 +246,158 @@ class ImportExportIT {
         CLUSTER.runCommand(arguments.toArray(String[]::new)).requireSuccess();
         assertThat(Files.readAllLines(output)).hasSize(1000).allMatch(line -> line.contains(customerId));
         assertThat(partial).doesNotExist();
+    }
+
+    @Test
+    void writesValidLineBeforeRejectedLineOfTheSameKey() throws IOException {
+        CommandResult result = runImport(List.of(
+                formatLine("us:overridden", "us-1", "balance", "500"),
+                formatLine("us:overridden", "us1", "balance", "600"),
+                formatLine("us:overridden", "us1", "balance", "700")));
+
+        assertThat(new Curl(CLUSTER, "us-1", "app").getRecord("us:overridden", "balance"))
+                .isEqualTo("500");
+        assertThat(result.stderr()).containsSubsequence("line 2", "line 3", "2 of 3 lines were rejected");
+    }
+
+    @Test
+    void createsEachCustomerInTheHomeOfItsFirstLine() throws IOException {
+        int customerCount = 300;
+        List<String> lines = new ArrayList<>();
+        for (int index = 0; index < customerCount; index++) {
+            lines.add("{\"customer\": \"us:home-%d\", \"home\": \"us-3\"}".formatted(index));
+            lines.add("{\"customer\": \"us:home-%d\", \"key\": \"name\", \"value\": \"Ada\"}".formatted(index));
+        }
+
+        runImport(lines).requireSuccess();
+
+        try (DomicileClient client = CLUSTER.openClient("us-3")) {
+            for (int index = 0; index < customerCount; index++) {
+                assertThat(client.asBlocking().locate("us:home-" + index).home())
+                        .isEqualTo("us-3");
+            }
+        }
+    }
+
+    @Test
+    void importRestoresExportedPin() throws IOException {
+        try (DomicileClient client = CLUSTER.openClient("us-2")) {
+            runImport(List.of(formatLine("us:pin-source", "us-1", "key", "value")))
+                    .requireSuccess();
+            client.asBlocking().rehome("us:pin-source", "us-3", true, RequestOptions.DEFAULT);
+            String exported = CLUSTER.runCommand("export", "us:pin-source")
+                    .requireSuccess()
+                    .stdout();
+
+            runImport(exported.replace("pin-source", "pin-copy").lines().toList())
+                    .requireSuccess();
+
+            assertThat(client.asBlocking().locate("us:pin-copy"))
+                    .returns(true, Placement::pinned)
+                    .returns("us-3", Placement::home);
+        }
+    }
+
+    @Test
+    void emptyCheckpointDoesNotOverwriteAnotherPartialFile() throws IOException {
+        CLUSTER.runCommand("customer", "create", "us:empty-checkpoint").requireSuccess();
+        Path ids = Files.writeString(directory.resolve("ids"), "us:empty-checkpoint", StandardCharsets.UTF_16);
+        String[] command = {
+            "export",
+            "--file",
+            directory + "/own",
+            "--checkpoint",
+            directory + "/checkpoint",
+            "--customers-from",
+            ids.toString()
+        };
+        assertThat(CLUSTER.runCommand(command).stderr()).contains("UTF-16");
+        Files.writeString(ids, "us:empty-checkpoint");
+        Files.writeString(directory.resolve("own.partial"), "bytes before the first checkpoint");
+        Path otherFile = Files.writeString(directory.resolve("other.partial"), "another export");
+
+        command[2] = directory + "/other";
+        assertThat(CLUSTER.runCommand(command).stderr()).contains("is not the output");
+        assertThat(otherFile).hasContent("another export");
+
+        command[2] = directory + "/own";
+        CLUSTER.runCommand(command).requireSuccess();
+        assertThat(Files.readAllLines(directory.resolve("own")))
+                .singleElement()
+                .asString()
+                .startsWith("{\"customer\"");
+    }
+
+    @Test
+    void refusesCheckpointThatAnotherProcessUses() throws Exception {
+        Path output = directory.resolve("output");
+        Path checkpoint = directory.resolve("checkpoint");
+        // The input stays open, so the export cannot finish.
+        Process process = new ProcessBuilder(
+                        System.getProperty("domicile.home") + "/bin/domicile",
+                        "export",
+                        "--customers-from=-",
+                        "--file=" + output,
+                        "--checkpoint=" + checkpoint,
+                        "--dir=" + CLUSTER.getDirectory())
+                .start();
+        try {
+            ClusterExtension.waitUntil("the partial file", () -> Files.exists(directory.resolve("output.partial")));
+
+            assertThat(runExport(output, checkpoint).stderr()).contains("is in use by another command");
+            assertThat(output).doesNotExist();
+        } finally {
+            process.destroyForcibly().waitFor();
+        }
+    }
+
+    @Test
+    void exportsMoreDocumentsThanItsHeapHolds() throws IOException {
+        int lineCount = 300;
+        runImport(List.of(formatLine("us:document", "us-1", "passport", "x".repeat(1 << 20))))
+                .requireSuccess();
+        Path ids = Files.write(directory.resolve("ids"), Collections.nCopies(lineCount, "us:document"));
+        Path output = directory.resolve("output");
+
+        CommandResult.runCommand(List.of(
+                        "env",
+                        "DOMICILE_JAVA_OPTIONS=-Xmx192m",
+                        System.getProperty("domicile.home") + "/bin/domicile",
+                        "export",
+                        "--customers-from=" + ids,
+                        "--file=" + output,
+                        "--dir=" + CLUSTER.getDirectory()))
+                .requireSuccess();
+
+        assertThat(Files.size(output) >> 20).isEqualTo(lineCount);
+    }
+
+    @Test
+    void outlastsShortLossOfQuorum() throws IOException {
+        CLUSTER.runCommand("customer", "create", "br:outage-export").requireSuccess();
+        CLUSTER.runLocal("pause", "br-2");
+        CLUSTER.runLocal("pause", "br-3");
+        Curl curl = new Curl(CLUSTER, "br-1", "app");
+        ClusterExtension.waitUntil(
+                "a refusal",
+                () -> curl.sendOnce("GET", "br:outage-export/records/key").status() == 503);
+        CompletableFuture<?> resumption = CompletableFuture.runAsync(
+                () -> List.of("br-2", "br-3").forEach(region -> CLUSTER.runLocal("resume", region)),
+                CompletableFuture.delayedExecutor(4, TimeUnit.SECONDS, Thread::startVirtualThread));
+        CompletableFuture<CommandResult> export = CompletableFuture.supplyAsync(
+                () -> CLUSTER.runCommand("export", "br:outage-export"), Thread::startVirtualThread);
+
+        CommandResult importResult = runImport(List.of(formatLine("br:outage-import", "br-1", "key", "value")));
+
+        resumption.join();
+        assertThat(export.join().requireSuccess().stdout()).contains("br:outage-export");
+        importResult.requireSuccess();
+        assertThat(curl.getRecord("br:outage-import", "key")).isEqualTo("value");
+    }
+
+    private CommandResult runImport(List<String> lines) throws IOException {
+        return CLUSTER.runCommand(
+                "import", Files.write(directory.resolve("input.jsonl"), lines).toString());
     }
 
     private static CommandResult runExport(Path output, Path checkpoint) {

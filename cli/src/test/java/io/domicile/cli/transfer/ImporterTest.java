@@ -1,0 +1,115 @@
+package io.domicile.cli.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.domicile.cli.connection.Router;
+import io.domicile.cli.console.Console;
+import io.domicile.cli.console.Polling;
+import io.domicile.cli.directory.ClusterDirectory;
+import io.domicile.cli.transfer.ImportWindow.Batch;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
+import io.domicile.core.runtime.SteadyClock;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ImporterTest {
+    private static final String LINE = formatLine(0, "value");
+
+    private final List<Long> writeTimesMillis = new ArrayList<>();
+    private final Consumer<Batch> timeRecorder = _ -> writeTimesMillis.add(this.nowMillis);
+    private long nowMillis;
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void resumesOnlyOnceNodesRefuseTheWritesOfTheInterruptedRun() throws IOException {
+        assertThatThrownBy(() -> runImport(LINE, _ -> {
+                    throw new DomicileException(ErrorCode.OUTCOME_UNKNOWN, "the request timed out");
+                }))
+                .hasMessageContaining("to resume");
+
+        runImport(LINE, timeRecorder);
+
+        long slowClockMillis = writeTimesMillis.getFirst() * 9 / 10;
+        assertThat(slowClockMillis).isGreaterThan(SteadyClock.MAX_ATTEMPT_DELAY_MILLIS);
+    }
+
+    @Test
+    void continuesFinishedCheckpointOnlyWithAppendedLines() throws IOException {
+        runImport(LINE, timeRecorder);
+
+        for (String input : List.of(LINE, LINE + "\n")) {
+            assertThatThrownBy(() -> runImport(input, timeRecorder)).hasMessageContaining("nothing was imported");
+        }
+        runImport(LINE + LINE, timeRecorder);
+
+        assertThat(writeTimesMillis).containsExactly(0L, 0L);
+    }
+
+    @Test
+    void sendsNoMoreBytesAtOnceThanSlowLinkTransmitsWithinTimeout() throws IOException {
+        long linkBytesPerSecond = 10_000_000 / 8;
+        String input = IntStream.range(0, 480)
+                .mapToObj(index -> formatLine(index, "v".repeat(100_000)))
+                .collect(Collectors.joining());
+        AtomicLong bytesInFlight = new AtomicLong();
+        AtomicLong peakBytes = new AtomicLong();
+
+        runImport(input, batch -> {
+            peakBytes.accumulateAndGet(bytesInFlight.addAndGet(batch.countBytes()), Math::max);
+            Polling.sleep(Duration.ofMillis(500));
+            bytesInFlight.addAndGet(-batch.countBytes());
+        });
+
+        assertThat(peakBytes.get())
+                .isPositive()
+                .isLessThan(linkBytesPerSecond * Retries.REQUEST_TIMEOUT.toSeconds() / 2);
+    }
+
+    private void runImport(String text, Consumer<Batch> batchConsumer) throws IOException {
+        List<Topology.Region> regions = IntStream.rangeClosed(1, Topology.REGION_COUNT)
+                .mapToObj(id -> new Topology.Region(
+                        "eu-" + id, List.of(new Topology.Node(id, "node-" + id, "127.0.0." + id, 1, 2, 3))))
+                .toList();
+        Topology topology = new Topology("cluster", 1, 1, List.of(new Topology.Jurisdiction("eu", regions)), List.of());
+        // The router connects only for a request, and the writer sends none.
+        try (Router router = Router.connectDirectory(
+                new ClusterDirectory(directory, topology), null, Role.APP, UnaryOperator.identity())) {
+            LineReader input = new LineReader(
+                    new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)), ImportWindow.MAX_LINE_BYTES);
+            Console console = new Console(InputStream.nullInputStream(), System.out, System.err);
+            TransferProgress progress =
+                    new TransferProgress(console, "imported", directory.resolve("checkpoint"), router, input);
+            BatchWriter writer = new BatchWriter(router) {
+                @Override
+                void writeBatch(Batch batch) {
+                    batchConsumer.accept(batch);
+                }
+            };
+            new Importer(writer, Thread::startVirtualThread, progress, duration -> nowMillis += duration.toMillis())
+                    .importLines(input);
+        }
+    }
+
+    private static String formatLine(int customerIndex, String value) {
+        return "{\"customer\": \"eu:%d\", \"key\": \"key\", \"value\": \"%s\"}\n".formatted(customerIndex, value);
+    }
+}
