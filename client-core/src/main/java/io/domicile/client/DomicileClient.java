@@ -3,7 +3,6 @@ package io.domicile.client;
 import io.domicile.client.internal.ResponseView;
 import io.domicile.client.internal.ShardAddress;
 import io.domicile.client.internal.SharedTopology;
-import io.domicile.protocol.Digester;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.Slice;
@@ -348,13 +347,13 @@ public final class DomicileClient implements AutoCloseable {
 
     CompletableFuture<io.domicile.protocol.wire.TransactionResult> transactOnCatalog(Transaction transaction) {
         return sender.sendRequest(
-                () -> encodeCatalogRequest(Request.newBuilder().setTransaction(transaction)),
+                () -> encoder.encodeCatalogRequest(Request.newBuilder().setTransaction(transaction)),
                 (response, trace) -> response.toMessage().getTransaction());
     }
 
     CompletableFuture<ScanResult> scanCatalog(Scan scan) {
         return sender.sendRequest(
-                () -> encodeCatalogRequest(Request.newBuilder().setScan(scan)),
+                () -> encoder.encodeCatalogRequest(Request.newBuilder().setScan(scan)),
                 (response, trace) -> response.toMessage().getScan());
     }
 
@@ -375,10 +374,6 @@ public final class DomicileClient implements AutoCloseable {
             BiFunction<ResponseView, RequestTrace, T> resultFactory) {
         return sender.createFuture(
                 resultFactory, listener -> transact(customerId, operations.get(), options, listener));
-    }
-
-    private Slice encodeCatalogRequest(Request.Builder command) {
-        return encoder.encodeCommand(getJurisdiction() + Digester.CATALOG_SUFFIX, command, RequestOptions.DEFAULT);
     }
 
     private static Slice encodeMoveReference(MoveId id, Request.Builder command) {

@@ -124,6 +124,12 @@ final class RequestEncoder {
         return writer.getSlice();
     }
 
+    /** No customer id has the catalog's digest, so a caller's id can never address the catalog. */
+    Slice encodeCatalogRequest(Request.Builder command) {
+        command.setDigestHigh(Digest.MAX.high()).setDigestLow(Digest.MAX.low()).setIssuerBytes(encodedJurisdiction);
+        return new Slice().wrap(command.build().toByteArray());
+    }
+
     Slice encodeRestore(String customerId, List<Operation> puts) {
         RestoreRecords.Builder restore = RestoreRecords.newBuilder().setCustomerId(customerId);
         for (Operation put : puts) {

@@ -11,9 +11,6 @@ import javax.crypto.spec.SecretKeySpec;
 
 /** Computes customer digests: HMAC-SHA-256 under the cluster secret, truncated. Not thread-safe. */
 public final class Digester {
-    /** The catalog's records belong to the customer {@code <jurisdiction>:$catalog}, which role app cannot use. */
-    public static final String CATALOG_SUFFIX = ":$catalog";
-
     private static final String ALGORITHM = "HmacSHA256";
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
@@ -32,10 +29,6 @@ public final class Digester {
     }
 
     public Digest computeDigest(String customerId) {
-        if (customerId.endsWith(CATALOG_SUFFIX)
-                && customerId.indexOf(':') == customerId.length() - CATALOG_SUFFIX.length()) {
-            return Digest.MAX;
-        }
         byte[] hash = mac.doFinal(customerId.getBytes(StandardCharsets.UTF_8));
         return new Digest((long) LONGS.get(hash, 0), (long) LONGS.get(hash, Long.BYTES));
     }

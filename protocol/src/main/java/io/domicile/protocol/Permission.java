@@ -8,6 +8,8 @@ public enum Permission {
     CONNECT,
     /** Reading and writing records, and creating, locating and re-homing customers. */
     ACCESS_DATA,
-    /** Moves, erasure, the catalog, the console and the operator's commands. */
-    OPERATE
+    /** Moves, erasure, reading the catalog, the console and the operator's commands. */
+    OPERATE,
+    /** Writing the catalog's records, which bypasses the validation and the audit log of the admin API. */
+    WRITE_CATALOG
 }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Classifies requests, and creates the failures of invalid ones. */
 public final class Requests {
+    private static final String CATALOG_SUFFIX = ":$catalog";
+
     private Requests() {}
 
     public static Digest getDigest(Request request) {
@@ -39,7 +41,10 @@ public final class Requests {
     }
 
     /** A command that is not listed here is for operators. */
-    public static Permission getRequiredPermission(Request.CommandCase command, boolean isForCatalog) {
+    public static Permission getRequiredPermission(Request.CommandCase command, boolean isForCatalog, boolean isWrite) {
+        if (isForCatalog) {
+            return isWrite ? Permission.WRITE_CATALOG : Permission.OPERATE;
+        }
         return switch (command) {
             // A request without a known command is then refused as invalid.
             case TRANSACTION,
@@ -50,7 +55,7 @@ public final class Requests {
                     REHOME,
                     GET_TOPOLOGY,
                     RENEW_LEASE,
-                    COMMAND_NOT_SET -> isForCatalog ? Permission.OPERATE : Permission.ACCESS_DATA;
+                    COMMAND_NOT_SET -> Permission.ACCESS_DATA;
             default -> Permission.OPERATE;
         };
     }
@@ -59,7 +64,7 @@ public final class Requests {
         return Failure.newBuilder().setCode(code).setDetail(detail).build();
     }
 
-    /** Returns why a customer id is malformed, or null. The caller checks that the issuer exists. */
+    /** Returns why a customer id is malformed or reserved, or null. The caller checks that the issuer exists. */
     public static @Nullable Failure validateCustomerId(String customerId) {
         // A UTF-16 unit takes at most three bytes, so a short id need not be encoded.
         int byteCount = customerId.length() <= Limits.MAX_CUSTOMER_ID_BYTES / 3
@@ -69,6 +74,10 @@ public final class Requests {
             return reportTooLarge("customer id", byteCount, Limits.MAX_CUSTOMER_ID_BYTES);
         }
         int separator = customerId.indexOf(':');
+        if (separator == customerId.length() - CATALOG_SUFFIX.length() && customerId.endsWith(CATALOG_SUFFIX)) {
+            return createFailure(
+                    FailureCode.FAILURE_CODE_PERMISSION_DENIED, "the customer id is reserved for the catalog");
+        }
         return separator < 1 || separator == customerId.length() - 1
                 ? reportInvalid("a customer id has the form <issuing jurisdiction>:<name>, such as eu:12345")
                 : null;

@@ -11,7 +11,7 @@ public enum Role {
     APP(Permission.MONITOR, Permission.CONNECT, Permission.ACCESS_DATA),
     ADMIN(Permission.MONITOR, Permission.CONNECT, Permission.ACCESS_DATA, Permission.OPERATE),
     /** Also replicates, and makes requests for HTTP callers after checking their role. */
-    NODE(Permission.MONITOR, Permission.CONNECT, Permission.ACCESS_DATA, Permission.OPERATE),
+    NODE(Permission.MONITOR, Permission.CONNECT, Permission.ACCESS_DATA, Permission.OPERATE, Permission.WRITE_CATALOG),
     MONITOR(Permission.MONITOR);
 
     @SuppressWarnings("ImmutableEnumChecker") // Never changed after the constructor.
@@ -41,6 +41,7 @@ public enum Role {
                 .filter(role -> role.hasPermission(permission))
                 .map(Role::getRoleName)
                 .toList();
-        return action + " needs role " + String.join(" or ", names) + ", not " + getRoleName();
+        String requiredRoles = names.isEmpty() ? NODE.getRoleName() : String.join(" or ", names);
+        return action + " needs role " + requiredRoles + ", not " + getRoleName();
     }
 }

@@ -9,7 +9,7 @@ import io.domicile.protocol.wire.Transaction;
 import io.domicile.protocol.wire.TransactionResult;
 import java.util.concurrent.CompletableFuture;
 
-/** The catalog of the jurisdiction of {@code client}, whose role must be admin or node. */
+/** The catalog of the jurisdiction of {@code client}, whose role must be node to write it. */
 public record ClientCatalogStore(DomicileClient client) implements CatalogStore {
     @Override
     public CompletableFuture<TransactionResult> execute(Transaction transaction) {

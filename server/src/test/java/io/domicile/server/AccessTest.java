@@ -4,11 +4,18 @@ import static io.domicile.server.RunningCluster.HOST;
 import static io.domicile.server.RunningCluster.parseBody;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import io.domicile.client.DomicileClient;
+import io.domicile.client.ErrorCode;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.wire.Hello;
+import io.domicile.protocol.wire.Operation;
+import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Transaction;
 import io.domicile.protocol.wire.Welcome;
 import io.domicile.server.json.StrictJson;
 import io.domicile.server.pki.CertificateAuthority;
@@ -70,6 +77,49 @@ class AccessTest extends ClusterFixture {
             assertThat(welcome.getClusterSecret()).isEmpty();
             assertThat(welcome.getTopologyJson()).isEmpty();
         }
+    }
+
+    @Test
+    void noUserRoleAccessesTheCatalogOverHttp() throws IOException, InterruptedException {
+        nodes.startJurisdictions("eu");
+        String transaction = "{\"operations\": [{\"op\": \"put\", \"key\": \"k\", \"value\": \"v\"}]}";
+
+        for (String user : List.of("eu-app", "eu-admin")) {
+            for (String id : List.of("eu:$catalog", "us:$catalog", "eu%3A%24catalog")) {
+                String path = "/v1/customers/" + id;
+                parseBody(403, nodes.sendRequest(user, "PUT", path + "/records/k", "v"));
+                parseBody(403, nodes.sendRequest(user, "GET", path + "/records/k", ""));
+                parseBody(403, nodes.sendRequest(user, "DELETE", path + "/records/k", ""));
+                parseBody(403, nodes.sendRequest(user, "GET", path + "/records", ""));
+                parseBody(403, nodes.sendRequest(user, "POST", path + "/transactions", transaction));
+            }
+            parseBody(400, nodes.sendRequest(user, "PUT", "/v1/customers/" + Digest.MAX + "/records/k", "v"));
+        }
+        parseBody(
+                400, nodes.sendRequest("eu-admin", "DELETE", "/v1/customers/" + Digest.MAX + "?expected_epoch=1", ""));
+    }
+
+    @Test
+    void onlyRoleNodeWritesTheCatalogOnTheClientPort() throws IOException, InterruptedException {
+        nodes.startJurisdictions("eu");
+        Transaction put = Transaction.newBuilder()
+                .addOperations(Operation.newBuilder()
+                        .setType(OperationType.OPERATION_TYPE_PUT)
+                        .setKey(ByteString.copyFromUtf8("k"))
+                        .setIfAbsent(true))
+                .build();
+
+        for (String user : List.of("eu-app", "eu-admin")) {
+            assertThatThrownBy(new ClientCatalogStore(nodes.openClient(user)).execute(put)::join)
+                    .cause()
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.PERMISSION_DENIED);
+        }
+
+        assertThat(new ClientCatalogStore(nodes.openClient("eu-1-0"))
+                        .execute(put)
+                        .join()
+                        .getVersion())
+                .isPositive();
     }
 
     @Test

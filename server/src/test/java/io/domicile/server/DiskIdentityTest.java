@@ -63,7 +63,7 @@ class DiskIdentityTest extends ClusterFixture {
                 "alice",
                 Map.of("node", NODE, "disk_id", "%016x".formatted(diskId)));
 
-        new Catalog(new ClientCatalogStore(nodes.openClient("eu-admin")))
+        new Catalog(new ClientCatalogStore(nodes.openClient("eu-1-0")))
                 .addToHistory("interrupted", ByteString.copyFrom(StrictJson.encode(entry)))
                 .join();
 

@@ -63,7 +63,7 @@ class MembershipTest extends ClusterFixture {
     @Test
     void refusesAndStopsANodeThatTheCatalogRemoves() throws IOException, InterruptedException {
         nodes.startJurisdictions("eu");
-        Catalog catalog = new Catalog(new ClientCatalogStore(nodes.openClient("eu-admin")));
+        Catalog catalog = new Catalog(new ClientCatalogStore(nodes.openClient("eu-1-0")));
         Topology grown = editMap(catalog, topology -> TestCluster.putNode(topology, newNode));
         nodes.writeTopologyFile(NEW_NODE, grown);
         DomicileServer running = nodes.startNode(NEW_NODE);
@@ -92,7 +92,7 @@ class MembershipTest extends ClusterFixture {
         BlockingClient revoked = nodes.openClient("eu-app").asBlocking();
         revoked.createCustomer("eu:1", "eu-1");
         DomicileClient admin = nodes.openClient("eu-admin");
-        Catalog catalog = new Catalog(new ClientCatalogStore(admin));
+        Catalog catalog = new Catalog(new ClientCatalogStore(nodes.openClient("eu-1-0")));
 
         editMap(catalog, topology -> MapEdits.revokeUser(topology, new Topology.User("eu-1", "app")));
         editMap(catalog, topology -> MapEdits.revokeUser(topology, new Topology.User("eu-2", "admin")));

@@ -24,7 +24,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -78,20 +77,6 @@ public final class Catalog {
                     ? CompletableFuture.completedFuture(current)
                     : writeMap(edited, snapshot.revision()).thenApply(result -> updated);
         });
-    }
-
-    /** Lists the users that the maps which {@code transaction} writes revoke. A malformed map revokes nobody. */
-    public static List<Topology.User> listRevokedUsers(Transaction transaction) {
-        try {
-            return transaction.getOperationsList().stream()
-                    .filter(operation -> operation.getType() == OperationType.OPERATION_TYPE_PUT
-                            && operation.getKey().toStringUtf8().equals(MAP_KEY))
-                    .flatMap(operation -> Stream.ofNullable(decodeMap(operation.getValue())))
-                    .flatMap(map -> map.revokedUsers().stream())
-                    .toList();
-        } catch (UncheckedIOException e) {
-            return List.of();
-        }
     }
 
     public CompletableFuture<List<NodeReport>> readReports() {

@@ -137,7 +137,8 @@ public final class RequestHandler {
         }
         if (relay.acceptOnce(from.peer(), relayed.getRequest())) {
             long requesterSession = from.getSession();
-            receive(request, relayed.getAdmin() ? Role.ADMIN : Role.APP, response -> {
+            // The relaying node has checked the role of the sender, which may be a node that writes the catalog.
+            receive(request, relayed.getAdmin() ? Role.NODE : Role.APP, response -> {
                 if (from.getSession() == requesterSession) {
                     from.sendBulk(
                             PeerMessage.newBuilder().setRelayedResponse(response.parseMessage(Response.parser())));
@@ -189,7 +190,8 @@ public final class RequestHandler {
 
     /** Returns the answer to a request that is refused or addresses the shard, or null. */
     private Response.@Nullable Builder findShardAnswer(RequestView request, Role role) {
-        Permission permission = Requests.getRequiredPermission(request.getCommandCase(), request.isForCatalog());
+        Permission permission =
+                Requests.getRequiredPermission(request.getCommandCase(), request.isForCatalog(), request.isWrite());
         if (!role.hasPermission(permission)) {
             return Failures.create(
                     FailureCode.FAILURE_CODE_PERMISSION_DENIED, role.describeRefusal("the request", permission));

@@ -1,12 +1,10 @@
 package io.domicile.server.audit;
 
-import io.domicile.core.catalog.Catalog;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Request;
-import io.domicile.protocol.wire.Transaction;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -103,12 +101,6 @@ public record Order(
 
     public static Order describeRevocation(List<Topology.User> users) {
         return new Order("revoke", null, null, null, null, null, null, users, null);
-    }
-
-    /** Describes a transaction on the catalog, unless it revokes no further user. */
-    static Optional<Order> describeRevocation(Transaction transaction, Topology topology) {
-        List<Topology.User> users = selectUnrevoked(Catalog.listRevokedUsers(transaction), topology);
-        return users.isEmpty() ? Optional.empty() : Optional.of(describeRevocation(users));
     }
 
     private static List<Topology.User> selectUnrevoked(List<Topology.User> users, Topology topology) {

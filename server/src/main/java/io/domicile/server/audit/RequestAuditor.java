@@ -2,8 +2,6 @@ package io.domicile.server.audit;
 
 import io.domicile.protocol.Permission;
 import io.domicile.protocol.Requests;
-import io.domicile.protocol.Role;
-import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.ForcedRebuild;
@@ -12,7 +10,6 @@ import io.domicile.protocol.wire.Response;
 import io.domicile.transport.Identity;
 import io.domicile.transport.TopologySource;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -30,9 +27,7 @@ public record RequestAuditor(
     /** The shard refuses the orders of any other role, which therefore cannot fill the log. */
     public static boolean needsAudit(RequestView request, Identity user) {
         boolean accessesData = request.hasTransaction() || request.hasScan() || request.hasProbe();
-        return user.role().hasPermission(Permission.OPERATE)
-                && ((!accessesData && Order.isOrder(request.toMessage()))
-                        || (user.role() != Role.NODE && request.isForCatalog()));
+        return user.role().hasPermission(Permission.OPERATE) && !accessesData && Order.isOrder(request.toMessage());
     }
 
     /**
@@ -46,15 +41,7 @@ public record RequestAuditor(
             Consumer<Response> responder,
             Executor executor,
             Consumer<Consumer<Response>> submitter) {
-        Topology topology = topologySource.getTopology();
-        Optional<Order> order = Order.isOrder(request)
-                ? Optional.of(Order.describeRequest(request, topology))
-                : Order.describeRevocation(request.getTransaction(), topology);
-        if (order.isEmpty()) {
-            submitter.accept(responder);
-            return;
-        }
-        log.recordOrder(user, AuditLog.Protocol.CLIENT, order.get())
+        log.recordOrder(user, AuditLog.Protocol.CLIENT, Order.describeRequest(request, topologySource.getTopology()))
                 .whenComplete((recorded, error) -> executor.execute(() -> {
                     if (error != null) {
                         responder.accept(createRefusal(request, AuditLog.FAILURE_DETAIL));

@@ -68,6 +68,8 @@ class OpenApiTest {
                                     switch (permission) {
                                         case MONITOR -> "monitor";
                                         case CONNECT, ACCESS_DATA -> "app";
+                                        case WRITE_CATALOG ->
+                                            throw new AssertionError("no endpoint may need WRITE_CATALOG");
                                         case OPERATE -> "admin";
                                     });
                     assertThat(operation.get("responses").has("403"))

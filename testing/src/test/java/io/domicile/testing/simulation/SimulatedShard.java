@@ -201,7 +201,7 @@ final class SimulatedShard implements Network {
         unansweredCount += countedRequests;
         Consumer<Response> leaderCheck =
                 cluster.monitor.leaders.createResponseCheck(cluster.scenario.topology(), machine, request);
-        shard.receiveRequest(view, Role.ADMIN, encoded -> {
+        shard.receiveRequest(view, view.isForCatalog() ? Role.NODE : Role.ADMIN, encoded -> {
             Response response = encoded.parseMessage(Response.parser());
             require(
                     !answered[0] && response.getCallId() == request.getCallId(),
