@@ -327,6 +327,8 @@ paths:
         "200": {description: The result of the operation.}
         "400": {$ref: "#/components/responses/Error400"}
         "403": {$ref: "#/components/responses/Error403"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "429": {$ref: "#/components/responses/Error429"}
         "503": {$ref: "#/components/responses/Error503"}
   /healthz:
     get:

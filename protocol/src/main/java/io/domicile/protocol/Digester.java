@@ -41,7 +41,7 @@ public final class Digester {
         mac.update(customerId.getBytes(StandardCharsets.UTF_8));
         mac.update(KEY_SEPARATOR);
         mac.update(bareKey.asReadOnlyByteBuffer());
-        return ByteString.copyFrom(mac.doFinal(), 0, 2 * Long.BYTES);
+        return ByteString.copyFrom(mac.doFinal(), 0, Limits.KEY_DIGEST_BYTES);
     }
 
     /** Returns the digest of a customer who is named by id or, as in logs and reports, by digest. */

@@ -5,8 +5,12 @@ public final class Limits {
     public static final int MAX_CUSTOMER_ID_BYTES = 128;
     public static final int MAX_KEY_BYTES = 512;
     public static final int MAX_IDEMPOTENCY_KEY_BYTES = 255;
+    public static final int KEY_DIGEST_BYTES = 16;
     public static final int MAX_VALUE_BYTES = 4 << 20;
     public static final int MAX_OPERATIONS = 128;
+
+    /** Bounds the value of any record, such as a stored result. It leaves room in an extent for its metadata. */
+    public static final int MAX_STORED_VALUE_BYTES = 15 << 20;
 
     /** Bounds the keys and values of a transaction, and separately the values of its result. */
     public static final int MAX_TRANSACTION_BYTES = 8 << 20;

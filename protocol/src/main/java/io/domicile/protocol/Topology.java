@@ -167,6 +167,14 @@ public record Topology(
         return new Topology(clusterId, partitionCount, shardCount, merged, emulatedDelays);
     }
 
+    /** Returns only the names and addresses, whose size does not depend on the number of partitions. */
+    public Topology withoutReplicas() {
+        List<Jurisdiction> maps = jurisdictions.stream()
+                .map(map -> new Jurisdiction(map.name(), map.regions(), map.version(), List.of()))
+                .toList();
+        return new Topology(clusterId, partitionCount, shardCount, maps, emulatedDelays);
+    }
+
     @JsonIgnore
     public int getCatalogPartition() {
         return partitionCount;

@@ -9,11 +9,13 @@ import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardIdentity;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Clock;
+import io.domicile.protocol.Digester;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.server.audit.RequestAuditor;
 import io.domicile.server.memory.HeapSizer;
@@ -67,6 +69,7 @@ final class ShardRunner implements ShardInput {
     private final Shard shard;
     private final long initialLogPosition;
     private final StartupGate startupGate;
+    private final CustomerIdVerifier idVerifier;
     private final AtomicLong heapReserveBytes = HeapSizer.createReserve();
     private final SpinPolicy spinPolicy;
     private final Runnable flushTask = this::flushBatch;
@@ -87,6 +90,7 @@ final class ShardRunner implements ShardInput {
             NodeMetrics metrics) {
         this.metrics = metrics;
         shardIndex = links.shardIndex();
+        idVerifier = new CustomerIdVerifier(new Digester(setup.clusterSecret));
         meter = metrics.getShardMeter(shardIndex);
         loop = links.loop();
         spinPolicy = new SpinPolicy(
@@ -227,6 +231,11 @@ final class ShardRunner implements ShardInput {
 
     @Override
     public void receiveRequest(RequestView request, Role role, Responder responder) {
+        Response refusal = idVerifier.findRefusal(request);
+        if (refusal != null) {
+            responder.respond(new Slice().wrap(refusal.toByteArray()));
+            return;
+        }
         // Called only from flushBatch, which handles errors.
         shard.receiveRequest(request, role, responder);
     }

@@ -41,7 +41,8 @@ public record NodeInstaller(
                     .topology();
             NodeAddress address = chooseAddress.apply(known);
             return installNodes(
-                            admin.executeRequest(new AdminRequest.AddNode(region, address, known), Topology.class),
+                            admin.executeRequest(
+                                    new AdminRequest.AddNode(region, address, known.withoutReplicas()), Topology.class),
                             List.of(address))
                     .getFirst();
         }
@@ -55,7 +56,8 @@ public record NodeInstaller(
         Topology.Location lost = directory.locateRegion(isRepeated ? newName : oldName);
         Topology.Region survivor = lost.jurisdiction().regions().get((lost.regionIndex() + 1) % Topology.REGION_COUNT);
         try (Router router = openRouter(survivor.name())) {
-            AdminRequest request = new AdminRequest.ReplaceRegion(oldName, newName, addresses, directory.topology());
+            AdminRequest request = new AdminRequest.ReplaceRegion(
+                    oldName, newName, addresses, directory.topology().withoutReplicas());
             return installNodes(
                     router.getAdminClient(lost.jurisdiction().name()).executeRequest(request, Topology.class),
                     addresses);

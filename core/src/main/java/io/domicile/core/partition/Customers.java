@@ -261,8 +261,9 @@ public final class Customers {
         store.markCustomerDamaged(digest);
     }
 
-    /** Applies {@code change}, whose header has a placement. */
-    void apply(ChangeView change) {
+    /** Applies {@code committed}, whose header has a placement. */
+    void apply(ChangeView committed) {
+        ChangeView change = ChangeSizes.isStorable(committed) ? committed : ChangeSizes.removeKeyDigests(committed);
         Digest digest = change.getDigest();
         HeaderView header = change.getHeader();
         if (change.isClear()) {

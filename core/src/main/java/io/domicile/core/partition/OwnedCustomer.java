@@ -222,6 +222,10 @@ public final class OwnedCustomer {
         if (change.isClear() ? !change.getHeader().hasPlacement() : raisesGeneration) {
             throw new IllegalStateException("a new generation needs clear, and clear needs a placement");
         }
+        if (!ChangeSizes.isStorable(change)) {
+            throw new IllegalStateException(
+                    "the store cannot hold a change of " + encodedChange.getLength() + " bytes");
+        }
         getProposals().add(leader.propose(entry), change, completion);
         entry.clear();
         hasNoProposal = false;

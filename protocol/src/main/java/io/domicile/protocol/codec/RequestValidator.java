@@ -24,6 +24,13 @@ public final class RequestValidator {
         if (keyFailure != null) {
             return keyFailure;
         }
+        // The other commands ignore the field, and are decoded without a message.
+        int digestBytes = request.isWrite() && !request.hasTransaction()
+                ? request.toMessage().getIdempotencyKeyDigest().size()
+                : 0;
+        if (digestBytes > Limits.KEY_DIGEST_BYTES) {
+            return reportTooLarge("idempotency key digest", digestBytes, Limits.KEY_DIGEST_BYTES);
+        }
         Failure regionFailure = validateHome(request.getClientRegion());
         if (regionFailure != null) {
             return regionFailure;

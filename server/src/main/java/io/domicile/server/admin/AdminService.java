@@ -17,6 +17,8 @@ import io.domicile.transport.TopologySource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /** Checks, audits and executes the requests of operators, each on a virtual thread. Thread-safe. */
 public final class AdminService {
+    private static final long AUDIT_TIMEOUT_SECONDS = 5;
     private static final Logger LOG = LoggerFactory.getLogger(AdminService.class);
 
     private final String jurisdiction;
@@ -32,6 +35,9 @@ public final class AdminService {
     private final Catalog catalog;
     private final Surveyor surveyor;
     private final OperatorHistory history;
+
+    /** Bounds the parsed requests in memory, where a JSON token can take 50 bytes. Small ones fit beside the largest. */
+    private final Semaphore tokenBudget = new Semaphore(StrictJson.MAX_ADMIN_TOKEN_COUNT * 5 / 4);
 
     /** {@code client} has the node's certificate. */
     public AdminService(DomicileClient client, CatalogStore store, TopologySource topologySource, AuditLog auditLog) {
@@ -49,9 +55,15 @@ public final class AdminService {
 
     /** Completes with the result that {@link AdminRequest} names, or with a {@link DomicileException}. */
     public CompletableFuture<Object> executeRequest(Identity caller, byte[] body) {
+        int maxTokenCount = Math.min(body.length, StrictJson.MAX_ADMIN_TOKEN_COUNT);
+        if (!tokenBudget.tryAcquire(maxTokenCount)) {
+            return CompletableFuture.failedFuture(
+                    new DomicileException(ErrorCode.OVERLOADED, "too many large admin requests are in progress"));
+        }
         return CompletableFuture.supplyAsync(
-                () -> auditAndRun(caller, StrictJson.parseUnbounded(body, AdminRequest.class)),
-                Thread::startVirtualThread);
+                        () -> auditAndRun(caller, StrictJson.parseAdminBody(body, AdminRequest.class)),
+                        Thread::startVirtualThread)
+                .whenComplete((_, _) -> tokenBudget.release(maxTokenCount));
     }
 
     /** Completes interrupted retirements in the background. One node of the jurisdiction calls it periodically. */
@@ -71,6 +83,7 @@ public final class AdminService {
             return runRequest(caller, request);
         }
         AuditLog.RecordedOrder recorded = auditLog.recordOrder(caller, AuditLog.Protocol.HTTP, order)
+                .orTimeout(AUDIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .exceptionally(_ -> {
                     throw new DomicileException(ErrorCode.UNAVAILABLE, AuditLog.FAILURE_DETAIL);
                 })

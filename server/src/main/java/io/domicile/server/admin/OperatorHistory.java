@@ -41,6 +41,13 @@ final class OperatorHistory {
     }
 
     History.Entry recordRecovery(CatalogSession session, Identity caller, AdminRequest.RecordRecovery request) {
+        // Every node may read the whole history, so it gets one entry per recovery that took place.
+        TopologyRules.requireArgument(
+                request.incarnation() > 0
+                        && surveyor.surveyShards().join().reports().stream()
+                                .flatMap(report -> report.status().stream())
+                                .anyMatch(status -> status.getRecovery().getIncarnation() == request.incarnation()),
+                "incarnation " + request.incarnation() + " is not that of the jurisdiction's last recovery");
         return addEntry(session, caller, "recover", Integer.toString(request.incarnation()), request.result());
     }
 

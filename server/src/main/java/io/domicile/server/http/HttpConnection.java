@@ -182,6 +182,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                         (head.getEndpoint() == Endpoint.GET_CONSOLE ? CONSOLE_ADVICE : "")
                                 + caller.role().describeRefusal(exchange.label, permission));
             }
+            // HTTP/1.1 gives such a request an empty body, which would replace the value that the caller sent.
+            if (head.getEndpoint() == Endpoint.PUT_RECORD
+                    && !HttpUtil.isContentLengthSet(request)
+                    && !HttpUtil.isTransferEncodingChunked(request)) {
+                throw RequestHead.reportInvalid(
+                        "a record's value needs Content-Length, which is 0 for an empty value, or chunked encoding");
+            }
             exchange.body = new RequestBody(head.getEndpoint().getMaxBodyBytes(), account);
             exchange.body.checkSize(contentLength);
             exchange.head = head;

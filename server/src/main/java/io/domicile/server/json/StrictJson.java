@@ -40,6 +40,10 @@ public final class StrictJson {
     /** Bounds the objects that one document can allocate. */
     private static final long MAX_TOKEN_COUNT = 200_000;
 
+    /** An admin request can hold the maps of all jurisdictions. */
+    public static final int MAX_ADMIN_TOKEN_COUNT = 1_000_000;
+
+    private static final ObjectMapper ADMIN_MAPPER = createMapper(MAX_ADMIN_TOKEN_COUNT);
     private static final ObjectMapper MAPPER = createMapper(MAX_TOKEN_COUNT);
     private static final ObjectMapper FILE_MAPPER = createMapper(Long.MAX_VALUE);
 
@@ -52,6 +56,11 @@ public final class StrictJson {
      */
     public static <T> T parse(byte[] json, Class<T> type) {
         return parse(MAPPER, json, type);
+    }
+
+    /** Like {@link #parse}, with at most {@link #MAX_ADMIN_TOKEN_COUNT} tokens. */
+    public static <T> T parseAdminBody(byte[] json, Class<T> type) {
+        return parse(ADMIN_MAPPER, json, type);
     }
 
     /** Like {@link #parse}, for the operator's files, which may have any size. */
@@ -126,6 +135,8 @@ public final class StrictJson {
                 .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
                 .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
                 .enable(MapperFeature.REQUIRE_SETTERS_FOR_GETTERS)
+                // Otherwise a blank string becomes null, which turns an optional condition off.
+                .withCoercionConfigDefaults(config -> config.setAcceptBlankAsEmpty(false))
                 .withCoercionConfig(
                         LogicalType.Textual,
                         config -> config.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)

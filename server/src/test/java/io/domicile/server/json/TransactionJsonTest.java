@@ -73,6 +73,11 @@ class TransactionJsonTest {
             {"op":"add","key":"k","amount":"1"}                    | 'operations[0].amount' must be a signed 64-bit
             {"op":"add","key":"k","amount":9223372036854775808}    | 'operations[0].amount' must be a signed 64-bit
             {"op":"add","key":"k","amount":1,"min":""}             | 'operations[0].min' must be a signed 64-bit
+            {"op":"add","key":"k","amount":1,"min":" "}            | 'operations[0].min' must be a signed 64-bit
+            {"op":"put","key":"k","value":"v","if_version":"\\t"}  | 'operations[0].if_version' must be a signed 64-bit
+            {"op":"put","key":"k","value":"v","if_absent":" "}     | 'operations[0].if_absent' must be true or false
+            {"op":"put","key":"k","value":"v","if_present":"  "}   | 'operations[0].if_present' must be true or false
+            {"op":"add","key":"k","amount":1,"min":"null"}         | 'operations[0].min' must be a signed 64-bit
             {"op":"add","key":"k"}                                 | operation 0: add needs amount
             {"op":"add","key":"k","amount":1,"minimum":0}          | unknown field 'operations[0].minimum'
             {"op":"add","key":"k","amount":1,"amount":2}           | duplicate field 'amount'

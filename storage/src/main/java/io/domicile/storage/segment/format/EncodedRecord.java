@@ -2,6 +2,7 @@ package io.domicile.storage.segment.format;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
@@ -16,8 +17,7 @@ import java.util.Arrays;
  */
 public final class EncodedRecord {
     private static final int MAX_KEY_BYTES = 0xFFFF;
-    /** Leaves room in an extent for its metadata. */
-    private static final int MAX_VALUE_BYTES = 15 << 20;
+    private static final int MAX_VALUE_BYTES = Limits.MAX_STORED_VALUE_BYTES;
 
     /** A record of this size is in an array that never changes: not in a page of several records, a cache or a read buffer. */
     public static final int MIN_SHARED_BYTES = 512 << 10;

@@ -1,0 +1,132 @@
+package io.domicile.server;
+
+import static io.domicile.server.RunningCluster.parseBody;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CreateCustomer;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.RestoreRecords;
+import io.domicile.protocol.wire.StartMove;
+import io.domicile.server.admin.AdminRequest;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A node checks each command itself, whatever the Java client and the command line check before. */
+class CommandValidationTest extends ClusterFixture {
+    private static final Set<String> APP_COMMANDS = Set.of(
+            "transaction", "scan", "probe", "create_customer", "locate", "rehome", "get_topology", "renew_lease");
+
+    @BeforeEach
+    void startNodes() throws IOException, InterruptedException {
+        nodes.startJurisdictions("eu");
+    }
+
+    @Test
+    void everyCommandAndAdminActionNeedsItsRole() throws IOException, InterruptedException {
+        List<FieldDescriptor> commands = Request.getDescriptor()
+                .findFieldByName("scan")
+                .getContainingOneof()
+                .getFields();
+        try (ProtocolConnection app = new ProtocolConnection(nodes, "eu-app");
+                ProtocolConnection admin = new ProtocolConnection(nodes, "eu-admin")) {
+            for (FieldDescriptor command : commands) {
+                Request.Builder request = app.createRequest("eu:absent");
+                request.setField(command, request.getField(command));
+
+                assertThat(isDenied(app, request))
+                        .as(command.getName())
+                        .isEqualTo(!APP_COMMANDS.contains(command.getName()));
+                assertThat(isDenied(admin, request)).as(command.getName()).isFalse();
+                request.setDigestHigh(Digest.MAX.high()).setDigestLow(Digest.MAX.low());
+                assertThat(isDenied(app, request)).as(command.getName()).isTrue();
+            }
+        }
+        for (Class<?> action : AdminRequest.class.getPermittedSubclasses()) {
+            for (String user : List.of("eu-app", "eu-monitor")) {
+                parseBody(
+                        403,
+                        nodes.sendRequest(
+                                user, "POST", "/v1/admin", "{\"action\":\"" + action.getSimpleName() + "\"}"));
+            }
+        }
+    }
+
+    @Test
+    void refusesAnOversizedKeyDigest() throws IOException {
+        try (ProtocolConnection admin = new ProtocolConnection(nodes, "eu-admin")) {
+            for (Request.Builder request : List.of(
+                    admin.createRequest("eu:1")
+                            .setCreateCustomer(CreateCustomer.newBuilder().setCustomerId("eu:1")),
+                    admin.createRequest("eu:1").setStartMove(StartMove.getDefaultInstance()))) {
+                for (int digestBytes : List.of(17, 20 << 20)) {
+                    request.setIdempotencyKey(ByteString.copyFromUtf8("key"))
+                            .setIdempotencyKeyDigest(ByteString.copyFrom(new byte[digestBytes]));
+
+                    assertThat(admin.sendRequest(request).getFailure().getCode())
+                            .isEqualTo(FailureCode.FAILURE_CODE_TOO_LARGE);
+                }
+            }
+        }
+    }
+
+    @Test
+    void refusesACustomerIdWithAnotherDigestOrIssuer() throws IOException {
+        CreateCustomer creation =
+                CreateCustomer.newBuilder().setCustomerId("eu:other").build();
+        try (ProtocolConnection admin = new ProtocolConnection(nodes, "eu-admin")) {
+            for (Request.Builder request : List.of(
+                    admin.createRequest("us:ada").setCreateCustomer(creation),
+                    admin.createRequest("us:ada").setIssuer("eu").setCreateCustomer(creation),
+                    admin.createRequest("eu:other").setIssuer("us").setCreateCustomer(creation),
+                    admin.createRequest("eu:1")
+                            .setRestoreRecords(RestoreRecords.newBuilder().setCustomerId("eu:other")))) {
+                assertThat(admin.sendRequest(request).getFailure().getDetail())
+                        .contains("does not belong to customer_id");
+            }
+        }
+    }
+
+    @Test
+    void refusesAnAdminBodyWithTooManyTokensAndARecoveryThatNeverRan() throws IOException, InterruptedException {
+        String template = "{\"action\":\"RecordRecovery\",\"incarnation\":1,\"result\":{\"list\":[%s0]}}";
+
+        for (int count = 0; count < 3; count++) {
+            parseBody(
+                    413, nodes.sendRequest("eu-admin", "POST", "/v1/admin", template.formatted("{},".repeat(600_000))));
+        }
+        parseBody(400, nodes.sendRequest("eu-admin", "POST", "/v1/admin", template.formatted("")));
+    }
+
+    @Test
+    void refusesAValueWithoutALength() throws IOException, InterruptedException {
+        String path = "/v1/customers/eu:1/records/balance";
+        nodes.openClient("eu-app").asBlocking().createCustomer("eu:1", "eu-1");
+
+        try (Socket socket = nodes.createSslContext("eu-app")
+                .getSocketFactory()
+                .createSocket(RunningCluster.HOST, nodes.getAddress("eu-1-0").httpPort())) {
+            socket.getOutputStream()
+                    .write(("PUT " + path + " HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n100")
+                            .getBytes(US_ASCII));
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
+                    .startsWith("HTTP/1.1 400")
+                    .contains("needs Content-Length");
+        }
+        parseBody(404, nodes.sendRequest("eu-app", "GET", path, ""));
+        parseBody(200, nodes.sendRequest("eu-app", "PUT", path, ""));
+    }
+
+    private static boolean isDenied(ProtocolConnection connection, Request.Builder request) throws IOException {
+        return connection.sendRequest(request).getFailure().getCode() == FailureCode.FAILURE_CODE_PERMISSION_DENIED;
+    }
+}
