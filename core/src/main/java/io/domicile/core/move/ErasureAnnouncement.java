@@ -5,18 +5,25 @@ import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.ErasureNotice;
+import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.Placement;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * One leader's report of a committed erasure to the other jurisdictions, which keep the digest for a recovery of this one.
- * It ends when one of them has committed it. The erasure never waits for it, so it needs no other jurisdiction.
+ * The erasure is done only after one of them has committed it. The report goes on until all have, since one can lose its disks.
  */
 final class ErasureAnnouncement {
+    /** Each region of a jurisdiction is asked twice. */
+    private static final int MAX_UNANSWERED_SENDS = 2 * Topology.REGION_COUNT;
+
     private final LocalClock clock;
     private final Border border;
+    private final List<String> pendingWitnesses;
     private int sendCount;
     private long nextSendMillis;
     private boolean isWitnessed;
@@ -24,16 +31,32 @@ final class ErasureAnnouncement {
     ErasureAnnouncement(LocalClock clock, Border border) {
         this.clock = clock;
         this.border = border;
+        pendingWitnesses = new ArrayList<>(border.listForeignJurisdictions());
     }
 
-    void receiveReply() {
-        isWitnessed = true;
+    /** Returns whether all moves are finished, and only the report remains. */
+    static boolean isOnlyStep(Placement placement) {
+        return placement.getNeedsWitness() && placement.getMovesList().stream().allMatch(Moves::isFinished);
+    }
+
+    void receiveReply(String jurisdiction) {
+        isWitnessed |= pendingWitnesses.remove(jurisdiction);
+    }
+
+    /** Lists the jurisdictions of which one must commit the digest before {@code move} is done. */
+    List<String> listAwaitedWitnesses(Placement placement, Move move) {
+        boolean isErasure =
+                Moves.isCommitted(move) && move.getDestinationJurisdiction().isEmpty();
+        return isErasure && placement.getNeedsWitness() && !isWitnessed ? pendingWitnesses : List.of();
+    }
+
+    boolean hasTimedOut() {
+        return sendCount >= MAX_UNANSWERED_SENDS && clock.getNowMillis() >= nextSendMillis;
     }
 
     /** Takes the next step. Returns the delay until the one after it, or {@link MoveDriver#PROPOSED}. */
     long advanceAnnouncement(OwnedCustomer customer) {
-        List<String> witnesses = border.listForeignJurisdictions();
-        if (isWitnessed || witnesses.isEmpty()) {
+        if (pendingWitnesses.isEmpty()) {
             Placement placement = customer.getPlacement();
             customer.propose(
                     Moves.setMoves(
@@ -44,7 +67,7 @@ final class ErasureAnnouncement {
             return MoveDriver.PROPOSED;
         }
         if (clock.getNowMillis() >= nextSendMillis) {
-            for (String witness : witnesses) {
+            for (String witness : pendingWitnesses) {
                 border.sendControl(
                         witness,
                         customer.getDigest(),

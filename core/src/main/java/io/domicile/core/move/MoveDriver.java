@@ -59,9 +59,13 @@ public final class MoveDriver {
     /** The queue of one destination holds this many times the most transfers. Further moves are refused. */
     private static final int QUEUE_FACTOR = 2;
 
+    /** A finished erasure whose report has timed out keeps no task. This many are reported again per second. */
+    private static final int ANNOUNCEMENT_PAGE_SIZE = 256;
+
     private final class Progress {
         final LoopScheduler.Task task;
         final Map<Integer, Settlement> settlements = new HashMap<>();
+        final ErasureAnnouncement announcement = new ErasureAnnouncement(clock, border);
 
         @Nullable
         Leader leader;
@@ -69,8 +73,7 @@ public final class MoveDriver {
         @Nullable
         Transfer transfer;
 
-        @Nullable
-        ErasureAnnouncement announcement;
+        boolean isOnlyAnnouncing;
 
         /** The destination has refused to resume the previous stream. */
         boolean needsFullCopy;
@@ -98,6 +101,11 @@ public final class MoveDriver {
     private final Map<String, TransferSlots> slotsByDestination = new LinkedHashMap<>();
     private final TransferLimit transferLimit;
     private int streamCount;
+    private boolean hasDeferredAnnouncements;
+    private long nextAnnouncementPageMillis;
+
+    /** The start of the next page of deferred reports, or null between two passes. */
+    private @Nullable Digest announcementCursor;
 
     public MoveDriver(
             LocalShard localShard,
@@ -164,7 +172,10 @@ public final class MoveDriver {
         for (Digest digest : customers.getStore().listCustomersWithUnfinishedMoves()) {
             if (partition.equals(partitions.find(digest))) {
                 Progress progress = progressByCustomer.get(digest);
-                if (progress == null || !Objects.equals(progress.leader, findLeader(digest))) {
+                Leader leader = findLeader(digest);
+                if (ErasureAnnouncement.isOnlyStep(header.getPlacement())) {
+                    hasDeferredAnnouncements = true;
+                } else if (progress == null || !Objects.equals(progress.leader, leader)) {
                     wakeCustomer(digest);
                 }
             }
@@ -212,8 +223,8 @@ public final class MoveDriver {
         } else if (reply.hasDecisionReply() && settlement != null) {
             settlement.receiveDecisionReply(reply);
             wakeCustomer(digest);
-        } else if (reply.hasErasureNoticeReply() && progress != null && progress.announcement != null) {
-            progress.announcement.receiveReply();
+        } else if (reply.hasErasureNoticeReply() && progress != null) {
+            progress.announcement.receiveReply(border.getJurisdiction(reply.getOriginNodeId()));
             border.recordReply(reply, digest.getInitialHome());
             progress.task.wakeTask();
         }
@@ -238,12 +249,17 @@ public final class MoveDriver {
             Settlement settlement = findSettlement(customer.getDigest(), move.getAttempt());
             status.addAllWaitingFor(
                     (settlement != null ? settlement : settlementFactory.get()).listObstacles(customer, move));
+            Progress progress = progressByCustomer.get(customer.getDigest());
+            status.addAllWaitingFor((progress != null ? progress.announcement : new ErasureAnnouncement(clock, border))
+                    .listAwaitedWitnesses(customer.getPlacement(), move));
         }
         return status.build();
     }
 
     public int countMovingCustomers() {
-        return progressByCustomer.size();
+        return (int) progressByCustomer.values().stream()
+                .filter(progress -> !progress.isOnlyAnnouncing)
+                .count();
     }
 
     public List<MoveStatus> listUnfinishedMoves() {
@@ -265,6 +281,27 @@ public final class MoveDriver {
         slotsByDestination
                 .values()
                 .forEach(slots -> slots.visitAdmissible(transferLimit.getLimit(), this::wakeCustomer));
+        if (clock.getNowMillis() >= nextAnnouncementPageMillis) {
+            nextAnnouncementPageMillis = clock.getNowMillis() + IDLE_MILLIS;
+            resumeDeferredAnnouncements();
+        }
+    }
+
+    private void resumeDeferredAnnouncements() {
+        if (announcementCursor == null && hasDeferredAnnouncements) {
+            hasDeferredAnnouncements = false;
+            announcementCursor = Digest.MIN;
+        }
+        Digest first = announcementCursor;
+        if (first != null) {
+            List<Digest> page = customers.getStore().listCustomersWithUnfinishedMoves().stream()
+                    .filter(digest -> digest.compareTo(first) >= 0 && !progressByCustomer.containsKey(digest))
+                    .limit(ANNOUNCEMENT_PAGE_SIZE)
+                    .toList();
+            announcementCursor =
+                    page.size() < ANNOUNCEMENT_PAGE_SIZE ? null : page.getLast().getSuccessor();
+            page.forEach(this::wakeCustomer);
+        }
     }
 
     private boolean runStep(Digest digest, Progress progress) {
@@ -296,7 +333,10 @@ public final class MoveDriver {
                 slots.removeFromQueue(digest);
             }
         });
-        if (leader == null || !header.hasUnfinishedMoves()) {
+        progress.isOnlyAnnouncing = ErasureAnnouncement.isOnlyStep(header.getPlacement());
+        boolean defersAnnouncement = progress.isOnlyAnnouncing && progress.announcement.hasTimedOut();
+        hasDeferredAnnouncements |= defersAnnouncement;
+        if (leader == null || !header.hasUnfinishedMoves() || defersAnnouncement) {
             closeTransfer(progress);
             // A further step of this task would run a second transfer beside that of the customer's next task.
             progress.task.cancelTask();
@@ -328,16 +368,18 @@ public final class MoveDriver {
             } else {
                 Settlement settlement =
                         progress.settlements.computeIfAbsent(move.getAttempt(), _ -> settlementFactory.get());
-                delayMillis = Math.min(delayMillis, settlement.advance(customer, move));
+                delayMillis = Math.min(
+                        delayMillis,
+                        settlement.advance(
+                                customer,
+                                move,
+                                progress.announcement.listAwaitedWitnesses(customer.getPlacement(), move)));
             }
             if (delayMillis == PROPOSED) {
                 return PROPOSED;
             }
         }
         if (customer.getPlacement().getNeedsWitness()) {
-            if (progress.announcement == null) {
-                progress.announcement = new ErasureAnnouncement(clock, border);
-            }
             return Math.min(delayMillis, progress.announcement.advanceAnnouncement(customer));
         }
         return delayMillis;

@@ -113,7 +113,7 @@ final class Settlement {
     }
 
     /** Takes the next step. Returns the delay until the one after it, or {@link MoveDriver#PROPOSED}. */
-    long advance(OwnedCustomer customer, Move move) {
+    long advance(OwnedCustomer customer, Move move, List<String> awaitedWitnesses) {
         long nowMillis = clock.getNowMillis();
         boolean awaitsDestination = awaitsDestination(move);
         if (awaitsDestination && (getDecision(move) != sentDecision || nowMillis >= nextDecisionMillis)) {
@@ -133,6 +133,7 @@ final class Settlement {
                 && !awaitsDestination
                 && listEarlierMoves(customer, move).isEmpty()
                 && !customer.getLeader().isChangingHolders()
+                && awaitedWitnesses.isEmpty()
                 && knowsAllHolders(customer)) {
             if (tryFinish(customer, move)) {
                 return MoveDriver.PROPOSED;

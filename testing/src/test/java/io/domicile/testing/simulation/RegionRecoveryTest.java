@@ -251,11 +251,16 @@ class RegionRecoveryTest {
     }
 
     @Test
-    void erasureNeedsNoWitnessAndIsAnnouncedAfterRestart() {
+    void erasureOverwritesWithoutWitnessAndIsDoneOnlyWithOne() {
         FaultScript.run(script -> {
             List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script);
             script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
-            eraseCustomer(script, EU);
+            int attempt = startErasure(script, EU);
+            script.waitUntil(() -> script.cluster.nodes.stream()
+                    .noneMatch(node -> node.getDevice().containsMarker(script.customer)));
+            script.runForMillis(10_000);
+            assertThat(script.getMove(EU, attempt).getState()).isEqualTo(MoveState.MOVE_STATE_ERASING);
+            assertThat(script.getMove(EU, attempt).getWaitingForList()).containsExactly("br", "us");
             restartNodes(script);
             script.healLinks();
             script.runForMillis(5_000);
@@ -263,6 +268,22 @@ class RegionRecoveryTest {
             script.recoverJurisdiction(EU, restoreSnapshots(script, snapshots, true));
 
             assertThat(getFailureCode(script, EU)).isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
+        });
+    }
+
+    @Test
+    void reportsFinishedErasureToJurisdictionThatWasUnreachable() {
+        FaultScript.run(script -> {
+            script.cutLinks((from, to) -> (from.jurisdiction == US) != (to.jurisdiction == US));
+            eraseCustomer(script, EU);
+            restartNodes(script);
+            script.runForMillis(20_000);
+            assertThat(script.sumCounters(US, "erasures_witnessed")).isZero();
+
+            script.healLinks();
+            script.runForMillis(10_000);
+
+            assertThat(script.sumCounters(US, "erasures_witnessed")).isOne();
         });
     }
 
@@ -503,14 +524,17 @@ class RegionRecoveryTest {
     }
 
     private static void eraseCustomer(FaultScript script, int jurisdiction) {
+        script.waitForMoveReport(jurisdiction, startErasure(script, jurisdiction), MoveState.MOVE_STATE_DONE);
+    }
+
+    private static int startErasure(FaultScript script, int jurisdiction) {
         Response erasure = script.call(
                 jurisdiction,
                 script.customer
                         .createRequest()
                         .setStartMove(StartMove.getDefaultInstance())
                         .build());
-        script.waitForMoveReport(
-                jurisdiction, MoveId.parse(erasure.getMove().getMoveId()).attempt(), MoveState.MOVE_STATE_DONE);
+        return MoveId.parse(erasure.getMove().getMoveId()).attempt();
     }
 
     private static void restoreNode(FaultScript script, int region, SimulatedDisk.Snapshot snapshot) {
