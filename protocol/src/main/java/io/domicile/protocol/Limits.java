@@ -49,6 +49,15 @@ public final class Limits {
     /** A request id older than this, by the customer's watermark, is refused. */
     public static final long REQUEST_ID_RETENTION_MILLIS = 120_000;
 
+    /** Bounds each attribute of a certificate's subject. RFC 5280 allows 64 characters in a name, and 128 in a locality. */
+    public static final int MAX_SUBJECT_ATTRIBUTE_LENGTH = 128;
+
+    /** With {@link #MAX_NODES}, it bounds a jurisdiction's map, which every handshake with a new client carries. */
+    public static final int MAX_REVOKED_USERS = 10_000;
+
+    /** Per jurisdiction, including removed nodes. */
+    public static final int MAX_NODES = 5_000;
+
     /** All jurisdictions of a deployment together can be recovered this many times. */
     public static final int MAX_INCARNATION = 900;
 

@@ -51,7 +51,9 @@ public record Topology(
             List<User> revokedUsers) {
         public Jurisdiction {
             replicas = replicas == null ? List.of() : List.copyOf(replicas);
-            revokedUsers = List.copyOf(revokedUsers);
+            // Release 0.2.0 stored names of any size, which made the map too large to send.
+            revokedUsers =
+                    revokedUsers.stream().filter(User::hasValidAttributes).toList();
         }
 
         public Jurisdiction(String name, List<Region> regions, long version, List<List<Replica>> replicas) {
@@ -71,6 +73,16 @@ public record Topology(
 
     /** The subject of a client certificate. A renewed certificate has the same one. */
     public record User(String region, String name) {
+        /** Returns whether a node accepts {@code value} in a certificate's subject. */
+        public static boolean isValidAttribute(String value) {
+            return value.length() <= Limits.MAX_SUBJECT_ATTRIBUTE_LENGTH
+                    && value.chars().noneMatch(Character::isISOControl);
+        }
+
+        public boolean hasValidAttributes() {
+            return isValidAttribute(region) && isValidAttribute(name);
+        }
+
         public static List<User> decodeAll(List<RevokedUser> users) {
             return users.stream()
                     .map(user -> new User(user.getRegion(), user.getName()))
@@ -87,8 +99,25 @@ public record Topology(
         }
     }
 
-    /** A failure domain with at least one node. Removed nodes stay listed, so that their names are never reused. */
-    public record Region(String name, List<Node> nodes) {}
+    /**
+     * A failure domain with at least one node. Removed nodes stay listed, so that their names are never reused.
+     *
+     * @param formerNames those of the replaced regions that had this index, oldest first; they are never reused either
+     */
+    public record Region(
+            String name,
+            List<Node> nodes,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+            List<String> formerNames) {
+        public Region(String name, List<Node> nodes) {
+            this(name, nodes, List.of());
+        }
+
+        public Region withNodes(List<Node> newNodes) {
+            return new Region(name, List.copyOf(newNodes), formerNames);
+        }
+    }
 
     /** One server process. {@code port} serves the clients and peers of its own jurisdiction. */
     public record Node(int id, String name, String host, int port, int borderPort, int httpPort, NodeState state) {

@@ -53,8 +53,8 @@ final class Addresses {
 
     private static Topology.Jurisdiction replaceNodes(Topology.Jurisdiction map, UnaryOperator<Topology.Node> replace) {
         List<Topology.Region> regions = map.regions().stream()
-                .map(region -> new Topology.Region(
-                        region.name(), region.nodes().stream().map(replace).toList()))
+                .map(region ->
+                        region.withNodes(region.nodes().stream().map(replace).toList()))
                 .toList();
         return new Topology.Jurisdiction(map.name(), regions, map.version(), map.replicas(), map.revokedUsers());
     }

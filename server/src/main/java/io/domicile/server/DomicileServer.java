@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.domicile.client.DomicileClient;
 import io.domicile.core.host.DiskListener;
+import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.server.admin.AdminService;
+import io.domicile.server.admin.RecoveryGuard;
+import io.domicile.server.admin.Surveyor;
 import io.domicile.server.audit.AuditLog;
 import io.domicile.server.audit.RequestAuditor;
 import io.domicile.server.console.ConsoleSite;
@@ -84,6 +87,11 @@ public final class DomicileServer implements AutoCloseable {
     private final List<ShardRunner> shards = new ArrayList<>();
     private final CountDownLatch terminated = new CountDownLatch(1);
     private final AtomicReference<String> stopReason = new AtomicReference<>();
+
+    /** Until it completes, the node admits no user, because its disk may lack revocations. */
+    private final CompletableFuture<Void> firstMapExchange = new CompletableFuture<>();
+
+    private final CompletableFuture<Surveyor> surveyor = new CompletableFuture<>();
     private @Nullable HttpApi httpApi;
     private @Nullable NodeMonitor monitor;
 
@@ -104,6 +112,7 @@ public final class DomicileServer implements AutoCloseable {
                 EventLoops.createGroup("http", Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
         this.gossip = new MapGossip(handshakeLoops.next(), holder, setup::applyDialOverrides, tls);
         this.revocations = new RevocationFilter(holder);
+        holder.addRevocationListener(revocations::closeRevoked);
         this.clients = new LoopClients(setup, holder, () -> shards.stream().anyMatch(ShardRunner::isIsolated));
         this.timers = new NodeTimers(setup, directory, metrics);
         metrics.registerAuditFailures(auditLog::getFailureCount);
@@ -212,7 +221,7 @@ public final class DomicileServer implements AutoCloseable {
                     "File system {} may keep erased contents, so receipts say that the bytes were not overwritten",
                     setup.volume.getFileSystem());
         }
-        RequestAuditor auditor = new RequestAuditor(auditLog, holder, this::restoreRevocations);
+        RequestAuditor auditor = new RequestAuditor(auditLog, holder, this::prepareRecovery);
         logs.startRecovery(directory, metrics);
         List<CompletableFuture<ShardRunner>> opening = new ArrayList<>();
         for (int index = 0; index < setup.topology.shardCount(); index++) {
@@ -281,6 +290,7 @@ public final class DomicileServer implements AutoCloseable {
         }
         ClientCatalogStore catalogStore = new ClientCatalogStore(client);
         AdminService admin = new AdminService(client, catalogStore, holder, auditLog);
+        surveyor.complete(admin.getSurveyor());
         ConsoleSite console = new ConsoleSite(
                 List.of(client.getJurisdiction()), new Sampler(setup.node.name(), admin.getSurveyor(), client));
         HttpApi api = new HttpApi(
@@ -294,6 +304,8 @@ public final class DomicileServer implements AutoCloseable {
                 monitor,
                 metrics);
         httpApi = api;
+        gossip.exchangeLocalMaps().join();
+        firstMapExchange.complete(null);
         bindPort("http_port", setup.node.httpPort(), address -> api.bind(httpLoops, address));
         if (setup.config.healthPort() != null) {
             bindPort("health_port", setup.config.healthPort(), address -> api.bindHealthPort(serviceLoop, address));
@@ -306,6 +318,13 @@ public final class DomicileServer implements AutoCloseable {
                 new ProcessMeter(setup.config.dataDirectory()));
     }
 
+    private CompletableFuture<Void> prepareRecovery(ForcedRebuild order) {
+        return surveyor.thenCompose(Surveyor::surveyShards).thenCompose(survey -> {
+            RecoveryGuard.requireJustified(order, survey);
+            return order.getStart() ? CompletableFuture.completedFuture(null) : restoreRevocations(order);
+        });
+    }
+
     /** Every shard stores an order before any starts it, so every node refuses these users before one serves. */
     private CompletableFuture<Void> restoreRevocations(ForcedRebuild order) {
         return CompletableFuture.allOf(
@@ -315,7 +334,7 @@ public final class DomicileServer implements AutoCloseable {
 
     private void handleTopologyChange(Topology topology) {
         metrics.setMapVersions(topology);
-        revocations.closeRevoked(topology);
+        revocations.closeRevoked();
         gossip.announceChange();
         if (topology.getNode(setup.node.id()).state() == Topology.NodeState.REMOVED) {
             stopWithReason(TopologyHolder.describeRemoval(setup.node));
@@ -349,9 +368,18 @@ public final class DomicileServer implements AutoCloseable {
                     return accept.apply(
                             shards.get(connection.getHello().getShardIndex()).getConnections(), connection);
                 },
-                (connection, activation) ->
-                        shards.get(connection.getHello().getShardIndex()).admitConnection(connection, activation));
+                this::admitConnection);
         bindPort(name, port, address -> acceptor.bind(handshakeLoops, address, handshakes::addAnonymousChannel));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Only a stopped loop can fail it.
+    private void admitConnection(Connection connection, Runnable activation) {
+        ShardRunner shard = shards.get(connection.getHello().getShardIndex());
+        if (firstMapExchange.isDone() || connection.getPeer().role() == Role.NODE) {
+            shard.admitConnection(connection, activation);
+        } else {
+            firstMapExchange.thenRunAsync(() -> shard.admitConnection(connection, activation), shard.getLoop());
+        }
     }
 
     private void bindPort(String name, int port, Function<InetSocketAddress, ChannelFuture> binder) throws IOException {

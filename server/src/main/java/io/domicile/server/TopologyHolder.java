@@ -7,6 +7,7 @@ import io.domicile.server.json.StrictJson;
 import io.domicile.storage.directory.DataDirectory;
 import io.domicile.storage.disk.PathChecks;
 import io.domicile.storage.disk.SpaceErrors;
+import io.domicile.transport.Identity;
 import io.domicile.transport.TopologySource;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -26,10 +27,12 @@ import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The current topology of the process. A newer map is durable before anything uses it. Thread-safe. */
+/** The current topology of the process. Only its revocations apply before a newer map is durable. Thread-safe. */
 public final class TopologyHolder implements TopologySource, AutoCloseable {
     public static final String FILE_NAME = "topology.json";
-    private static final int FORMAT_VERSION = 1;
+
+    /** Version 2 adds the optional former names of regions. */
+    private static final int FORMAT_VERSION = 2;
 
     /** The catalog agent and other nodes offer a dropped map again. */
     private static final int MAX_WAITING_MAPS = 32;
@@ -50,7 +53,11 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
             TimeUnit.SECONDS,
             new ArrayBlockingQueue<>(MAX_WAITING_MAPS),
             Thread.ofPlatform().name("topology").daemon().factory());
+    private final List<Runnable> revocationListeners = new CopyOnWriteArrayList<>();
     private volatile Topology current;
+
+    /** Includes the maps that are not durable yet, so that a full or hung disk delays no revocation. */
+    private volatile Topology newest;
 
     /** Merges {@code configured} with the topology that is stored in the locked {@code dataDirectory}. */
     TopologyHolder(Path dataDirectory, Topology configured, int nodeId) throws IOException {
@@ -59,6 +66,7 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
         Optional<Topology> stored = readStoredTopology(dataDirectory);
         current = mergeAtStart(configured, stored.orElse(configured));
         requireNotRemoved(current, nodeId);
+        newest = current;
         if (!stored.equals(Optional.of(current))) {
             try {
                 writeFile(current);
@@ -100,6 +108,16 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
         return current;
     }
 
+    @Override
+    public boolean isRevoked(Identity peer) {
+        return peer.isRevoked(newest);
+    }
+
+    /** Calls {@code listener} whenever {@link #isRevoked} may hold for further certificates. */
+    void addRevocationListener(Runnable listener) {
+        revocationListeners.add(listener);
+    }
+
     /** Calls {@code preparer} with each durable topology, before {@link #getTopology} returns it. */
     void addPreparer(Consumer<Topology> preparer) {
         preparers.add(preparer);
@@ -119,6 +137,7 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
     /** Completes once {@link #getTopology} has at least the version of {@code map}. */
     CompletableFuture<Void> installMap(Topology.Jurisdiction map) {
         try {
+            applyRevocations(map);
             return CompletableFuture.runAsync(() -> adoptMap(map), writer);
         } catch (RejectedExecutionException e) {
             return CompletableFuture.failedFuture(e);
@@ -134,6 +153,16 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
     @Override
     public void close() {
         writer.close();
+    }
+
+    private synchronized void applyRevocations(Topology.Jurisdiction map) {
+        try {
+            newest = newest.withJurisdiction(map);
+        } catch (RuntimeException malformed) {
+            // adoptMap fails in the same way, and reports it.
+            return;
+        }
+        revocationListeners.forEach(Runnable::run);
     }
 
     private void adoptMap(Topology.Jurisdiction map) {
@@ -193,9 +222,9 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
             // Read first, because another version may have other fields.
             JsonNode document = StrictJson.parseFile(file, JsonNode.class);
             JsonNode version = document.path("format_version");
-            if (version.asInt() != FORMAT_VERSION) {
-                throw new IOException(
-                        file + " has format_version " + version + ", but this release reads only " + FORMAT_VERSION);
+            if (version.asInt() < 1 || version.asInt() > FORMAT_VERSION) {
+                throw new IOException(file + " has format_version " + version + ", but this release reads only 1 to "
+                        + FORMAT_VERSION);
             }
             if (document.path("checksum").asLong() != computeChecksum(document.path("topology"))) {
                 throw new IOException(describeDamage(file, "its checksum does not match"));

@@ -9,6 +9,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.StartMove;
@@ -104,6 +105,31 @@ class CommandValidationTest extends ClusterFixture {
                     413, nodes.sendRequest("eu-admin", "POST", "/v1/admin", template.formatted("{},".repeat(600_000))));
         }
         parseBody(400, nodes.sendRequest("eu-admin", "POST", "/v1/admin", template.formatted("")));
+    }
+
+    @Test
+    void refusesARecoveryOfAServingJurisdiction() throws IOException {
+        try (ProtocolConnection admin = new ProtocolConnection(nodes, "eu-admin")) {
+            for (int incarnation : List.of(1, 900)) {
+                for (boolean start : List.of(false, true)) {
+                    Request.Builder order = Request.newBuilder()
+                            .setForceRebuild(ForcedRebuild.newBuilder()
+                                    .setIncarnation(incarnation)
+                                    .setStart(start));
+
+                    assertThat(admin.sendRequest(order).getFailure().getDetail())
+                            .contains("needs no recovery");
+                }
+            }
+        }
+    }
+
+    @Test
+    void refusesTheRevocationOfAnOversizedName() throws IOException, InterruptedException {
+        String body = "{\"action\":\"RevokeUser\",\"user\":{\"region\":\"eu-1\",\"name\":\"%s\"}}";
+
+        parseBody(400, nodes.sendRequest("eu-admin", "POST", "/v1/admin", body.formatted("a".repeat(129))));
+        parseBody(200, nodes.sendRequest("eu-admin", "POST", "/v1/admin", body.formatted("a".repeat(128))));
     }
 
     @Test

@@ -101,11 +101,20 @@ class TopologyHolderTest {
 
     @Test
     void refusesAnotherFormatVersionAndADamagedFile() throws IOException {
-        Files.writeString(directory.resolve("topology.json"), "{\"format_version\": 2, \"maps\": []}");
-        assertThatThrownBy(() -> openHolder(initial)).hasMessageContaining("has format_version 2");
+        Files.writeString(directory.resolve("topology.json"), "{\"format_version\": 3, \"maps\": []}");
+        assertThatThrownBy(() -> openHolder(initial)).hasMessageContaining("has format_version 3");
 
         Files.writeString(directory.resolve("topology.json"), "{\"format_ver");
         assertThatThrownBy(() -> openHolder(initial)).hasMessageContaining("is damaged");
+    }
+
+    @Test
+    void opensAFileOfFormatVersion1() throws IOException {
+        openHolder(initial).close();
+        Path file = directory.resolve("topology.json");
+        Files.writeString(file, Files.readString(file).replaceFirst("\"format_version\":\\d+", "\"format_version\":1"));
+
+        assertThat(TopologyHolder.readStoredTopology(directory)).contains(initial);
     }
 
     @Test

@@ -155,8 +155,8 @@ public final class Acceptor {
                 "shard_index must be less than " + topology.shardCount() + ", not " + hello.getShardIndex());
     }
 
-    private static void checkMembership(Topology topology, Identity peer, Hello hello) throws HandshakeException {
-        require(!peer.isRevoked(topology), peer.describeRevocation());
+    private void checkMembership(Topology topology, Identity peer, Hello hello) throws HandshakeException {
+        require(!topologySource.isRevoked(peer), peer.describeRevocation());
         Topology.Location location = topology.findRegion(peer.region())
                 .filter(each -> each.jurisdiction().name().equals(peer.jurisdiction()))
                 .orElseThrow(() -> new HandshakeException(
@@ -175,7 +175,7 @@ public final class Acceptor {
      */
     private Welcome exchangeMaps(Topology topology, Identity peer, Hello hello) throws HandshakeException {
         require(peer.role() == Role.NODE, "only a node can exchange maps, and " + peer.name() + " is none");
-        if (!peer.isRevoked(topology) && hello.getMaps().getMapsJsonCount() > 0) {
+        if (!topologySource.isRevoked(peer) && hello.getMaps().getMapsJsonCount() > 0) {
             topologySource.offerMaps(MapOffers.parseMaps(hello.getMaps(), peer, tls.getIdentity()));
         }
         return WELCOME.toBuilder()
@@ -267,6 +267,15 @@ public final class Acceptor {
         private void activateConnection(Connection connection, Welcome welcome) {
             Channel channel = connection.getChannel();
             if (!channel.isActive()) {
+                return;
+            }
+            // The admission may have delayed the handshake until after a revocation.
+            if (topologySource.isRevoked(connection.getPeer())) {
+                sendLastFrame(
+                        channel,
+                        WELCOME.toBuilder()
+                                .setRefusal(connection.getPeer().describeRevocation())
+                                .build());
                 return;
             }
             // Queued before the listener exists, so that it precedes any frame that the listener sends.

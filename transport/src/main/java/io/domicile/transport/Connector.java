@@ -147,7 +147,7 @@ public final class Connector {
                         return new MapReply(
                                 welcome.getMaps().getVersionsMap(),
                                 MapOffers.parseMaps(welcome.getMaps(), expected, tls.getIdentity()),
-                                Topology.User.decodeAll(welcome.getMaps().getRevokedUsersList()));
+                                MapOffers.listRevocations(welcome.getMaps(), topology));
                     }
                 };
         CompletableFuture<MapReply> result = new CompletableFuture<>();

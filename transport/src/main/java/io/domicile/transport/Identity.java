@@ -1,5 +1,6 @@
 package io.domicile.transport;
 
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import java.security.cert.X509Certificate;
@@ -43,11 +44,14 @@ public record Identity(String clusterId, String jurisdiction, String region, Rol
      */
     public boolean isRevoked(Topology topology) {
         if (role == Role.NODE) {
+            // A user may have the name of a listed node, and its revocation must not affect that node.
             return topology.findNode(name)
-                    .filter(node -> node.state() == Topology.NodeState.REMOVED)
-                    .isPresent();
+                    .map(node -> node.state() == Topology.NodeState.REMOVED)
+                    .orElseGet(() -> topology.findJurisdiction(jurisdiction).stream()
+                            .anyMatch(map -> map.revokedUsers().contains(new Topology.User(region, name))));
         }
         return topology.findRegion(region)
+                .filter(location -> location.jurisdiction().name().equals(jurisdiction))
                 .map(location -> location.jurisdiction().revokedUsers().contains(new Topology.User(region, name)))
                 .orElse(true);
     }
@@ -64,8 +68,9 @@ public record Identity(String clusterId, String jurisdiction, String region, Rol
                 subject.stream().filter(rdn -> rdn.getType().equals(type)).toList();
         if (matches.size() != 1
                 || !(matches.get(0).getValue() instanceof String value)
-                || value.chars().anyMatch(Character::isISOControl)) {
-            throw new IllegalArgumentException("the certificate's subject needs exactly one printable " + type);
+                || !Topology.User.isValidAttribute(value)) {
+            throw new IllegalArgumentException("the certificate's subject needs exactly one printable " + type
+                    + " of at most " + Limits.MAX_SUBJECT_ATTRIBUTE_LENGTH + " characters");
         }
         return value;
     }

@@ -33,7 +33,8 @@ final class MapOffers {
         MapOffer.Builder reply = createOffer(topology, sender, receiver, request.getVersionsMap()).toBuilder();
         if (request.getRequestsRevokedUsers()) {
             topology.findJurisdiction(receiver.jurisdiction())
-                    .ifPresent(map -> reply.addAllRevokedUsers(Topology.User.encodeAll(map.revokedUsers())));
+                    .ifPresent(map -> reply.addAllRevokedUsers(Topology.User.encodeAll(map.revokedUsers()))
+                            .addAllRemovedNodes(Topology.User.encodeAll(listRemovedNodes(map))));
         }
         return reply.build();
     }
@@ -56,6 +57,23 @@ final class MapOffers {
             maps.add(map);
         }
         return maps;
+    }
+
+    /** Lists the revoked users of {@code reply}, and its removed nodes that {@code topology} has lost. */
+    static List<Topology.User> listRevocations(MapOffer reply, Topology topology) {
+        List<Topology.User> users = new ArrayList<>(Topology.User.decodeAll(reply.getRevokedUsersList()));
+        Topology.User.decodeAll(reply.getRemovedNodesList()).stream()
+                .filter(node -> topology.findNode(node.name()).isEmpty())
+                .forEach(users::add);
+        return users;
+    }
+
+    private static List<Topology.User> listRemovedNodes(Topology.Jurisdiction map) {
+        return map.regions().stream()
+                .flatMap(region -> region.nodes().stream()
+                        .filter(node -> node.state() == Topology.NodeState.REMOVED)
+                        .map(node -> new Topology.User(region.name(), node.name())))
+                .toList();
     }
 
     private static boolean canSupply(Identity sender, Identity receiver, Topology.Jurisdiction map) {

@@ -13,6 +13,7 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -105,10 +106,18 @@ public final class TlsContexts {
             throw new HandshakeException("the certificate of " + peer.name() + " is for cluster " + peer.clusterId()
                     + ", not " + identity.clusterId());
         }
-        if (material.authorities().getOrDefault(peer.jurisdiction(), List.of()).stream()
-                .noneMatch(authority -> isSignedBy(certificate, authority))) {
+        List<X509Certificate> signers = material.authorities().getOrDefault(peer.jurisdiction(), List.of()).stream()
+                .filter(authority -> isSignedBy(certificate, authority))
+                .toList();
+        if (signers.isEmpty()) {
             throw new HandshakeException("the certificate of " + peer.name()
                     + " is not signed by a trusted authority of jurisdiction " + peer.jurisdiction());
+        }
+        // TLS does not check the validity of a trust anchor.
+        if (signers.stream()
+                .allMatch(authority -> authority.getNotAfter().toInstant().isBefore(Instant.now()))) {
+            throw new HandshakeException(
+                    "the authority that signed the certificate of " + peer.name() + " has expired");
         }
         return peer;
     }

@@ -7,6 +7,11 @@ import java.util.List;
 public interface TopologySource {
     Topology getTopology();
 
+    /** A source may know of revocations that {@link #getTopology} does not have yet. */
+    default boolean isRevoked(Identity peer) {
+        return peer.isRevoked(getTopology());
+    }
+
     /** Receives maps from an authenticated node. A source whose topology is fixed ignores them. */
     default void offerMaps(List<Topology.Jurisdiction> maps) {}
 }

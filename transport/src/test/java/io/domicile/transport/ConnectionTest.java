@@ -31,6 +31,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.TooLongFrameException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -188,6 +189,14 @@ class ConnectionTest {
                 .hasMessageContaining("jurisdiction us cannot open a CONNECTION_KIND_CLIENT");
         assertThat(acceptedConnections).isEmpty();
         assertThat(connectBorder(us, US_NODE).getPeer().name()).isEqualTo("eu-1-0");
+    }
+
+    @Test
+    void refusesAValidCertificateOfAnExpiredAuthority(@TempDir Path directory) throws Exception {
+        eu = new TestAuthority(directory, "expired", Instant.now().minusSeconds(60));
+        port = bindPort(TlsContexts.createLocal(eu.issueCredentials("O=bank,ST=eu,L=eu-1,OU=node,CN=eu-1-0")));
+
+        assertThatThrownBy(() -> connectLocal(APP, CONNECTION_KIND_CLIENT)).hasMessageContaining("has expired");
     }
 
     @Test

@@ -4,6 +4,8 @@ import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 
 /** A certificate authority that signs any subject. */
 final class TestAuthority {
@@ -12,9 +14,14 @@ final class TestAuthority {
     final Path caFile;
 
     TestAuthority(Path directory, String name) throws Exception {
+        this(directory, name, Instant.now().plus(Duration.ofDays(1)));
+    }
+
+    TestAuthority(Path directory, String name, Instant expiry) throws Exception {
         this.directory = directory;
         root = new CertificateBuilder()
                 .subject("CN=" + name)
+                .notAfter(expiry)
                 .setIsCertificateAuthority(true)
                 .buildSelfSigned();
         caFile = writeFile(root.getCertificatePEM());

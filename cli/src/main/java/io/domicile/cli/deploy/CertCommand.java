@@ -179,10 +179,13 @@ public final class CertCommand {
                     boolean isUnlisted,
             @Mixin ConnectionOptions connection)
             throws IOException {
-        requireValidName(name);
         try (Router router = connection.connect(Role.ADMIN)) {
             String jurisdiction = router.getJurisdictionOfRegion(region);
-            if (!isUnlisted && router.getTopology().findNode(name).isEmpty()) {
+            if (router.getTopology().findNode(name).isPresent()) {
+                console.printProgress("warning: " + name
+                        + " is also a node; only 'node remove' revokes the certificate of role node");
+            }
+            if (!isUnlisted) {
                 requireIssued(connection, region, name);
             }
             Topology updated = router.getAdminClient(jurisdiction)

@@ -45,7 +45,7 @@ public final class RegionCommand {
             @Parameters(paramLabel = "OLD", description = "The lost region.") String oldName,
             @Parameters(
                             paramLabel = "NEW",
-                            description = "The new region: OLD again, or a name that starts with 'JURISDICTION-'.")
+                            description = "The new region: an unused name that starts with 'JURISDICTION-'.")
                     String newName,
             @Option(
                             names = "--node",

@@ -28,11 +28,13 @@ import org.jspecify.annotations.Nullable;
 final class RegionRecovery {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(5);
+    private static final int MAX_FAILED_ORDER_COUNT = 10;
 
     private final Router router;
     private final Console console;
     private final Topology.Location survivor;
     private final String jurisdiction;
+    private int failedOrderCount;
 
     /**
      * The outcome.
@@ -199,10 +201,19 @@ final class RegionRecovery {
                     ? "recovering: " + String.join("; ", health.listProblems())
                     : "waiting for an answer from jurisdiction " + String.join(", ", awaited));
             if (order != null) {
-                requireAllNodes(OperatorCalls.forceRebuild(client, order).join());
+                sendOrder(client, order);
             }
             Polling.sleep(POLL_INTERVAL);
             answers = client.asBlocking().getShardReports();
+        }
+    }
+
+    /** A node first asks all shards whether the order is justified, so it may accept one after the call's timeout. */
+    private void sendOrder(DomicileClient client, ForcedRebuild order) {
+        List<ShardReport> results = OperatorCalls.forceRebuild(client, order).join();
+        failedOrderCount = results.stream().allMatch(report -> report.status().isPresent()) ? 0 : failedOrderCount + 1;
+        if (failedOrderCount >= MAX_FAILED_ORDER_COUNT) {
+            requireAllNodes(results);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.domicile.core.catalog;
 
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.Topology.Jurisdiction;
 import io.domicile.protocol.Topology.Location;
@@ -34,9 +35,18 @@ public final class MapEdits {
             return location.jurisdiction();
         }
         requireUsableAddress(topology, address);
+        require(
+                !location.jurisdiction().revokedUsers().contains(new Topology.User(regionName, address.name())),
+                "the certificates named '" + address.name() + "' were revoked; names are never reused");
+        require(
+                location.jurisdiction().regions().stream()
+                                .mapToInt(region -> region.nodes().size())
+                                .sum()
+                        < Limits.MAX_NODES,
+                "a jurisdiction can list at most " + Limits.MAX_NODES + " nodes, including removed ones");
         requireOwnName(topology, location.jurisdiction(), address.name());
         nodes.add(address.createNode(allocateNodeId(topology, location.jurisdiction())));
-        return setRegion(topology, location, new Region(regionName, List.copyOf(nodes)));
+        return setRegion(topology, location, location.getRegion().withNodes(nodes));
     }
 
     /** Accepted even without a legal target. The drain then waits, and {@link Obstacles} says why. */
@@ -89,9 +99,14 @@ public final class MapEdits {
             return replacement.jurisdiction();
         }
         Location location = locateRegion(topology, oldName);
-        if (!newName.equals(oldName)) {
-            requireOwnName(topology, location.jurisdiction(), newName);
-        }
+        require(
+                topology.listRegions().stream()
+                        .map(Location::getRegion)
+                        .noneMatch(region -> region.name().equals(newName)
+                                || region.formerNames().contains(newName)),
+                "a region named '" + newName
+                        + "' exists or existed; choose a new name, so that the certificates of a replaced region stay invalid");
+        requireOwnName(topology, location.jurisdiction(), newName);
         List<Node> oldNodes = location.getRegion().nodes();
         for (Node node : oldNodes) {
             require(
@@ -103,7 +118,10 @@ public final class MapEdits {
         List<Node> removedNodes = oldNodes.stream()
                 .map(node -> copyWithState(node, NodeState.REMOVED))
                 .toList();
-        Topology edited = topology.withJurisdiction(setRegion(topology, location, new Region(newName, removedNodes)));
+        List<String> formerNames = Stream.concat(location.getRegion().formerNames().stream(), Stream.of(oldName))
+                .toList();
+        Topology edited = topology.withJurisdiction(
+                setRegion(topology, location, new Region(newName, removedNodes, formerNames)));
         for (NodeAddress address : addresses) {
             edited = edited.withJurisdiction(addNode(edited, newName, address));
         }
@@ -112,10 +130,23 @@ public final class MapEdits {
 
     /** Refuses every certificate of {@code user} for good. */
     public static Jurisdiction revokeUser(Topology topology, Topology.User user) {
+        require(
+                user.hasValidAttributes(),
+                "a user's region and name have at most " + Limits.MAX_SUBJECT_ATTRIBUTE_LENGTH
+                        + " printable characters each");
         MapDraft draft =
                 new MapDraft(topology, locateRegion(topology, user.region()).jurisdiction());
         draft.revokeUser(user);
-        return draft.build();
+        Jurisdiction map = draft.build();
+        requireRevocationLimit(map);
+        return map;
+    }
+
+    public static void requireRevocationLimit(Jurisdiction map) {
+        require(
+                map.revokedUsers().size() <= Limits.MAX_REVOKED_USERS,
+                "jurisdiction " + map.name() + " can revoke at most " + Limits.MAX_REVOKED_USERS
+                        + " users; replace its authority instead");
     }
 
     public static Node requireNode(Topology topology, String nodeName) {
@@ -234,7 +265,7 @@ public final class MapEdits {
         List<Node> nodes = location.getRegion().nodes().stream()
                 .map(each -> each.id() == node.id() ? copyWithState(each, state) : each)
                 .toList();
-        return setRegion(topology, location, new Region(location.getRegion().name(), nodes));
+        return setRegion(topology, location, location.getRegion().withNodes(nodes));
     }
 
     private static Node copyWithState(Node node, NodeState state) {

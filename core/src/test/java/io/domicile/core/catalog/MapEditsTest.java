@@ -161,6 +161,25 @@ class MapEditsTest {
                 "name 'muc' could also be chosen outside jurisdiction eu");
     }
 
+    @Test
+    void neverReusesTheNameOfARegion() {
+        stopNodes("eu-1-0", "eu-1-1");
+        ClusterView lost = cluster.observeNodes();
+        List<NodeAddress> addresses = List.of(createAddress("eu-c"));
+        assertRefused(
+                topology -> MapEdits.replaceRegion(topology, "eu-1", "eu-1", addresses, lost),
+                "'eu-1' exists or existed");
+
+        cluster.editMap(
+                topology -> MapEdits.replaceRegion(topology, "eu-1", "eu-new", List.of(createAddress("eu-a")), lost));
+        cluster.editMap(topology -> MapEdits.addNode(topology, "eu-new", createAddress("eu-b")));
+        cluster.editMap(topology -> MapEdits.drainNode(topology, "eu-b"));
+
+        assertRefused(
+                topology -> MapEdits.replaceRegion(topology, "eu-new", "eu-1", addresses, lost),
+                "'eu-1' exists or existed");
+    }
+
     private static NodeAddress createAddress(String name) {
         return new NodeAddress(name, name + ".example", 1, 2, 3);
     }

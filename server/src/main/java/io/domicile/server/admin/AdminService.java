@@ -138,7 +138,8 @@ public final class AdminService {
                         view);
             }
             case AdminRequest.InspectNode inspect -> inspectNode(session, inspect.node());
-            case AdminRequest.RevokeUser revoke -> revokeUser(session, revoke.user());
+            case AdminRequest.RevokeUser revoke ->
+                session.updateMap(topology -> MapEdits.revokeUser(topology, revoke.user()));
             case AdminRequest.ReadMap _ -> session.readTopology();
             case AdminRequest.RetireDisk retire -> history.retireDisk(session, caller, retire);
             case AdminRequest.RecordRecovery recovery -> history.recordRecovery(session, caller, recovery);
@@ -155,15 +156,6 @@ public final class AdminService {
             Topology.Jurisdiction edited = edit.apply(current);
             TopologyRules.validateAddresses(current.withJurisdiction(edited));
             return edited;
-        });
-    }
-
-    private static Topology revokeUser(CatalogSession session, Topology.User user) {
-        return session.updateMap(topology -> {
-            if (topology.findNode(user.name()).isPresent()) {
-                throw new IllegalArgumentException(user.name() + " is a node; 'node remove' revokes its certificate");
-            }
-            return MapEdits.revokeUser(topology, user);
         });
     }
 

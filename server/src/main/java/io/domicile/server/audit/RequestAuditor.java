@@ -18,7 +18,7 @@ import java.util.function.Function;
 /**
  * Audits the orders that arrive over the client protocol.
  *
- * @param recoveryPreparer must succeed before a shard stores the order of a recovery
+ * @param recoveryPreparer must succeed before a shard receives the order of a recovery; an {@link IllegalArgumentException} refuses it for good
  */
 public record RequestAuditor(
         AuditLog log,
@@ -44,7 +44,8 @@ public record RequestAuditor(
         log.recordOrder(user, AuditLog.Protocol.CLIENT, Order.describeRequest(request, topologySource.getTopology()))
                 .whenComplete((recorded, error) -> executor.execute(() -> {
                     if (error != null) {
-                        responder.accept(createRefusal(request, AuditLog.FAILURE_DETAIL));
+                        responder.accept(
+                                createRefusal(request, FailureCode.FAILURE_CODE_UNAVAILABLE, AuditLog.FAILURE_DETAIL));
                         return;
                     }
                     Consumer<Response> audited = response -> {
@@ -53,7 +54,7 @@ public record RequestAuditor(
                                 response.hasMove() ? response.getMove().getMoveId() : null);
                         responder.accept(response);
                     };
-                    if (!request.hasForceRebuild() || request.getForceRebuild().getStart()) {
+                    if (!request.hasForceRebuild()) {
                         submitter.accept(audited);
                         return;
                     }
@@ -63,19 +64,26 @@ public record RequestAuditor(
                                     (_, failure) -> {
                                         if (failure == null) {
                                             submitter.accept(audited);
+                                        } else if (failure.getCause() instanceof IllegalArgumentException refusal) {
+                                            audited.accept(createRefusal(
+                                                    request,
+                                                    FailureCode.FAILURE_CODE_INVALID_ARGUMENT,
+                                                    String.valueOf(refusal.getMessage())));
                                         } else {
                                             audited.accept(createRefusal(
-                                                    request, "the node cannot fetch or store the revocations"));
+                                                    request,
+                                                    FailureCode.FAILURE_CODE_UNAVAILABLE,
+                                                    "the node cannot fetch or store the revocations"));
                                         }
                                     },
                                     executor);
                 }));
     }
 
-    private static Response createRefusal(Request request, String detail) {
+    private static Response createRefusal(Request request, FailureCode code, String detail) {
         return Response.newBuilder()
                 .setCallId(request.getCallId())
-                .setFailure(Requests.createFailure(FailureCode.FAILURE_CODE_UNAVAILABLE, detail))
+                .setFailure(Requests.createFailure(code, detail))
                 .build();
     }
 

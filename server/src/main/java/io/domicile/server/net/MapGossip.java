@@ -29,6 +29,7 @@ public final class MapGossip {
     private static final int FANOUT_AFTER_CHANGE = 2;
     private static final int REVOCATION_SOURCES_PER_REGION = 2;
     private static final long REVOCATION_TIMEOUT_SECONDS = 10;
+    private static final long LATER_ANSWER_TIMEOUT_MILLIS = 1_000;
     private static final long NODE_COOLDOWN_MILLIS = 250;
     private static final Logger LOG = LoggerFactory.getLogger(MapGossip.class);
 
@@ -51,6 +52,29 @@ public final class MapGossip {
     /** Runs a round now, and then periodically until the loop stops. */
     public void start() {
         loop.scheduleWithFixedDelay(() -> runRound(1), 0, ROUND_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /**
+     * Exchanges maps with a few nodes of each region of this jurisdiction. Completes when all have answered or failed, or
+     * shortly after the first answer. If none answers, this node is cut off, or the others bring their maps when they start.
+     */
+    public CompletableFuture<Void> exchangeLocalMaps() {
+        Topology topology = source.getTopology();
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        List<CompletableFuture<?>> exchanges = new ArrayList<>();
+        for (Topology.Region region : topology.findJurisdiction(
+                        tls.local().getIdentity().jurisdiction())
+                .orElseThrow()
+                .regions()) {
+            for (Topology.Node node : selectSources(region)) {
+                exchanges.add(exchangeMaps(node.id())
+                        .thenRun(() ->
+                                result.completeOnTimeout(null, LATER_ANSWER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)));
+            }
+        }
+        CompletableFuture.allOf(exchanges.toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> result.complete(null));
+        return result;
     }
 
     /** Passes a new map on at once. */
@@ -82,11 +106,7 @@ public final class MapGossip {
             firstAnswers.add(firstAnswer);
             Connector connector = new Connector(Objects.requireNonNull(tls.border()));
             for (Topology.Region region : map.regions()) {
-                List<Topology.Node> nodes = new ArrayList<>(region.nodes());
-                nodes.removeIf(node -> node.state() == Topology.NodeState.REMOVED);
-                Collections.shuffle(nodes);
-                nodes.stream()
-                        .limit(REVOCATION_SOURCES_PER_REGION)
+                selectSources(region)
                         .forEach(node -> connector
                                 .fetchRevokedUsers(loop, topology, node)
                                 .thenCompose(revoker)
@@ -95,6 +115,14 @@ public final class MapGossip {
         }
         return CompletableFuture.allOf(firstAnswers.toArray(CompletableFuture<?>[]::new))
                 .orTimeout(REVOCATION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private List<Topology.Node> selectSources(Topology.Region region) {
+        List<Topology.Node> nodes = new ArrayList<>(region.nodes());
+        nodes.removeIf(node -> node.state() == Topology.NodeState.REMOVED
+                || node.name().equals(tls.local().getIdentity().name()));
+        Collections.shuffle(nodes);
+        return nodes.stream().limit(REVOCATION_SOURCES_PER_REGION).toList();
     }
 
     private void runRound(int fanout) {
@@ -109,7 +137,7 @@ public final class MapGossip {
         }
     }
 
-    private void exchangeMaps(int nodeId) {
+    private CompletableFuture<?> exchangeMaps(int nodeId) {
         Topology topology = source.getTopology();
         Topology.Node node = dialOverrides.apply(topology).getNode(nodeId);
         boolean isForeign = !topology.locateNode(nodeId)
@@ -117,7 +145,7 @@ public final class MapGossip {
                 .name()
                 .equals(tls.local().getIdentity().jurisdiction());
         TlsContexts contexts = isForeign ? Objects.requireNonNull(tls.border()) : tls.local();
-        new Connector(contexts).exchangeMaps(loop, topology, node).whenComplete((maps, error) -> {
+        return new Connector(contexts).exchangeMaps(loop, topology, node).whenComplete((maps, error) -> {
             if (error == null) {
                 source.offerMaps(maps);
             } else {

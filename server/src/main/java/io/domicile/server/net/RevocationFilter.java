@@ -1,6 +1,6 @@
 package io.domicile.server.net;
 
-import io.domicile.protocol.Topology;
+import io.domicile.protocol.Role;
 import io.domicile.transport.Identity;
 import io.domicile.transport.TopologySource;
 import io.netty.channel.Channel;
@@ -29,14 +29,17 @@ public final class RevocationFilter {
         return true;
     }
 
+    /** Includes a node that the map does not list, since a recovery can lose its addition and its removal. */
     public boolean isRevoked(Identity peer) {
-        return peer.isRevoked(source.getTopology());
+        return source.isRevoked(peer)
+                || (peer.role() == Role.NODE
+                        && source.getTopology().findNode(peer.name()).isEmpty());
     }
 
-    /** Must be called after each change of the source's topology. */
-    public void closeRevoked(Topology topology) {
+    /** Must be called after each change of the source's topology or revocations. */
+    public void closeRevoked() {
         peersByChannel.forEach((channel, peer) -> {
-            if (peer.isRevoked(topology)) {
+            if (isRevoked(peer)) {
                 channel.close();
             }
         });

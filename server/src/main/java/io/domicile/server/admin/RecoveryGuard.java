@@ -1,0 +1,45 @@
+package io.domicile.server.admin;
+
+import static io.domicile.server.admin.TopologyRules.requireArgument;
+
+import io.domicile.core.catalog.MapEdits;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ForcedRebuild;
+import io.domicile.protocol.wire.RecoveryStatus;
+import io.domicile.protocol.wire.ShardStatus;
+import java.util.List;
+
+/**
+ * Decides whether a node accepts a step of {@code region recover}. All jurisdictions draw from one limited range of
+ * incarnations, so an operator must not use up any without need.
+ */
+public final class RecoveryGuard {
+    private RecoveryGuard() {}
+
+    /** Throws an {@link IllegalArgumentException} with the reason unless {@code survey} justifies {@code order}. */
+    public static void requireJustified(ForcedRebuild order, Surveyor.Survey survey) {
+        JurisdictionHealth health = survey.getHealth();
+        MapEdits.requireRevocationLimit(survey.topology()
+                .findJurisdiction(health.name())
+                .orElseThrow()
+                .withRevokedUsers(Topology.User.decodeAll(order.getRevokedUsersList())));
+        List<RecoveryStatus> statuses = survey.reports().stream()
+                .flatMap(report -> report.status().stream())
+                .map(ShardStatus::getRecovery)
+                .toList();
+        // A recovery that one shard has accepted continues, although the need disappears in its course.
+        if (statuses.stream().anyMatch(status -> status.getOrderedIncarnation() == order.getIncarnation())
+                && (order.getStart() || !health.serving() || !health.catalogAvailable())) {
+            return;
+        }
+        requireArgument(health.needsRecovery(), "jurisdiction " + health.name() + " needs no recovery; see 'status'");
+        int nextIncarnation = 1
+                + statuses.stream()
+                        .mapToInt(RecoveryStatus::getHighestIncarnation)
+                        .max()
+                        .orElse(0);
+        requireArgument(
+                order.getIncarnation() > 0 && order.getIncarnation() <= nextIncarnation,
+                "the next incarnation is " + nextIncarnation + ", not " + order.getIncarnation());
+    }
+}
