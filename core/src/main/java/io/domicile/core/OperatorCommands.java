@@ -7,6 +7,7 @@ import io.domicile.core.partition.HolderRegistry;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.raft.Leader;
+import io.domicile.core.raft.Quorums;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.recovery.RecoveryCoordinator;
 import io.domicile.core.runtime.Counters;
@@ -14,6 +15,7 @@ import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Requests;
+import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.GroupStatus;
@@ -61,7 +63,7 @@ final class OperatorCommands {
         this.driver = driver;
     }
 
-    Response.Builder execute(Request request) {
+    Response.Builder execute(Request request, Role role) {
         if (request.hasGetTopology()) {
             if (localShard.getJurisdiction().version()
                     < request.getGetTopology().getMinVersion()) {
@@ -73,7 +75,9 @@ final class OperatorCommands {
         }
         if (request.hasRetireDisk()) {
             Holder disk = request.getRetireDisk();
-            if (holders.isInUse(disk.getNodeId(), disk.getDiskId())) {
+            // A node sends only attestations that the catalog has recorded. Refusing one would merely postpone it.
+            boolean isRecorded = role == Role.NODE && disk.getNodeId() != localShard.getNodeId();
+            if (!isRecorded && holders.isInUse(disk.getNodeId(), disk.getDiskId())) {
                 return Response.newBuilder()
                         .setFailure(Requests.createFailure(
                                 FailureCode.FAILURE_CODE_INVALID_ARGUMENT,
@@ -89,6 +93,9 @@ final class OperatorCommands {
             }
         }
         ShardStatus.Builder status = getStatus().toBuilder();
+        status.addAllHoldersInUse(status.getHoldersList().stream()
+                .filter(holder -> holders.isInUse(holder.getNodeId(), holder.getDiskId()))
+                .toList());
         if (!request.getGetShardStatus().getOmitsMoves()) {
             status.addAllMoves(driver.listUnfinishedMoves());
         }
@@ -132,6 +139,7 @@ final class OperatorCommands {
         Topology.Replica leader = group.getRemoteLeader();
         if (leadership != null) {
             status.setLeading(true).setLeaderRegion(localShard.getRegion()).setCaughtUp(leadership.isServing());
+            Quorums.listVoters(group.getMembership()).forEach(voter -> status.addQuorumNodeIds(voter.getNodeId()));
         } else if (leader != null) {
             status.setLeaderRegion(leader.region()).setCaughtUp(group.isCaughtUpFollower());
         }

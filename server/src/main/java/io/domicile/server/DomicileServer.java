@@ -9,6 +9,7 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.server.admin.AdminService;
+import io.domicile.server.admin.NodeHealth;
 import io.domicile.server.admin.RecoveryGuard;
 import io.domicile.server.admin.Surveyor;
 import io.domicile.server.audit.AuditLog;
@@ -267,6 +268,7 @@ public final class DomicileServer implements AutoCloseable {
                 shards.stream()
                         .<Supplier<CompletableFuture<ShardStatus>>>map(shard -> shard::requestStatus)
                         .toList(),
+                this::hasAllReplicas,
                 serviceLoop);
         holder.addListener(clients::updateTopology);
         DomicileClient client = clients.getClient(serviceLoop);
@@ -316,6 +318,12 @@ public final class DomicileServer implements AutoCloseable {
                 catalogStore,
                 new NodeCatalogHost(holder, monitor, setup.config.dataDirectory()),
                 new ProcessMeter(setup.config.dataDirectory()));
+    }
+
+    /** The map that an added node is installed with gives it no replica, so that map alone proves nothing. */
+    private boolean hasAllReplicas(List<ShardStatus> statuses) {
+        return (gossip.hasReachedLocalNode() || statuses.stream().anyMatch(status -> status.getGroupsCount() > 0))
+                && NodeHealth.hasOpenedAllReplicas(holder.getNewestTopology(), setup.node.id(), statuses);
     }
 
     private CompletableFuture<Void> prepareRecovery(ForcedRebuild order) {

@@ -108,6 +108,11 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
         return current;
     }
 
+    /** Unlike {@link #getTopology}, the result may not be durable. */
+    Topology getNewestTopology() {
+        return newest;
+    }
+
     @Override
     public boolean isRevoked(Identity peer) {
         return peer.isRevoked(newest);

@@ -56,6 +56,27 @@ class DiskIdentityTest extends ClusterFixture {
         Files.move(cluster.getFile(NODE), cluster.getFile("destroyed"));
         nodes.startNode(NODE);
         nodes.pollUntil("eu-admin", "/v1/status", response -> response.body().contains("\"replaced\""));
+        recordAttestation(diskId);
+
+        nodes.pollUntil("eu-admin", "/v1/status", response -> response.body().contains("\"disks_to_retire\":[]"));
+    }
+
+    /** A node can resume between the check that it is unreachable and the record of the attestation. */
+    @Test
+    void recordedRetirementTakesEffectWhileTheNodeRuns() throws IOException, InterruptedException {
+        nodes.startJurisdictions("eu");
+        long diskId = DataDirectory.readDiskId(cluster.getFile(NODE)).orElseThrow();
+        nodes.stopNode(NODE);
+        DomicileServer resumed = nodes.startNode(NODE);
+        nodes.pollUntil("eu-app@" + NODE, "/readyz", response -> response.statusCode() == 200);
+
+        recordAttestation(diskId);
+
+        assertThatThrownBy(resumed::awaitTermination)
+                .hasMessageContaining("disk %016x of node eu-3-0 was retired", diskId);
+    }
+
+    private void recordAttestation(long diskId) {
         AdminRequest.History.Entry entry = new AdminRequest.History.Entry(
                 "eu",
                 "retire_disk",
@@ -66,8 +87,6 @@ class DiskIdentityTest extends ClusterFixture {
         new Catalog(new ClientCatalogStore(nodes.openClient("eu-1-0")))
                 .addToHistory("interrupted", ByteString.copyFrom(StrictJson.encode(entry)))
                 .join();
-
-        nodes.pollUntil("eu-admin", "/v1/status", response -> response.body().contains("\"disks_to_retire\":[]"));
     }
 
     private void retireDisk(long diskId) throws InterruptedException {

@@ -61,6 +61,21 @@ class MembershipTest extends ClusterFixture {
     }
 
     @Test
+    void aNewNodeIsNotReadyBeforeItHasTheMapOfAPeer() throws IOException, InterruptedException {
+        nodes.writeTopologyFile(
+                NEW_NODE, nodes.getTopology().withJurisdiction(TestCluster.putNode(nodes.getTopology(), newNode)));
+        nodes.startNode(NEW_NODE);
+        RunningCluster.parseBody(503, nodes.sendRequest("eu-app@" + NEW_NODE, "GET", "/readyz", ""));
+
+        nodes.formatDirectory("eu-2-0", "eu-2-0");
+        nodes.startNode("eu-2-0");
+        nodes.stopNode(NEW_NODE);
+        nodes.startNode(NEW_NODE);
+
+        nodes.pollUntil("eu-app@" + NEW_NODE, "/readyz", response -> response.statusCode() == 200);
+    }
+
+    @Test
     void refusesAndStopsANodeThatTheCatalogRemoves() throws IOException, InterruptedException {
         nodes.startJurisdictions("eu");
         Catalog catalog = new Catalog(new ClientCatalogStore(nodes.openClient("eu-1-0")));

@@ -8,12 +8,14 @@ import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.protocol.Topology;
 import io.domicile.server.admin.AdminRequest;
 import io.domicile.server.admin.ClusterStatus;
+import io.domicile.server.http.HttpApi;
 import io.domicile.server.json.ProblemJson;
 import io.domicile.server.json.StrictJson;
 import io.domicile.transport.Credentials;
 import io.domicile.transport.EventLoops;
 import io.domicile.transport.TlsContexts;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +38,12 @@ public final class AdminClient implements AutoCloseable {
     private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(60);
     /** A read that takes longer is also sent to the next node. */
     private static final Duration HEDGE_DELAY = Duration.ofMillis(500);
+
+    /** A node's survey waits for the unreachable shards, so its answer can come this long after that of a node that is cut off. */
+    private static final Duration BETTER_ANSWER_TIMEOUT = HttpApi.REQUEST_TIMEOUT.plusSeconds(1);
+
+    /** Until then, a retryable refusal leads to the next node. A node that is cut off refuses after 15 s. */
+    private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(25);
 
     private static final int MAX_NODES_PER_REGION = 4;
 
@@ -91,6 +99,8 @@ public final class AdminClient implements AutoCloseable {
         BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
         List<String> errors = new ArrayList<>();
         byte[] fallback = null;
+        CommandException refusal = null;
+        long startNanos = System.nanoTime();
         for (int pendingCount = 0; nodes.hasNext() || pendingCount > 0; ) {
             if (nodes.hasNext()) {
                 Topology.Node node = nodes.next();
@@ -100,7 +110,8 @@ public final class AdminClient implements AutoCloseable {
                 pendingCount++;
             }
             // With an answer in hand, it asks all other nodes at once, and does not wait for their timeouts.
-            Answer answer = pollAnswer(answers, fallback != null && nodes.hasNext() ? Duration.ZERO : hedgeDelay);
+            Duration fallbackDelay = nodes.hasNext() ? Duration.ZERO : BETTER_ANSWER_TIMEOUT;
+            Answer answer = pollAnswer(answers, fallback == null ? hedgeDelay : fallbackDelay);
             if (answer == null && fallback != null && !nodes.hasNext()) {
                 return fallback;
             } else if (answer == null) {
@@ -112,7 +123,12 @@ public final class AdminClient implements AutoCloseable {
                 errors.add(answer.node().name() + " (" + describeError(requireNonNull(answer.error())) + ")");
             } else if (response.status() != HttpURLConnection.HTTP_OK) {
                 ProblemJson problem = StrictJson.parse(response.body(), ProblemJson.class);
-                throw new CommandException(problem.code(), problem.detail());
+                refusal = new CommandException(problem.code(), problem.detail());
+                boolean isLocalRefusal = response.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code()
+                        || response.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code();
+                if (!isLocalRefusal || System.nanoTime() - startNanos > FAILOVER_TIMEOUT.toNanos()) {
+                    throw refusal;
+                }
             } else if (isFinal.test(response.body())) {
                 preferredNode = answer.node().name();
                 return response.body();
@@ -122,8 +138,11 @@ public final class AdminClient implements AutoCloseable {
             }
         }
         if (fallback == null) {
-            throw new CommandException(
-                    CommandException.UNAVAILABLE, "no node answered at its http_port: " + String.join(", ", errors));
+            throw refusal != null
+                    ? refusal
+                    : new CommandException(
+                            CommandException.UNAVAILABLE,
+                            "no node answered at its http_port: " + String.join(", ", errors));
         }
         return fallback;
     }

@@ -62,6 +62,26 @@ class ShardReportsTest {
     }
 
     @Test
+    void survivesNoRegionLossWhileAVoterIsDownBesideACaughtUpReplica() {
+        ShardStatus.Builder leader = createStatus(0, 1, 2);
+        leader.getGroupsBuilder(0).addAllQuorumNodeIds(List.of(0, 7, 2));
+
+        JurisdictionHealth health = createHealth(
+                createReport(0, leader),
+                createReport(1, createStatus(0, 1, 2)),
+                createReport(2, createStatus(0, 1, 2)));
+
+        assertThat(health.serving()).isTrue();
+        assertThat(health.survivesRegionLoss()).isFalse();
+    }
+
+    @Test
+    void reportsANodeThatHasNotOpenedItsReplicasAsRecovering() {
+        assertThat(createHealth(createReport(0, ShardStatus.newBuilder())).listProblems())
+                .contains("n0 recovering");
+    }
+
+    @Test
     void servesWithoutRedundancyAfterTakeover() {
         JurisdictionHealth health =
                 createHealth(createReport(1, createStatus(1, 1, 2)), createReport(2, createStatus(1, 1, 2)));

@@ -19,7 +19,7 @@ public final class Quorums {
     }
 
     /** Lists the voters, including the incoming one. */
-    static List<Voter> listVoters(Membership membership) {
+    public static List<Voter> listVoters(Membership membership) {
         List<Voter> voters = new ArrayList<>(membership.getVotersList());
         if (membership.hasIncoming()) {
             voters.add(membership.getIncoming());

@@ -33,7 +33,7 @@ import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
 import io.domicile.storage.RecordStore;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a client's request, and gets it to the customer's accepting home or tells the client where that is. */
@@ -66,7 +66,7 @@ public final class RequestHandler {
     private final Relay relay;
     private final HotCustomers hotCustomers;
     private final PlacementFeed placementFeed;
-    private final Function<Request, Response.Builder> operatorCommands;
+    private final BiFunction<Request, Role, Response.Builder> operatorCommands;
     private final ResponseWriter responses;
     private final Slice[] jurisdictionNames;
     private final RequestView queuedRequest = new RequestView();
@@ -87,7 +87,7 @@ public final class RequestHandler {
             Relay relay,
             HotCustomers hotCustomers,
             PlacementFeed placementFeed,
-            Function<Request, Response.Builder> operatorCommands) {
+            BiFunction<Request, Role, Response.Builder> operatorCommands) {
         this.localShard = localShard;
         this.counters = counters;
         this.session = session;
@@ -202,7 +202,7 @@ public final class RequestHandler {
                         .setLeaseRenewal(
                                 placementFeed.renewLease(request.toMessage().getRenewLease()));
             case GET_SHARD_STATUS, RETIRE_DISK, FORCE_REBUILD, GET_TOPOLOGY ->
-                operatorCommands.apply(request.toMessage());
+                operatorCommands.apply(request.toMessage(), role);
             default -> validate(request);
         };
     }

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
  *
  * @param serving every group of customers has a leader that a majority of the regions follows
  * @param acceptsWrites it serves, and every partition has a reachable replica with free space in two regions
- * @param survivesRegionLoss it serves, and every group has a caught-up replica with free space in each region
+ * @param survivesRegionLoss it serves, and every group has a caught-up voter with free space in each region
  * @param catalogAvailable the catalog's groups have leaders; only changes of membership need them
  * @param needsRecovery a group has lost state in two regions, or its {@code region recover} has not finished
  * @param awaitedJurisdictions those whose answer an unfinished {@code region recover} needs
@@ -52,7 +52,7 @@ public record JurisdictionHealth(
     private record Leadership(int partition, int home, long term, int leaderRegion) {}
 
     /** The status of one replica of a group that is neither recovering nor reconciling. */
-    private record Member(int region, GroupStatus group) {}
+    private record Member(int nodeId, int region, GroupStatus group) {}
 
     /** Asks every shard of the client's jurisdiction. The client needs role admin. */
     public static CompletableFuture<JurisdictionHealth> fetch(DomicileClient client) {
@@ -110,7 +110,8 @@ public record JurisdictionHealth(
                 serving && hasSpaceInRegions(topology, reports, MAJORITY),
                 serving
                         && hasSpaceInRegions(topology, reports, Topology.REGION_COUNT)
-                        && countCaughtUpReplicas(topology, members) == (long) groupCount * Topology.REGION_COUNT,
+                        && countCaughtUpReplicas(topology, members) == (long) groupCount * Topology.REGION_COUNT
+                        && areAllVotersCaughtUp(topology, members),
                 catalogAvailable,
                 !(serving && catalogAvailable) && RecoveryProcedure.isNeeded(listAnswers(topology, reports)),
                 reports.stream()
@@ -185,7 +186,7 @@ public record JurisdictionHealth(
         return listAnswers(topology, reports).stream()
                 .flatMap(answer -> answer.status().getGroupsList().stream()
                         .filter(group -> !group.getRecovering() && !group.getReconciling())
-                        .map(group -> new Member(answer.region(), group)))
+                        .map(group -> new Member(answer.nodeId(), answer.region(), group)))
                 .toList();
     }
 
@@ -214,6 +215,21 @@ public record JurisdictionHealth(
                         List.of(member.group().getPartition(), member.group().getHome(), member.region()))
                 .distinct()
                 .count();
+    }
+
+    /** During a move, the caught-up replica of a region may be the one without a vote. */
+    private static boolean areAllVotersCaughtUp(Topology topology, List<Member> members) {
+        Set<List<Integer>> caughtUpReplicas = members.stream()
+                .filter(member -> member.group().getCaughtUp())
+                .map(member ->
+                        List.of(member.group().getPartition(), member.group().getHome(), member.nodeId()))
+                .collect(Collectors.toSet());
+        return members.stream()
+                .map(Member::group)
+                .filter(group -> group.getPartition() != topology.getCatalogPartition())
+                .allMatch(group -> group.getQuorumNodeIdsList().stream()
+                        .allMatch(nodeId ->
+                                caughtUpReplicas.contains(List.of(group.getPartition(), group.getHome(), nodeId))));
     }
 
     /** Followers may still name a dead leader, and a cut-off leader may still name itself, so both must agree. */

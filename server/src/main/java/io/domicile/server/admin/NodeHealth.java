@@ -7,6 +7,7 @@ import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.ShardStatus;
 import io.netty.util.NetUtil;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * What the shards of one node report.
@@ -45,7 +46,8 @@ public record NodeHealth(
         String state;
         if (shards.size() < topology.shardCount()) {
             state = UNREACHABLE;
-        } else if (groups.stream().anyMatch(GroupStatus::getRecovering)) {
+        } else if (groups.stream().anyMatch(GroupStatus::getRecovering)
+                || !hasOpenedAllReplicas(topology, node.id(), shards)) {
             state = "recovering";
         } else {
             state = groups.stream().allMatch(GroupStatus::getCaughtUp) ? UP : "catching_up";
@@ -64,6 +66,15 @@ public record NodeHealth(
                 node.state() == Topology.NodeState.DRAINING,
                 topology.countVotingReplicas(node.id()),
                 (int) groups.stream().filter(GroupStatus::getLeading).count());
+    }
+
+    /** A replica that the map lists has no groups to report until its shard has opened it. */
+    public static boolean hasOpenedAllReplicas(Topology topology, int nodeId, List<ShardStatus> shards) {
+        return shards.stream()
+                .flatMap(shard -> shard.getGroupsList().stream())
+                .map(GroupStatus::getPartition)
+                .collect(Collectors.toSet())
+                .containsAll(topology.listPartitions(nodeId));
     }
 
     @JsonIgnore

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 final class OperatorHistory {
     private static final String RETIRE_DISK = "retire_disk";
     private static final long RETIRE_TIMEOUT_MILLIS = 30_000;
+    private static final long PEER_CONTACT_TIMEOUT_MILLIS = 3_000;
 
     private final DomicileClient client;
     private final Catalog catalog;
@@ -51,12 +52,13 @@ final class OperatorHistory {
         return addEntry(session, caller, "recover", Integer.toString(request.incarnation()), request.result());
     }
 
-    /** Records the attestation first, so that {@link #resumeRetirements} completes it after an interruption. */
+    /** The attestation is final once it is recorded, and {@link #resumeRetirements} completes it after an interruption. */
     DiskState retireDisk(CatalogSession session, Identity caller, AdminRequest.RetireDisk request) {
         DiskState retired =
                 new DiskState(request.node(), HexFormat.of().toHexDigits(request.diskId()), DiskState.RETIRED);
         Surveyor.Survey survey = surveyor.surveyShards().join();
         requireRetirable(retired, survey);
+        waitUntilUnused(retired, survey);
         addEntry(
                 session,
                 caller,
@@ -91,6 +93,33 @@ final class OperatorHistory {
                 sendAttestation(survey.topology(), disk);
             }
         }
+    }
+
+    /** The peers of a node can still reach it when this node cannot, and they notice its end only after a timeout. */
+    private void waitUntilUnused(DiskState disk, Surveyor.Survey firstSurvey) {
+        long deadlineMillis = CatalogSession.getNowMillis() + PEER_CONTACT_TIMEOUT_MILLIS;
+        for (Surveyor.Survey survey = firstSurvey;
+                isInUse(disk, survey);
+                survey = surveyor.surveyShards().join()) {
+            if (CatalogSession.getNowMillis() >= deadlineMillis) {
+                throw createInUseRefusal(disk);
+            }
+            CatalogSession.pausePolling();
+        }
+    }
+
+    private static boolean isInUse(DiskState disk, Surveyor.Survey survey) {
+        int nodeId = MapEdits.requireNode(survey.topology(), disk.node()).id();
+        long diskId = HexFormat.fromHexDigitsToLong(disk.diskId());
+        return survey.reports().stream()
+                .flatMap(report -> report.status().stream())
+                .flatMap(status -> status.getHoldersInUseList().stream())
+                .anyMatch(holder -> holder.getNodeId() == nodeId && holder.getDiskId() == diskId);
+    }
+
+    private static IllegalArgumentException createInUseRefusal(DiskState disk) {
+        return new IllegalArgumentException(
+                "node %s is running with disk %s, so the disk is not destroyed".formatted(disk.node(), disk.diskId()));
     }
 
     /** Returns whether every partition has committed it. */
@@ -132,8 +161,7 @@ final class OperatorHistory {
                 .orElseThrow(() -> new IllegalArgumentException(
                         "node %s never had disk %s; see 'disk list'".formatted(target.node(), target.diskId())));
         if (disk.state().equals(DiskState.IN_USE)) {
-            throw new IllegalArgumentException("node %s is running with disk %s, so the disk is not destroyed"
-                    .formatted(disk.node(), disk.diskId()));
+            throw createInUseRefusal(disk);
         }
     }
 }

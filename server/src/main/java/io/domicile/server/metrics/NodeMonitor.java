@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Collects the status of a node's shards, and judges health and readiness from it. Thread-safe. */
@@ -15,6 +16,7 @@ public final class NodeMonitor {
 
     private final List<Supplier<CompletableFuture<ShardStatus>>> shards;
     private final int regionIndex;
+    private final Predicate<List<ShardStatus>> hasAllReplicas;
     private final Executor executor;
     private volatile boolean stopping;
 
@@ -23,9 +25,15 @@ public final class NodeMonitor {
      *
      * @param regionIndex the index of the node's region in its jurisdiction
      * @param shards each requests the status of one shard from its thread
+     * @param hasAllReplicas tests whether the statuses have every replica that the node should have
      * @param executor completes the returned futures, so that callbacks never run on a shard's thread
      */
-    public NodeMonitor(int regionIndex, List<Supplier<CompletableFuture<ShardStatus>>> shards, Executor executor) {
+    public NodeMonitor(
+            int regionIndex,
+            List<Supplier<CompletableFuture<ShardStatus>>> shards,
+            Predicate<List<ShardStatus>> hasAllReplicas,
+            Executor executor) {
+        this.hasAllReplicas = hasAllReplicas;
         this.regionIndex = regionIndex;
         this.shards = List.copyOf(shards);
         this.executor = executor;
@@ -68,6 +76,9 @@ public final class NodeMonitor {
     }
 
     private Optional<String> findUnreadyGroups(List<Optional<ShardStatus>> statuses) {
+        if (!hasAllReplicas.test(statuses.stream().flatMap(Optional::stream).toList())) {
+            return Optional.of("the node has not received the map, or has not opened all its replicas");
+        }
         List<GroupStatus> groups = statuses.stream()
                 .flatMap(Optional::stream)
                 .flatMap(status -> status.getGroupsList().stream())

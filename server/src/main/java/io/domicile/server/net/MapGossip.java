@@ -41,6 +41,8 @@ public final class MapGossip {
     /** The ids of the nodes with a running or just finished exchange. */
     private final Set<Integer> busyNodeIds = ConcurrentHashMap.newKeySet();
 
+    private volatile boolean hasReachedLocalNode;
+
     /** Creates the gossip. {@code dialOverrides} gives the addresses to dial, which are never passed on. */
     public MapGossip(EventLoop loop, TopologySource source, UnaryOperator<Topology> dialOverrides, NodeTls tls) {
         this.loop = loop;
@@ -75,6 +77,11 @@ public final class MapGossip {
         CompletableFuture.allOf(exchanges.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, _) -> result.complete(null));
         return result;
+    }
+
+    /** Returns whether this process has received the maps of another node of its jurisdiction. */
+    public boolean hasReachedLocalNode() {
+        return hasReachedLocalNode;
     }
 
     /** Passes a new map on at once. */
@@ -148,6 +155,9 @@ public final class MapGossip {
         return new Connector(contexts).exchangeMaps(loop, topology, node).whenComplete((maps, error) -> {
             if (error == null) {
                 source.offerMaps(maps);
+                if (!isForeign) {
+                    hasReachedLocalNode = true;
+                }
             } else {
                 LOG.debug("The map exchange with node {} failed: {}", node.name(), error.toString());
             }
