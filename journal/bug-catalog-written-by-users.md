@@ -14,3 +14,5 @@ address the catalog, whatever an endpoint checks. The id stays reserved. On the 
 permission that only role `node` has, which made the audit of direct revocations unnecessary.
 
 **Tests.** `AccessTest.noUserRoleAccessesTheCatalogOverHttp` and `onlyRoleNodeWritesTheCatalogOnTheClientPort`.
+
+Another model found that the removed audit inflated a written map without a bound, so 500 KB exhausted the heap.

@@ -63,6 +63,14 @@ class MainTest {
         assertThat(error.get("retryable").asBoolean()).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"--if-absent=", "--if-absent=false", "--if-present=false"})
+    void refusesAValueThatWouldTurnAConditionOff(String option) {
+        assertThat(CommandResult.runCommand("put", "eu:1", "key", "value", option, "--dir", directory)
+                        .exitCode())
+                .isEqualTo(2);
+    }
+
     @Test
     void exitsWithTwoOnSyntaxError() {
         CommandResult result = CommandResult.runCommand("get", "eu:1");

@@ -31,6 +31,9 @@ public final class Limits {
     /** A jurisdiction keeps this many finished moves of a customer, with their receipts, and allows as many unfinished. */
     public static final int MAX_RETAINED_MOVES = 100;
 
+    /** Bounds an encoded request, so that a node can forward any valid one in a frame. */
+    public static final int MAX_REQUEST_BYTES = MAX_TRANSACTION_BYTES + (1 << 20);
+
     /** Bounds a frame on any connection. The largest entry holds a transaction and its stored result. */
     public static final int MAX_FRAME_BYTES = 24 << 20;
 

@@ -10,8 +10,10 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.ForcedRebuild;
+import io.domicile.protocol.wire.MoveReference;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RestoreRecords;
+import io.domicile.protocol.wire.RevokedUser;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.server.admin.AdminRequest;
 import java.io.IOException;
@@ -80,6 +82,17 @@ class CommandValidationTest extends ClusterFixture {
     }
 
     @Test
+    void refusesAnOversizedRequestWhicheverFieldHasTheBytes() throws IOException {
+        try (ProtocolConnection admin = new ProtocolConnection(nodes, "eu-admin")) {
+            Request.Builder request = admin.createRequest("eu:1")
+                    .setIssuer("a".repeat(10 << 20))
+                    .setGetMove(MoveReference.getDefaultInstance());
+
+            assertThat(admin.sendRequest(request).getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_TOO_LARGE);
+        }
+    }
+
+    @Test
     void refusesACustomerIdWithAnotherDigestOrIssuer() throws IOException {
         CreateCustomer creation =
                 CreateCustomer.newBuilder().setCustomerId("eu:other").build();
@@ -104,24 +117,32 @@ class CommandValidationTest extends ClusterFixture {
             parseBody(
                     413, nodes.sendRequest("eu-admin", "POST", "/v1/admin", template.formatted("{},".repeat(600_000))));
         }
+        parseBody(
+                413,
+                nodes.sendRequest(
+                        "eu-admin", "POST", "/v1/admin", template.formatted("[".repeat(990) + "]".repeat(990) + ",")));
         parseBody(400, nodes.sendRequest("eu-admin", "POST", "/v1/admin", template.formatted("")));
     }
 
     @Test
-    void refusesARecoveryOfAServingJurisdiction() throws IOException {
+    void refusesARecoveryOfAServingJurisdiction() throws IOException, InterruptedException {
         try (ProtocolConnection admin = new ProtocolConnection(nodes, "eu-admin")) {
             for (int incarnation : List.of(1, 900)) {
                 for (boolean start : List.of(false, true)) {
                     Request.Builder order = Request.newBuilder()
                             .setForceRebuild(ForcedRebuild.newBuilder()
                                     .setIncarnation(incarnation)
-                                    .setStart(start));
+                                    .setStart(start)
+                                    .addRevokedUsers(RevokedUser.newBuilder()
+                                            .setRegion("eu-1")
+                                            .setName("app")));
 
                     assertThat(admin.sendRequest(order).getFailure().getDetail())
                             .contains("needs no recovery");
                 }
             }
         }
+        parseBody(200, nodes.sendRequest("eu-app", "GET", "/healthz", ""));
     }
 
     @Test

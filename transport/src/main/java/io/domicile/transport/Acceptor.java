@@ -156,11 +156,14 @@ public final class Acceptor {
     }
 
     private void checkMembership(Topology topology, Identity peer, Hello hello) throws HandshakeException {
-        require(!topologySource.isRevoked(peer), peer.describeRevocation());
+        require(
+                topology.findRegion(peer.region()).isPresent() || !topologySource.isRevoked(peer),
+                peer.describeRevocation());
         Topology.Location location = topology.findRegion(peer.region())
                 .filter(each -> each.jurisdiction().name().equals(peer.jurisdiction()))
                 .orElseThrow(() -> new HandshakeException(
                         "jurisdiction " + peer.jurisdiction() + " has no region " + peer.region()));
+        require(!topologySource.isRevoked(peer), peer.describeRevocation());
         boolean isNode = peer.role() == Role.NODE
                 && location.getRegion().nodes().stream()
                         .anyMatch(node -> node.name().equals(peer.name()));

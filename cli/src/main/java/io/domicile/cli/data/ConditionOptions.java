@@ -10,10 +10,10 @@ final class ConditionOptions {
     @Option(names = "--if-version", paramLabel = "VERSION", description = "Only if the record has this version.")
     private @Nullable Long version;
 
-    @Option(names = "--if-absent", description = "Only if the record does not exist.")
+    @Option(names = "--if-absent", arity = "0", description = "Only if the record does not exist.")
     private boolean absent;
 
-    @Option(names = "--if-present", description = "Only if the record exists.")
+    @Option(names = "--if-present", arity = "0", description = "Only if the record exists.")
     private boolean present;
 
     Condition createCondition() {

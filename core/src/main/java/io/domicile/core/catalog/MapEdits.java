@@ -128,16 +128,19 @@ public final class MapEdits {
         return locateRegion(edited, newName).jurisdiction();
     }
 
-    /** Refuses every certificate of {@code user} for good. */
+    /**
+     * Refuses every certificate of {@code user} for good. A repeat raises the version too, because after an abandoned recovery
+     * only this node may have the revocation.
+     */
     public static Jurisdiction revokeUser(Topology topology, Topology.User user) {
         require(
                 user.hasValidAttributes(),
                 "a user's region and name have at most " + Limits.MAX_SUBJECT_ATTRIBUTE_LENGTH
                         + " printable characters each");
-        MapDraft draft =
-                new MapDraft(topology, locateRegion(topology, user.region()).jurisdiction());
+        Jurisdiction original = locateRegion(topology, user.region()).jurisdiction();
+        MapDraft draft = new MapDraft(topology, original);
         draft.revokeUser(user);
-        Jurisdiction map = draft.build();
+        Jurisdiction map = draft.build(original.version() + 1);
         requireRevocationLimit(map);
         return map;
     }

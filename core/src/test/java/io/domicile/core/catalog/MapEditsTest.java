@@ -162,6 +162,17 @@ class MapEditsTest {
     }
 
     @Test
+    void publishesARevocationThatOnlyTheEditingNodeHas() {
+        Topology.User user = new Topology.User("eu-1", "alice");
+        long version = cluster.getMap().version();
+
+        cluster.editMap(topology ->
+                MapEdits.revokeUser(topology.withJurisdiction(cluster.getMap().withRevokedUsers(List.of(user))), user));
+
+        assertThat(cluster.getMap().version()).isGreaterThan(version);
+    }
+
+    @Test
     void neverReusesTheNameOfARegion() {
         stopNodes("eu-1-0", "eu-1-1");
         ClusterView lost = cluster.observeNodes();

@@ -20,6 +20,14 @@ public final class RequestValidator {
 
     /** Returns why the request's command is malformed or too large, or null. */
     public static @Nullable Failure validate(RequestView request) {
+        Failure failure = validateFields(request);
+        int byteCount = request.getEncoded().getLength();
+        return failure == null && byteCount > Limits.MAX_REQUEST_BYTES
+                ? reportTooLarge("request", byteCount, Limits.MAX_REQUEST_BYTES)
+                : failure;
+    }
+
+    private static @Nullable Failure validateFields(RequestView request) {
         Failure keyFailure = validateIdempotencyKey(request.getIdempotencyKey().getLength());
         if (keyFailure != null) {
             return keyFailure;

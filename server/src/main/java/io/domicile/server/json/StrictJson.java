@@ -43,9 +43,13 @@ public final class StrictJson {
     /** An admin request can hold the maps of all jurisdictions. */
     public static final int MAX_ADMIN_TOKEN_COUNT = 1_000_000;
 
-    private static final ObjectMapper ADMIN_MAPPER = createMapper(MAX_ADMIN_TOKEN_COUNT);
-    private static final ObjectMapper MAPPER = createMapper(MAX_TOKEN_COUNT);
-    private static final ObjectMapper FILE_MAPPER = createMapper(Long.MAX_VALUE);
+    /** The history returns a stored request inside further levels, which must stay within the default limit. */
+    private static final int MAX_ADMIN_DEPTH = 32;
+
+    private static final ObjectMapper ADMIN_MAPPER = createMapper(MAX_ADMIN_TOKEN_COUNT, MAX_ADMIN_DEPTH);
+    private static final ObjectMapper MAPPER = createMapper(MAX_TOKEN_COUNT, StreamReadConstraints.DEFAULT_MAX_DEPTH);
+    private static final ObjectMapper FILE_MAPPER =
+            createMapper(Long.MAX_VALUE, StreamReadConstraints.DEFAULT_MAX_DEPTH);
 
     private StrictJson() {}
 
@@ -116,13 +120,14 @@ public final class StrictJson {
         }
     }
 
-    private static ObjectMapper createMapper(long maxTokenCount) {
+    private static ObjectMapper createMapper(long maxTokenCount, int maxDepth) {
         // Recycled buffers and interned field names would keep contents in memory after their erasure.
         JsonFactory factory = JsonFactory.builder()
                 .recyclerPool(JsonRecyclerPools.nonRecyclingPool())
                 .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
                 .streamReadConstraints(StreamReadConstraints.builder()
                         .maxTokenCount(maxTokenCount)
+                        .maxNestingDepth(maxDepth)
                         .build())
                 .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                 .build();
