@@ -18,3 +18,6 @@ read, which repairs a stored one. An edit is refused beyond 10,000 revocations o
 **Cost.** Each step of a recovery makes every node ask every shard for its status.
 
 **Tests.** `CommandValidationTest.refusesARecoveryOfAServingJurisdiction` and `refusesTheRevocationOfAnOversizedName`.
+
+Another model found that the same order, started at one node of a serving jurisdiction, made the other two reject their own
+disks. The same check refuses it.

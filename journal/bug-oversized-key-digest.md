@@ -13,4 +13,5 @@ checks sizes only when the committed entry is applied.
 log. A change in an older log that the store cannot hold is applied without its key digests. Smaller digests are kept,
 because another replica may have applied them already.
 
-**Tests.** `CommandValidationTest.refusesAnOversizedKeyDigest`, and `ChangeSizesTest` for the changes of older logs.
+**Tests.** `CommandValidationTest.refusesAnOversizedKeyDigest`, and `ChangeSizesTest` for the changes of older logs. On real processes, a jurisdiction that this
+request had stopped under 0.2.0 started with the fix, and served both its earlier customer and the new one.
