@@ -15,10 +15,12 @@ final class CallDispatcher implements AutoCloseable {
 
     private final IoWorker[] workers;
     private final @Nullable EventLoopGroup ownedGroup;
+    private final Runnable closeAction;
     private final AtomicBoolean isClosed = new AtomicBoolean();
 
-    /** Creates a dispatcher that shuts down {@code ownedGroup}, if any, when it is closed. */
-    CallDispatcher(List<IoWorker> workers, @Nullable EventLoopGroup ownedGroup) {
+    /** Creates a dispatcher that shuts down {@code ownedGroup}, if any, and runs {@code closeAction} when it is closed. */
+    CallDispatcher(List<IoWorker> workers, @Nullable EventLoopGroup ownedGroup, Runnable closeAction) {
+        this.closeAction = closeAction;
         this.workers = workers.toArray(IoWorker[]::new);
         this.ownedGroup = ownedGroup;
     }
@@ -38,6 +40,7 @@ final class CallDispatcher implements AutoCloseable {
         if (isClosed.getAndSet(true)) {
             return;
         }
+        closeAction.run();
         List<? extends Future<?>> closing =
                 Stream.of(workers).map(IoWorker::close).toList();
         if (!isIoThread()) {

@@ -5,7 +5,6 @@ import io.domicile.client.internal.SharedTopology;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.transport.Connector;
-import io.domicile.transport.Credentials;
 import io.domicile.transport.EventLoops;
 import io.domicile.transport.Identity;
 import io.domicile.transport.TlsContexts;
@@ -44,7 +43,7 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Sets the PEM files. The certificate gives the client's jurisdiction, region and role. */
+    /** Sets the PEM files, which the client reloads when they change. The certificate gives the client's jurisdiction, region and role. */
     public ClientBuilder setCredentials(Path caFile, Path certificateFile, Path keyFile) {
         this.credentialFiles = List.of(caFile, certificateFile, keyFile);
         return this;
@@ -104,31 +103,41 @@ public final class ClientBuilder {
      *
      * @throws DomicileException {@code invalid_argument} for bad settings, {@code unavailable} if no endpoint answers
      */
-    @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for the unused threads to end.
     public DomicileClient build() {
         validateSettings();
-        TlsContexts tls;
+        if (sharedTls != null) {
+            return startClient(sharedTls, () -> {});
+        }
+        CredentialReloader reloader;
         try {
-            tls = sharedTls != null
-                    ? sharedTls
-                    : TlsContexts.createLocal(
-                            Credentials.load(credentialFiles.get(0), credentialFiles.get(1), credentialFiles.get(2)));
+            reloader = new CredentialReloader(credentialFiles);
         } catch (IllegalArgumentException e) {
             throw new DomicileException(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
         }
+        try {
+            return startClient(reloader.getTls(), reloader::close);
+        } catch (RuntimeException e) {
+            reloader.close();
+            throw e;
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for the unused threads to end.
+    private DomicileClient startClient(TlsContexts tls, Runnable closeAction) {
         if (eventLoopGroup != null) {
-            return createClient(tls, eventLoopGroup, null);
+            return createClient(tls, eventLoopGroup, null, closeAction);
         }
         EventLoopGroup ownedGroup = EventLoops.createGroup("domicile-client", ioThreadCount);
         try {
-            return createClient(tls, ownedGroup, ownedGroup);
+            return createClient(tls, ownedGroup, ownedGroup, closeAction);
         } catch (RuntimeException e) {
             ownedGroup.shutdownGracefully(0, 0, TimeUnit.SECONDS);
             throw e;
         }
     }
 
-    private DomicileClient createClient(TlsContexts tls, EventLoopGroup group, @Nullable EventLoopGroup ownedGroup) {
+    private DomicileClient createClient(
+            TlsContexts tls, EventLoopGroup group, @Nullable EventLoopGroup ownedGroup, Runnable closeAction) {
         Connector connector = new Connector(tls);
         Topology clusterTopology = topology;
         byte[] secret = clusterSecret;
@@ -155,10 +164,11 @@ public final class ClientBuilder {
         SharedTopology sharedTopology = new SharedTopology(clusterTopology);
         List<IoWorker> workers = new ArrayList<>();
         for (EventExecutor loop : loops) {
-            workers.add(new IoWorker(
-                    (EventLoop) loop, sharedTopology, identity.region(), settings, connector, isolationCheck));
+            workers.add(
+                    new IoWorker((EventLoop) loop, sharedTopology, identity.region(), settings, tls, isolationCheck));
         }
-        return new DomicileClient(sharedTopology, secret, location, new CallDispatcher(workers, ownedGroup));
+        return new DomicileClient(
+                sharedTopology, secret, location, new CallDispatcher(workers, ownedGroup, closeAction));
     }
 
     private void validateSettings() {

@@ -14,6 +14,7 @@ import io.domicile.protocol.wire.FailureCode;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
 import io.domicile.transport.Connector;
+import io.domicile.transport.TlsContexts;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.security.SecureRandom;
@@ -53,6 +54,7 @@ final class IoWorker implements ClientNetwork {
 
     private final EventLoop loop;
     private final SharedTopology topology;
+    private final TlsContexts tls;
     private final Connector connector;
 
     private final BooleanSupplier isolationCheck;
@@ -79,12 +81,13 @@ final class IoWorker implements ClientNetwork {
             SharedTopology topology,
             String region,
             ClientSettings settings,
-            Connector connector,
+            TlsContexts tls,
             BooleanSupplier isolationCheck) {
         this.isolationCheck = isolationCheck;
         this.loop = loop;
         this.topology = topology;
-        this.connector = connector;
+        this.tls = tls;
+        this.connector = new Connector(tls);
         this.maxOutstandingCount = settings.maxOutstandingRequests();
         this.inbox = new MpscChunkedAtomicArrayQueue<>(
                 MAX_CALLS_PER_TASK,
@@ -112,7 +115,7 @@ final class IoWorker implements ClientNetwork {
             return;
         }
 
-        scheduleFlush();
+        scheduleFlush(loop.inEventLoop());
     }
 
     /** Fails all calls and closes all connections. Any thread may call this. */
@@ -175,9 +178,19 @@ final class IoWorker implements ClientNetwork {
         }
     }
 
+    @Override
+    public @Nullable String findCertificateError() {
+        return tls.findValidityError();
+    }
+
     private void tick() {
-        core.tick();
-        core.setHostIsolated(isolationCheck.getAsBoolean());
+        try {
+            core.tick();
+            core.setHostIsolated(isolationCheck.getAsBoolean());
+        } catch (Throwable e) {
+            // The loop would cancel a periodic task that throws. The message may quote contents.
+            LOG.warn("The client's timer threw {}", e.getClass().getName());
+        }
         queueLocalFlush();
     }
 
@@ -192,23 +205,36 @@ final class IoWorker implements ClientNetwork {
     }
 
     private void flushLocalCalls() {
-        isLocalFlushQueued = false;
-        takeCalls(MAX_CALLS_PER_TASK, core::submit);
-        core.flush();
+        try {
+            takeCalls(MAX_CALLS_PER_TASK, core::submit);
+            core.flush();
+        } finally {
+            isLocalFlushQueued = false;
+        }
+        if (core.hasSubmittedCalls()) {
+            scheduleFlush(true);
+        }
     }
 
     /** Flushes after the loop has handled all ready sockets, so that their follow-up requests share frames. */
     private void flushAfterEvent() {
         hasEvents = true;
-        scheduleFlush();
+        scheduleFlush(false);
     }
 
-    private void scheduleFlush() {
+    /** The loop runs a chain of ordinary tasks without a pause. With {@code afterPoll}, sockets and timers come first. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The task has no result.
+    private void scheduleFlush(boolean afterPoll) {
         if (isFlushScheduled.get() || isFlushScheduled.getAndSet(true)) {
             return;
         }
         try {
-            loop.execute(this::flushBatch);
+            // A loop that shuts down cancels its scheduled tasks.
+            if (afterPoll && !isClosed) {
+                loop.schedule(this::flushBatch, 0, TimeUnit.MICROSECONDS);
+            } else {
+                loop.execute(this::flushBatch);
+            }
         } catch (RejectedExecutionException loopIsShutDown) {
             isFlushScheduled.set(false);
             takeCalls(Integer.MAX_VALUE, call -> call.reject(ClientCore.CLOSED));
@@ -227,7 +253,7 @@ final class IoWorker implements ClientNetwork {
         }
         isFlushScheduled.set(false);
         if (hasEvents || !inbox.isEmpty()) {
-            scheduleFlush();
+            scheduleFlush(true);
         }
     }
 
@@ -250,6 +276,7 @@ final class IoWorker implements ClientNetwork {
             connection.close();
         } else {
             connections.put(address, connection);
+            connection.setFragmentGuard(() -> core.mayContinueUpload(address));
             nodesReportedDown.remove(address.nodeId());
             core.handleConnect(address);
             flushAfterEvent();

@@ -85,7 +85,7 @@ final class ListenerCall extends Call implements RequestEncoder.WriterSource {
             } else {
                 receiver.handleResult(new ReceivedResult(response, results.getJurisdiction(), trace));
             }
-        } catch (RuntimeException e) {
+        } catch (Throwable e) {
             // The application's message may quote contents.
             LOG.warn("{} threw {}", receiver.getClass().getName(), e.getClass().getName());
         }

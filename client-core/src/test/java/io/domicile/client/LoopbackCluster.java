@@ -2,6 +2,7 @@ package io.domicile.client;
 
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.LeaseRenewal;
 import io.domicile.protocol.wire.PlacementResult;
 import io.domicile.protocol.wire.Request;
@@ -14,6 +15,10 @@ import io.domicile.transport.ConnectionListener;
 import io.domicile.transport.Credentials;
 import io.domicile.transport.EventLoops;
 import io.domicile.transport.TlsContexts;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
@@ -23,10 +28,14 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The three nodes of jurisdiction {@code eu} on loopback, with real TLS and scripted responses. */
@@ -35,11 +44,17 @@ final class LoopbackCluster implements AutoCloseable {
 
     final Topology topology;
     volatile Function<Request, Response.Builder> script;
+    volatile boolean isResident = true;
+
+    volatile long readNanosPerByte;
+
+    /** Receives the length of each frame when its header arrives. */
+    volatile IntConsumer frameListener = byteCount -> {};
+
     private final Path directory;
-    private final X509Bundle root = new CertificateBuilder()
-            .subject("CN=eu")
-            .setIsCertificateAuthority(true)
-            .buildSelfSigned();
+    private X509Bundle root = createAuthority();
+    private final List<TlsContexts> nodeContexts = new ArrayList<>();
+    private final List<Connection> connections = new CopyOnWriteArrayList<>();
     private final List<EventLoopGroup> nodeLoops = new ArrayList<>();
 
     LoopbackCluster(Path directory) throws Exception {
@@ -64,6 +79,7 @@ final class LoopbackCluster implements AutoCloseable {
             EventLoopGroup loops = EventLoops.createGroup(node.name(), 1);
             nodeLoops.add(loops);
             TlsContexts tls = TlsContexts.createLocal(issueCredentials(region.name(), "node", node.name()));
+            nodeContexts.add(tls);
             Acceptor acceptor =
                     new Acceptor(tls, () -> topology, new byte[] {1}, shard -> loops.next(), Responder::new);
             reservations.remove(0).close();
@@ -84,6 +100,29 @@ final class LoopbackCluster implements AutoCloseable {
                         .toList());
     }
 
+    Path getFile(String name) {
+        return directory.resolve(name);
+    }
+
+    /** Replaces the authority in the nodes and in the client's files, and closes the open connections. */
+    void rotateAuthority() throws Exception {
+        root = createAuthority();
+        for (TlsContexts tls : nodeContexts) {
+            tls.replaceCertificates(TlsContexts.createLocal(issueCredentials(
+                    tls.getIdentity().region(), "node", tls.getIdentity().name())));
+        }
+        issueCredentials("eu-1", "admin", "operator");
+        connections.forEach(connection -> connection.getChannel().close().syncUninterruptibly());
+    }
+
+    Credentials issueExpiredCredentials() throws Exception {
+        return issueCredentials(
+                new CertificateBuilder().notBefore(Instant.EPOCH).notAfter(Instant.parse("2020-01-01T00:00:00Z")),
+                "eu-1",
+                "admin",
+                "operator");
+    }
+
     void stopNode(int regionIndex) {
         nodeLoops.get(regionIndex).shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
     }
@@ -96,8 +135,19 @@ final class LoopbackCluster implements AutoCloseable {
     }
 
     private Credentials issueCredentials(String region, String role, String name) throws Exception {
-        X509Bundle bundle = new CertificateBuilder()
-                .subject("O=bank,ST=eu,L=" + region + ",OU=" + role + ",CN=" + name)
+        return issueCredentials(new CertificateBuilder(), region, role, name);
+    }
+
+    private static X509Bundle createAuthority() throws Exception {
+        return new CertificateBuilder()
+                .subject("CN=eu")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+    }
+
+    private Credentials issueCredentials(CertificateBuilder builder, String region, String role, String name)
+            throws Exception {
+        X509Bundle bundle = builder.subject("O=bank,ST=eu,L=" + region + ",OU=" + role + ",CN=" + name)
                 .buildIssuedBy(root);
         return Credentials.load(
                 Files.writeString(directory.resolve("ca.pem"), root.getCertificatePEM()),
@@ -110,12 +160,22 @@ final class LoopbackCluster implements AutoCloseable {
 
         Responder(Connection connection) {
             this.connection = connection;
+            connections.add(connection);
+            connection.getChannel().pipeline().addFirst(new ReadThrottle(connection));
         }
 
         @Override
         public void receiveFrame(Slice frame) throws IOException {
             ResponseFrame.Builder responses = ResponseFrame.newBuilder();
             for (Request request : frame.parseMessage(RequestFrame.parser()).getRequestsList()) {
+                if (request.hasProbe() && !isResident) {
+                    responses
+                            .addResponsesBuilder()
+                            .setCallId(request.getCallId())
+                            .getFailureBuilder()
+                            .setCode(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
+                    continue;
+                }
                 Response.Builder response = request.hasProbe()
                         ? Response.newBuilder().setPlacement(PlacementResult.getDefaultInstance())
                         : request.hasRenewLease()
@@ -128,6 +188,32 @@ final class LoopbackCluster implements AutoCloseable {
         }
 
         @Override
+        public boolean admitFrame(int byteCount) {
+            frameListener.accept(byteCount);
+            return true;
+        }
+
+        @Override
         public void handleClose(@Nullable Throwable cause) {}
+    }
+
+    /** Applies {@link #readNanosPerByte}. Like a node, it reports progress while a large frame arrives. */
+    private final class ReadThrottle extends ChannelInboundHandlerAdapter {
+        private final Connection connection;
+
+        ReadThrottle(Connection connection) {
+            this.connection = connection;
+            connection.getChannel().config().setOption(ChannelOption.SO_RCVBUF, 128 << 10);
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            if (readNanosPerByte > 0) {
+                connection.send(ResponseFrame.getDefaultInstance());
+                connection.flush();
+                LockSupport.parkNanos(readNanosPerByte * ((ByteBuf) message).readableBytes());
+            }
+            context.fireChannelRead(message);
+        }
     }
 }

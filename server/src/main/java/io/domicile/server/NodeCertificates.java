@@ -11,7 +11,6 @@ import io.domicile.transport.Credentials;
 import io.domicile.transport.Identity;
 import io.domicile.transport.TlsContexts;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -120,15 +119,7 @@ final class NodeCertificates implements Signer {
     private List<Optional<ByteString>> readFileContents() {
         List<Path> files = new ArrayList<>(List.of(config.certFile(), config.keyFile()));
         files.addAll(caFiles.values());
-        List<Optional<ByteString>> contents = new ArrayList<>();
-        for (Path file : files) {
-            try {
-                contents.add(Optional.of(ByteString.copyFrom(Files.readAllBytes(file))));
-            } catch (IOException reportedByLoadSnapshot) {
-                contents.add(Optional.empty());
-            }
-        }
-        return contents;
+        return Credentials.readFileContents(files);
     }
 
     private Snapshot loadSnapshot() throws IOException {

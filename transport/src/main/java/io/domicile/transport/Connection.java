@@ -15,6 +15,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,11 @@ public final class Connection {
         return hello;
     }
 
+    /** Writes each later fragment only while {@code guard} is true, and after the socket has taken all earlier bytes. */
+    public void setFragmentGuard(BooleanSupplier guard) {
+        fragments.setGuard(guard);
+    }
+
     /** Queues one frame until {@link #flush}. The caller bounds the queue by checking {@link #isWritable}. */
     public void send(MessageLite message) {
         send(new Slice().wrap(message.toByteArray()));
@@ -77,7 +83,8 @@ public final class Connection {
     public void send(Slice bytes) {
         if (bytes.getLength() > MAX_UNFRAGMENTED_BYTES) {
             queueFragments(new Slice(), new Slice().wrap(bytes));
-        } else if (hasQueuedFragments && keepsOrder) {
+        } else if ((hasQueuedFragments && keepsOrder)
+                || (fragments.hasGuard() && bytes.getLength() > Frames.FRAGMENT_BYTES)) {
             queueFragments(new Slice(), new Slice().wrap(bytes.toByteArray()));
         } else {
             writer.addFrame(bytes);

@@ -17,11 +17,16 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -119,8 +124,44 @@ public final class Connector {
         return sendOffer(loop, topology, node, request).thenApply(MapReply::revokedUsers);
     }
 
-    /** Asks any node of the own jurisdiction for the topology and the cluster secret. */
+    /** Asks any node of the own jurisdiction for the topology and the cluster secret, at every address of {@code host}. */
     public Future<ClusterDescription> describeCluster(EventLoop loop, String host, int port) {
+        Promise<ClusterDescription> result = loop.newPromise();
+        Dialer.resolveAddresses(loop, host, port)
+                .orTimeout(HANDSHAKE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .thenAcceptAsync(addresses -> requestDescriptions(loop, addresses, result), loop)
+                .exceptionally(error -> {
+                    result.tryFailure(
+                            error.getCause() instanceof TimeoutException
+                                    ? new UnknownHostException("no address within " + HANDSHAKE_TIMEOUT_MILLIS + " ms")
+                                    : error.getCause());
+                    return null;
+                });
+        return result;
+    }
+
+    /** The addresses may be of different nodes, and the kernel of a paused one still accepts connections. */
+    private void requestDescriptions(
+            EventLoop loop, List<InetSocketAddress> addresses, Promise<ClusterDescription> result) {
+        List<Throwable> failures = new ArrayList<>();
+        for (InetSocketAddress address : addresses) {
+            Future<ClusterDescription> answer =
+                    requestDescription(loop, address.getAddress().getHostAddress(), address.getPort());
+            answer.addListener(done -> {
+                if (answer.isSuccess()) {
+                    result.trySuccess(answer.getNow());
+                    return;
+                }
+                // A node's refusal explains more than an address that accepts no connection.
+                failures.add(answer.cause() instanceof SocketException ? failures.size() : 0, answer.cause());
+                if (failures.size() == addresses.size()) {
+                    result.tryFailure(failures.get(0));
+                }
+            });
+        }
+    }
+
+    private Future<ClusterDescription> requestDescription(EventLoop loop, String host, int port) {
         Handshake<ClusterDescription> handshake =
                 new Handshake<>(loop, createHello().build(), null) {
                     @Override

@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -35,9 +36,8 @@ public final class Dialer {
     /** Tries the addresses in the resolver's order. {@code initializer} fills the pipeline of the one that connects. */
     public static Future<Channel> dialHost(EventLoop loop, String host, int port, Consumer<Channel> initializer) {
         Promise<Channel> promise = loop.newPromise();
-        boolean isLiteral = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
-        CompletableFuture.supplyAsync(() -> resolveHost(host, port), isLiteral ? loop : RESOLVER)
-                .thenAcceptAsync(addresses -> connectToNext(loop, addresses, initializer, promise), loop)
+        resolveAddresses(loop, host, port)
+                .thenAcceptAsync(addresses -> connectToNext(loop, addresses.iterator(), initializer, promise), loop)
                 .exceptionally(error -> {
                     promise.tryFailure(error.getCause());
                     return null;
@@ -45,11 +45,16 @@ public final class Dialer {
         return promise;
     }
 
-    private static Iterator<InetSocketAddress> resolveHost(String host, int port) {
+    static CompletableFuture<List<InetSocketAddress>> resolveAddresses(EventLoop loop, String host, int port) {
+        boolean isLiteral = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+        return CompletableFuture.supplyAsync(() -> resolveHost(host, port), isLiteral ? loop : RESOLVER);
+    }
+
+    private static List<InetSocketAddress> resolveHost(String host, int port) {
         try {
             return Arrays.stream(InetAddress.getAllByName(host))
                     .map(address -> new InetSocketAddress(address, port))
-                    .iterator();
+                    .toList();
         } catch (UnknownHostException e) {
             throw new CompletionException(e);
         }

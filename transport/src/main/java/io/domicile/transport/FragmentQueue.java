@@ -2,10 +2,19 @@ package io.domicile.transport;
 
 import io.domicile.protocol.codec.Slice;
 import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollChannelOption;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Holds a connection's large frames, and writes them in fragments when its {@link FragmentScheduler} says so. */
 final class FragmentQueue {
+    private static final long GUARD_POLL_MICROS = 500;
+
+    /** Fragments that wait in the kernel are beyond the guard, and delay the small frames that follow them. */
+    private static final long MAX_GUARDED_SOCKET_BYTES = Frames.FRAGMENT_BYTES;
+
     /** The two slices hold what has not been written yet. */
     private record QueuedFrame(int byteCount, Slice prefix, Slice body) {}
 
@@ -17,6 +26,7 @@ final class FragmentQueue {
     private final Slice fragment = new Slice();
     private long queuedBytes;
     private boolean isReady;
+    private @Nullable BooleanSupplier guard;
 
     /** {@code fragmentListener} must flush what the queue has passed to {@code writer}. */
     FragmentQueue(Channel channel, boolean isClient, FrameWriter writer, Runnable fragmentListener) {
@@ -24,6 +34,14 @@ final class FragmentQueue {
         this.isClient = isClient;
         this.writer = writer;
         this.fragmentListener = fragmentListener;
+    }
+
+    void setGuard(BooleanSupplier guard) {
+        this.guard = guard;
+    }
+
+    boolean hasGuard() {
+        return guard != null;
     }
 
     boolean isEmpty() {
@@ -38,6 +56,9 @@ final class FragmentQueue {
     void addFrame(Slice prefix, Slice body) {
         int byteCount = prefix.getLength() + body.getLength();
         Frames.checkLength(byteCount);
+        if (guard != null) {
+            channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_GUARDED_SOCKET_BYTES);
+        }
         frames.add(new QueuedFrame(byteCount, prefix, body));
         queuedBytes += body.getLength();
         requestTurn();
@@ -57,11 +78,25 @@ final class FragmentQueue {
     }
 
     /** Writes and flushes one fragment, and returns whether another can follow. Otherwise the queue's turns end. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The task has no result.
     boolean sendFragment() {
+        if (guard != null && !frames.isEmpty() && (hasUnwrittenBytes() || !guard.getAsBoolean())) {
+            channel.eventLoop().schedule(this::resumeTurns, GUARD_POLL_MICROS, TimeUnit.MICROSECONDS);
+            return false;
+        }
         writeFragment();
         fragmentListener.run();
         isReady = !frames.isEmpty() && channel.isWritable();
         return isReady;
+    }
+
+    private void resumeTurns() {
+        isReady = false;
+        requestTurn();
+    }
+
+    private boolean hasUnwrittenBytes() {
+        return channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark();
     }
 
     /** Writes about a fragment's worth of bytes. A failed write discards the frames, so the state changes before it. */

@@ -9,6 +9,9 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.PublicKey;
+import java.security.Signature;
+import java.security.interfaces.ECKey;
+import java.security.interfaces.RSAKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Arrays;
 import java.util.Base64;
@@ -40,6 +43,24 @@ public final class KeyFiles {
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IOException(
                     file + " does not hold a valid key of the certificate's algorithm, " + publicKey.getAlgorithm(), e);
+        }
+    }
+
+    /** Returns whether {@code key} is the private key of {@code publicKey}. */
+    public static boolean isKeyPair(PrivateKey key, PublicKey publicKey) {
+        if (key instanceof RSAKey rsaKey && publicKey instanceof RSAKey rsaPublicKey) {
+            return rsaKey.getModulus().equals(rsaPublicKey.getModulus());
+        }
+        try {
+            Signature signature = Signature.getInstance(key instanceof ECKey ? "SHA256withECDSA" : key.getAlgorithm());
+            signature.initSign(key);
+            signature.update((byte) 0);
+            byte[] signed = signature.sign();
+            signature.initVerify(publicKey);
+            signature.update((byte) 0);
+            return signature.verify(signed);
+        } catch (GeneralSecurityException otherParameters) {
+            return false;
         }
     }
 

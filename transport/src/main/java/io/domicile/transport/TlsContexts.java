@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
 
 /** Mutual TLS 1.3 with one own identity and a set of trusted jurisdictions. Thread-safe. */
 public final class TlsContexts {
@@ -26,7 +27,10 @@ public final class TlsContexts {
     private volatile Material material;
 
     private record Material(
-            Map<String, List<X509Certificate>> authorities, SslContext serverContext, SslContext clientContext) {}
+            Map<String, List<X509Certificate>> authorities,
+            SslContext serverContext,
+            SslContext clientContext,
+            X509Certificate certificate) {}
 
     private TlsContexts(Credentials credentials, Map<String, Path> caFiles) {
         identity = credentials.identity();
@@ -36,13 +40,16 @@ public final class TlsContexts {
             List<X509Certificate> chain = Credentials.readCertificates(credentials.certificateFile());
             PrivateKey key =
                     KeyFiles.readPrivateKey(credentials.keyFile(), chain.get(0).getPublicKey());
+            if (!KeyFiles.isKeyPair(key, chain.get(0).getPublicKey())) {
+                throw new IOException("the key does not belong to the certificate");
+            }
             SslContext serverContext = buildContext(
                     authorities, SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE));
             // The connector checks the node name in the subject instead of a host name.
             SslContext clientContext = buildContext(
                     authorities,
                     SslContextBuilder.forClient().keyManager(key, chain).endpointIdentificationAlgorithm(null));
-            material = new Material(authorities, serverContext, clientContext);
+            material = new Material(authorities, serverContext, clientContext, chain.get(0));
         } catch (IOException | IllegalArgumentException e) {
             throw new IllegalArgumentException(
                     "cannot use certificate " + credentials.certificateFile() + " with key " + credentials.keyFile()
@@ -76,6 +83,18 @@ public final class TlsContexts {
 
     public Identity getIdentity() {
         return identity;
+    }
+
+    /** Returns why the own certificate is not valid now, or null if it is valid. */
+    public @Nullable String findValidityError() {
+        X509Certificate certificate = material.certificate();
+        Instant start = certificate.getNotBefore().toInstant();
+        Instant expiry = certificate.getNotAfter().toInstant();
+        Instant now = Instant.now();
+        if (now.isBefore(start)) {
+            return "the certificate of " + identity.name() + " is not valid before " + start;
+        }
+        return now.isAfter(expiry) ? "the certificate of " + identity.name() + " expired at " + expiry : null;
     }
 
     public SslContext getServerContext() {

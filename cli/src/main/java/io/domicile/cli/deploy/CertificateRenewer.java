@@ -48,7 +48,7 @@ record CertificateRenewer(ClusterDirectory directory) {
         List<Renewal> renewals = new ArrayList<>();
         for (Map.Entry<Path, X509Certificate> entry : certificates.entrySet()) {
             X509Certificate certificate = entry.getValue();
-            PemFiles.writeCertificate(entry.getKey(), certificate);
+            PemFiles.replaceCertificate(entry.getKey(), certificate);
             renewals.add(new Renewal(
                     Identity.parseCertificate(certificate).name(),
                     certificate.getNotAfter().toInstant().toString(),

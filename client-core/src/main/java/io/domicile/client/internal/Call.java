@@ -310,8 +310,17 @@ public abstract class Call {
      * first, or every call would wait until just before its deadline.
      */
     final boolean isOverdue(long nowNanos) {
-        return getAgeMillis(nowNanos) * 3
-                >= 2 * (timeoutMillis > 0 ? timeoutMillis : ClientSettings.DEFAULT.requestTimeoutMillis());
+        return getAgeMillis(nowNanos) * 3 >= 2 * getNominalTimeoutMillis();
+    }
+
+    /** Returns whether this is one of the client's own calls, and so old that an application's would have timed out. */
+    final boolean hasOutlivedTimeout(long nowNanos) {
+        return timeoutMillis == 0 && getAgeMillis(nowNanos) >= getNominalTimeoutMillis();
+    }
+
+    /** Returns the timeout by which queues order this call, even if it has none. */
+    long getNominalTimeoutMillis() {
+        return timeoutMillis > 0 ? timeoutMillis : ClientSettings.DEFAULT.requestTimeoutMillis();
     }
 
     /** Returns whether a shard may consider the deadline passed. The call itself expires only at a later tick. */
@@ -331,6 +340,10 @@ public abstract class Call {
             hasResidence = true;
             residenceExpiryNanos = expiryNanos;
         }
+    }
+
+    final long getResidenceExpiryNanos() {
+        return residenceExpiryNanos;
     }
 
     final boolean maySendAt(long nowNanos) {

@@ -20,6 +20,7 @@ final class CallTable {
     private final int[] partitionCallCounts;
     private final ClientSettings settings;
     private final RequestIds requestIds;
+    private final ClientNetwork network;
     private final Failure timeoutFailure;
     private final Failure overloadFailure;
     private @Nullable Call oldest;
@@ -27,7 +28,8 @@ final class CallTable {
     private int callCount;
     private long byteCount;
 
-    CallTable(ClientSettings settings, RequestIds requestIds, int partitionCount) {
+    CallTable(ClientSettings settings, RequestIds requestIds, int partitionCount, ClientNetwork network) {
+        this.network = network;
         partitionCallCounts = new int[partitionCount];
         this.requestIds = requestIds;
         this.settings = settings;
@@ -106,6 +108,11 @@ final class CallTable {
                     .clearOperationIndex();
         } else if (failure.getCode() == FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN) {
             reported.setCode(FailureCode.FAILURE_CODE_UNAVAILABLE);
+        }
+        String certificateError =
+                failure.getCode() == FailureCode.FAILURE_CODE_UNAVAILABLE ? network.findCertificateError() : null;
+        if (certificateError != null) {
+            reported.setDetail(certificateError + ", so the nodes refuse its connections; " + reported.getDetail());
         }
         completeCall(call, ResponseView.of(reported.build()));
     }

@@ -94,7 +94,7 @@ public final class ClientCore {
         this.regionIndex = location.regionIndex();
         this.clock = clock;
         this.requestIds = new RequestIds(random);
-        this.calls = new CallTable(settings, requestIds, topology.getCatalogPartition() + 1);
+        this.calls = new CallTable(settings, requestIds, topology.getCatalogPartition() + 1, network);
         this.lastTickNanos = clock.getMonotonicNanos();
         this.cache = new CustomerCache(settings.maxCachedCustomers());
         this.router = new Router(sharedTopology, location, cache, clock, random, network, calls, lastTickNanos);
@@ -121,15 +121,28 @@ public final class ClientCore {
         return calls.getCallCount() + submittedCalls.size();
     }
 
-    /** Starts the submitted calls, and writes queued attempts to every writable connection. */
+    /** Returns whether calls wait for the next {@link #flush}. */
+    public boolean hasSubmittedCalls() {
+        return !submittedCalls.isEmpty();
+    }
+
+    /** Returns whether the host may write a further fragment of the large frame for {@code address} now. */
+    public boolean mayContinueUpload(ShardAddress address) {
+        return links.getConnectedLink(address).mayContinueUpload(clock.getMonotonicNanos());
+    }
+
+    /**
+     * Starts the submitted calls, and writes queued attempts to every writable connection. Calls that callbacks submit
+     * meanwhile wait for the next flush, because only a response or a timeout can end the cause of a rejection.
+     */
     public void flush() {
         adoptSharedTopology();
         if (!submittedCalls.isEmpty()) {
             long nowNanos = readClock();
             long wallMillis = clock.getWallMillis();
             Call[] batch = new Call[Math.min(PREFETCH_COUNT, submittedCalls.size())];
-            while (!submittedCalls.isEmpty()) {
-                int count = Math.min(batch.length, submittedCalls.size());
+            for (int remaining = submittedCalls.size(); remaining > 0; remaining -= batch.length) {
+                int count = Math.min(batch.length, remaining);
                 for (int index = 0; index < count; index++) {
                     batch[index] = submittedCalls.remove();
                 }

@@ -1,6 +1,7 @@
 package io.domicile.client.internal;
 
 import io.domicile.protocol.codec.Slice;
+import org.jspecify.annotations.Nullable;
 
 /** The connections of one {@link ClientCore}, at most one per address. No method blocks or calls back into the core. */
 public interface ClientNetwork {
@@ -16,6 +17,11 @@ public interface ClientNetwork {
     /** Returns whether a large frame is still being written. When this turns false, call {@link ClientCore#flush}. */
     default boolean isUploading(ShardAddress address) {
         return false;
+    }
+
+    /** Returns why no node can accept the client's certificate now, or null. */
+    default @Nullable String findCertificateError() {
+        return null;
     }
 
     /** Writes an encoded {@code RequestFrame} to an open connection at once. Up to 1 MiB, it is valid only during the call. */

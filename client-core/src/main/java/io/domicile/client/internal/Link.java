@@ -81,6 +81,9 @@ final class Link {
 
     private final AttemptTable attempts = new AttemptTable();
 
+    /** The last large request with contents, until its frame has been written. */
+    private @Nullable Upload upload;
+
     private State state = State.UNUSED;
     private boolean isReachable = true;
     private boolean isDown;
@@ -255,12 +258,11 @@ final class Link {
         ArrayDeque<Call> queue = sendsControl ? controlCalls : sendsLarge ? largeCalls : smallQueue;
         long maxCount =
                 sendsControl ? MAX_FRAME_CALLS : Math.min(MAX_FRAME_CALLS, maxCallId - attempts.getNextCallId() + 1);
-        boolean sendsNewest = maxCallId != UNLIMITED && queue.element().isOverdue(nowNanos);
         int byteCount = 0;
         for (long remaining = Math.min(queue.size(), maxCount);
                 remaining > 0 && byteCount < TARGET_FRAME_BYTES;
                 remaining--) {
-            Call call = sendsNewest ? queue.removeLast() : queue.remove();
+            Call call = maxCallId == UNLIMITED ? queue.remove() : CallQueues.removeNextCall(queue, nowNanos);
             if (call.isDone || !(call.maySendAt(nowNanos) || tryRenewResidence(call, nowNanos))) {
                 rerouter.accept(call);
             } else {
@@ -268,6 +270,9 @@ final class Link {
                 call.startAttempt(attempts.addCall(call), nowNanos);
                 attemptWriter.addAttempt(call);
                 byteCount += call.getRequestBytes();
+                if (call.getRequestBytes() >= LARGE_REQUEST_BYTES && !network.isUploading(address)) {
+                    upload = call.needsResidence ? new Upload(call) : null;
+                }
             }
         }
         overtakingByteCount = sendsLarge || largeCall == null ? 0 : overtakingByteCount + byteCount;
@@ -279,6 +284,10 @@ final class Link {
             }
             attemptWriter.sendFrame(network, address, nowNanos);
         }
+    }
+
+    boolean mayContinueUpload(long nowNanos) {
+        return upload == null || upload.isConfirmed(nowNanos);
     }
 
     /** Returns the call that {@code callId} answers, or null if that attempt was given up. */
@@ -338,11 +347,12 @@ final class Link {
 
     /** Runs the timers. During {@code stalledNanos} this thread did not run, which is not the node's fault. */
     void tick(long nowNanos, long stalledNanos) {
-        retryBudget.tick();
+        retryBudget.tick(nowNanos, rerouter);
         retryBudget.releaseCalls(nowNanos, rerouter);
-        dropAbandonedCalls(olderCalls);
-        dropAbandonedCalls(smallCalls);
-        dropAbandonedCalls(largeCalls);
+        CallQueues.dropAbandonedCalls(olderCalls, nowNanos, rerouter);
+        CallQueues.dropAbandonedCalls(smallCalls, nowNanos, rerouter);
+        CallQueues.dropAbandonedCalls(largeCalls, nowNanos, rerouter);
+        superviseUpload(nowNanos);
         switch (state) {
             case UNUSED -> {}
             case CONNECTING -> {
@@ -381,9 +391,21 @@ final class Link {
         return call.maySendAt(nowNanos);
     }
 
-    private void dropAbandonedCalls(ArrayDeque<Call> queue) {
-        while (!queue.isEmpty() && queue.element().isAbandoned()) {
-            rerouter.accept(queue.remove());
+    private void superviseUpload(long nowNanos) {
+        if (upload == null || !network.isUploading(address)) {
+            upload = null;
+        } else if (upload.isRefused()) {
+            // Only a reset ends an incomplete frame. Its request has not run, so its outcome is known.
+            Call call = attempts.findCall(upload.callId);
+            if (call != null) {
+                attempts.removeCall(upload.callId);
+                call.isInFlight = false;
+                largeCalls.addFirst(call);
+            }
+            network.disconnect(address);
+            handleDisconnect(nowNanos);
+        } else if (isConnected()) {
+            upload.probeIfDue(this, nowNanos);
         }
     }
 

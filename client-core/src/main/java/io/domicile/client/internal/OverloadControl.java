@@ -74,7 +74,7 @@ final class OverloadControl {
     void tick(long nowNanos) {
         if (!budgetsByCustomer.isEmpty()) {
             for (RetryBudget budget : budgetsByCustomer.values()) {
-                budget.tick();
+                budget.tick(nowNanos, router);
                 budget.releaseCalls(nowNanos, router);
             }
             budgetsByCustomer.values().removeIf(budget -> budget.getIdleTickCount() >= MAX_IDLE_TICKS);

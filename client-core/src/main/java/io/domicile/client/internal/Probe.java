@@ -13,6 +13,7 @@ final class Probe extends Call {
 
     final ArrayDeque<Call> waiters = new ArrayDeque<>(1);
     private final BiConsumer<Probe, ResponseView> listener;
+    private final long waiterTimeoutMillis;
 
     Probe(Call firstWaiter, boolean acceptsNeighbors, long nowNanos, BiConsumer<Probe, ResponseView> listener) {
         super(encodeRequest(firstWaiter, acceptsNeighbors), null);
@@ -20,9 +21,10 @@ final class Probe extends Call {
         partition = firstWaiter.partition;
         minSequence = firstWaiter.minSequence;
         startNanos = nowNanos;
+        waiterTimeoutMillis = firstWaiter.getNominalTimeoutMillis();
     }
 
-    private static Slice encodeRequest(Call waiter, boolean acceptsNeighbors) {
+    static Slice encodeRequest(Call waiter, boolean acceptsNeighbors) {
         ProtoWriter writer = new ProtoWriter(REQUEST_CAPACITY_BYTES);
         writer.writeFixed64(Request.DIGEST_HIGH_FIELD_NUMBER, waiter.digestHigh);
         writer.writeFixed64(Request.DIGEST_LOW_FIELD_NUMBER, waiter.digestLow);
@@ -39,11 +41,25 @@ final class Probe extends Call {
         listener.accept(this, response);
     }
 
+    void addWaiter(Call call) {
+        dropFinishedWaiters();
+        waiters.add(call);
+    }
+
+    @Override
+    long getNominalTimeoutMillis() {
+        return waiterTimeoutMillis;
+    }
+
     @Override
     boolean isAbandoned() {
+        dropFinishedWaiters();
+        return waiters.isEmpty();
+    }
+
+    private void dropFinishedWaiters() {
         while (!waiters.isEmpty() && waiters.element().isDone) {
             waiters.remove();
         }
-        return waiters.isEmpty();
     }
 }

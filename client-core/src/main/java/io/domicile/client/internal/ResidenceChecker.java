@@ -85,7 +85,7 @@ final class ResidenceChecker {
         call.awaitedProbe = probe;
         call.probeAttemptsAtJoin = probe.attemptCount;
         call.probeCount++;
-        probe.waiters.add(call);
+        probe.addWaiter(call);
         return isNew ? probe : null;
     }
 

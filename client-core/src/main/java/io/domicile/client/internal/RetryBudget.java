@@ -38,7 +38,7 @@ final class RetryBudget {
     /** Passes a waiting call to {@code sender} for each token. */
     void releaseCalls(long nowNanos, Consumer<Call> sender) {
         while (unitCount >= UNITS_PER_TOKEN && !waitingCalls.isEmpty()) {
-            Call call = waitingCalls.element().isOverdue(nowNanos) ? waitingCalls.removeLast() : waitingCalls.remove();
+            Call call = CallQueues.removeNextCall(waitingCalls, nowNanos);
             if (!call.isDone) {
                 unitCount -= UNITS_PER_TOKEN;
                 call.tokenSource = this;
@@ -47,12 +47,10 @@ final class RetryBudget {
         }
     }
 
-    /** Adds the token that lets attempts resume when nothing succeeds, and drops the calls that have timed out. */
-    void tick() {
+    /** Adds the token that lets attempts resume when nothing succeeds, and passes abandoned calls to {@code router}. */
+    void tick(long nowNanos, Consumer<Call> router) {
         addUnits(UNITS_PER_TOKEN);
-        while (!waitingCalls.isEmpty() && waitingCalls.element().isDone) {
-            waitingCalls.remove();
-        }
+        CallQueues.dropAbandonedCalls(waitingCalls, nowNanos, router);
         idleTickCount = waitingCalls.isEmpty() ? idleTickCount + 1 : 0;
     }
 

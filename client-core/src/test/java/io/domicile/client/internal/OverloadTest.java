@@ -10,8 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.domicile.client.internal.ScriptedCluster.RecordedCall;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ResponseFrame;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -149,6 +151,45 @@ class OverloadTest {
         cluster.answerRequests(attempt -> serve(attempt, 0));
         cluster.advanceMillis(100);
         assertThat(calls).allMatch(RecordedCall::hasSucceeded);
+    }
+
+    @Test
+    void sendsAProbeThatLaterCallsKeepAtTheHeadOfAThrottledQueue() {
+        cluster.leaseScript = attempt -> {
+            cluster.attempts.add(attempt);
+            return null;
+        };
+        extendWindow(0);
+        for (int step = 0; step < 60; step++) {
+            cluster.submitCall(createRead(3));
+            cluster.submitCall(createLocate());
+            cluster.submitCall(createLocate());
+            cluster.advanceMillis(100);
+            extendWindow(step < 35 ? 0 : 1);
+        }
+
+        assertThat(cluster.attempts).anyMatch(attempt -> attempt.request().getDigestLow() == 3);
+    }
+
+    @Test
+    void releasesATimedOutCallBehindAWaitingProbe() {
+        extendWindow(0);
+        cluster.runCall(createRead(3));
+        WeakReference<RecordedCall> timedOutCall = new WeakReference<>(cluster.runCall(createWrite(1)));
+        for (int step = 0; step < 30; step++) {
+            cluster.submitCall(createRead(3));
+            cluster.advanceMillis(100);
+        }
+        System.gc();
+
+        assertThat(timedOutCall.get()).isNull();
+    }
+
+    /** Returns a request that needs no confirmation of residence. */
+    private static Request.Builder createLocate() {
+        Request.Builder request = ScriptedCluster.createRequest(1);
+        request.getLocateBuilder();
+        return request;
     }
 
     private List<RecordedCall> submitWrites(int count) {

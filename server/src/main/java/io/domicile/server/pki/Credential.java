@@ -23,7 +23,7 @@ public record Credential(X509Certificate certificate, PrivateKey key) implements
         Credential credential =
                 new Credential(certificate, KeyFiles.readPrivateKey(keyFile, certificate.getPublicKey()));
         if (!credential.key.getAlgorithm().startsWith("EC")
-                || !hasValidSignature(credential.sign(ByteString.EMPTY), credential.certificate)) {
+                || !KeyFiles.isKeyPair(credential.key, certificate.getPublicKey())) {
             throw new IOException(keyFile + " is not the ECDSA key of certificate " + certFile);
         }
         return credential;

@@ -1,5 +1,8 @@
 package io.domicile.server.pki;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.domicile.transport.Credentials;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -14,6 +17,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.bouncycastle.openssl.jcajce.JcaMiscPEMGenerator;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.util.io.pem.PemObjectGenerator;
@@ -21,13 +25,18 @@ import org.bouncycastle.util.io.pem.PemWriter;
 
 /** Reads certificates, and writes them and PKCS#8 keys, in PEM format. Writes are atomic. */
 public final class PemFiles {
+    private static final Pattern CERTIFICATE_BLOCK =
+            Pattern.compile("-----BEGIN CERTIFICATE-----[^-]*-----END CERTIFICATE-----\\s*");
+
     private PemFiles() {}
 
     public static X509Certificate readCertificate(Path file) throws IOException {
         try {
-            return decodeCertificate(Files.readAllBytes(file));
-        } catch (CertificateException e) {
-            throw new IOException(file + " does not hold a PEM certificate", e);
+            return Credentials.readCertificates(file).getFirst();
+        } catch (IllegalArgumentException e) {
+            throw e.getCause() instanceof IOException cause
+                    ? cause
+                    : new IOException(file + " does not hold a PEM certificate", e);
         }
     }
 
@@ -43,6 +52,20 @@ public final class PemFiles {
         writePem(file, objects, "rw-r--r--");
     }
 
+    /** Replaces the certificates of {@code file}. If it also holds a key, it keeps that and its permissions. */
+    public static void replaceCertificate(Path file, X509Certificate certificate) throws IOException {
+        String otherText =
+                CERTIFICATE_BLOCK.matcher(Files.readString(file, ISO_8859_1)).replaceAll("");
+        if (otherText.contains("PRIVATE KEY-----")) {
+            writeText(
+                    file,
+                    encodePem(List.of(new JcaMiscPEMGenerator(certificate))) + otherText,
+                    PosixFilePermissions.toString(Files.getPosixFilePermissions(file)));
+        } else {
+            writeCertificate(file, certificate);
+        }
+    }
+
     /** Writes a file that only its owner can read. */
     public static void writePrivateKey(Path file, PrivateKey key) throws IOException {
         writePem(file, List.of(new JcaPKCS8Generator(key, null)), "rw-------");
@@ -55,17 +78,25 @@ public final class PemFiles {
     }
 
     private static void writePem(Path file, List<PemObjectGenerator> objects, String permissions) throws IOException {
+        writeText(file, encodePem(objects), permissions);
+    }
+
+    private static String encodePem(List<PemObjectGenerator> objects) throws IOException {
         StringWriter text = new StringWriter();
         try (PemWriter writer = new PemWriter(text)) {
             for (PemObjectGenerator object : objects) {
                 writer.writeObject(object);
             }
         }
+        return text.toString();
+    }
+
+    private static void writeText(Path file, String text, String permissions) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
         Files.deleteIfExists(temporaryFile);
         Files.createFile(
                 temporaryFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
-        Files.writeString(temporaryFile, text.toString(), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Files.writeString(temporaryFile, text, ISO_8859_1, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }
