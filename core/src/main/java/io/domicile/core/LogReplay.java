@@ -1,5 +1,6 @@
 package io.domicile.core;
 
+import io.domicile.core.runtime.StoreCommits;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.partition.GroupStorage;
@@ -22,6 +23,7 @@ final class LogReplay {
             Peers peers,
             Incarnations incarnations,
             SteadyClock steadyClock,
+ StoreCommits storeCommits,
             ByteString encoded) {
         try {
             LogRecord record = LogRecord.parseFrom(encoded);
@@ -31,6 +33,10 @@ final class LogReplay {
             }
             if (record.hasClocks()) {
                 steadyClock.restoreRanges(record.getClocks());
+                return;
+            }
+            if (record.hasStoreCommit()) {
+                storeCommits.restoreCommit(record.getStoreCommit());
                 return;
             }
             if (record.hasLineage()) {

@@ -63,7 +63,10 @@ public final class Shard {
             components.peers.getAll().forEach(Peer::markDiskRecordOutdated);
         }
         components.counters.count(Counter.DAMAGED_DISKS, damaged ? 1 : 0);
-        components.partitions.getGroups().forEach(group -> group.start(untrusted, storeDamaged));
+        boolean storeIncomplete = storeDamaged || (startsUntrusted && !components.storeCommits.coversLogStart());
+        components.partitions.getGroups().forEach(group -> group.start(untrusted, storeIncomplete));
+        // It follows the records by which the groups remember an incomplete store.
+        components.storeCommits.persistCommit();
         components.heartbeats.updateLinks();
         components.session.begin(untrusted, () -> {
             components.store.clearDamage();

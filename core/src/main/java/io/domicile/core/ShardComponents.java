@@ -1,5 +1,6 @@
 package io.domicile.core;
 
+import io.domicile.core.runtime.StoreCommits;
 import io.domicile.core.host.Host;
 import io.domicile.core.host.Network;
 import io.domicile.core.host.ShardIdentity;
@@ -65,6 +66,7 @@ final class ShardComponents {
     final RecordStore store;
     final Durability durability;
     final Incarnations incarnations;
+    final StoreCommits storeCommits;
     final Session session;
     final WaitList waitList = new WaitList();
     final Customers customers;
@@ -113,6 +115,7 @@ final class ShardComponents {
         placementFeed = new PlacementFeed(random);
         durability = new Durability(log, () -> counters.count(Counter.LOG_SYNCS));
         incarnations = new Incarnations(durability);
+        storeCommits = new StoreCommits(store, durability);
         health = new ShardHealth(log, store, durability, settings.checkpointBytes(), settings.busyRequestRate());
         BackgroundSigner signer = new BackgroundSigner(host.signer(), host.computeQueue());
 
@@ -186,7 +189,12 @@ final class ShardComponents {
     }
 
     void replayLog() {
-        log.replay(record -> LogReplay.replay(lifecycle, session, peers, incarnations, steadyClock, record));
+        long[] recordCount = {0};
+        log.replay(record -> {
+            recordCount[0]++;
+            LogReplay.replay(lifecycle, session, peers, incarnations, steadyClock, storeCommits, record);
+        });
+        storeCommits.finishReplay(log.getLastPosition() - recordCount[0] + 1);
         lifecycle.finishReplay();
     }
 
@@ -215,6 +223,7 @@ final class ShardComponents {
                 counters,
                 log,
                 store,
+                storeCommits,
                 incarnations,
                 partitions,
                 peers);

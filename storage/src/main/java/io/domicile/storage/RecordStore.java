@@ -316,6 +316,15 @@ public interface RecordStore extends AutoCloseable {
 
     void clearDamage();
 
+    /** Returns the number of the last durable commit, or 0. A checkpoint that saves a change raises it. */
+    long getCommitNumber();
+
+    /**
+     * Makes the store {@link #isDamaged} if it was opened at a commit below {@code commitNumber}. Its next commit then
+     * has a higher number. The call precedes every change.
+     */
+    void requireCommitNumber(long commitNumber);
+
     /** Releases resources without making anything durable. */
     @Override
     void close();

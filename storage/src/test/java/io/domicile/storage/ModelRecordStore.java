@@ -354,6 +354,16 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public long getCommitNumber() {
+        return 0;
+    }
+
+    @Override
+    public void requireCommitNumber(long commitNumber) {
+        // Memory has no older copy.
+    }
+
+    @Override
     public void close() {
         closed = true;
     }

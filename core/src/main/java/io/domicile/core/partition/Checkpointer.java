@@ -7,6 +7,7 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.SteadyClock;
+import io.domicile.core.runtime.StoreCommits;
 import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.time.LocalClock;
 import io.domicile.storage.RecordStore;
@@ -77,6 +78,7 @@ public final class Checkpointer {
     private final Counters counters;
     private final WriteAheadLog log;
     private final RecordStore store;
+    private final StoreCommits storeCommits;
     private final Incarnations incarnations;
     private final Partitions partitions;
     private final Peers peers;
@@ -116,6 +118,7 @@ public final class Checkpointer {
             Counters counters,
             WriteAheadLog log,
             RecordStore store,
+            StoreCommits storeCommits,
             Incarnations incarnations,
             Partitions partitions,
             Peers peers) {
@@ -127,6 +130,7 @@ public final class Checkpointer {
         this.counters = counters;
         this.log = log;
         this.store = store;
+        this.storeCommits = storeCommits;
         this.incarnations = incarnations;
         this.peers = peers;
         this.partitions = partitions;
@@ -295,11 +299,16 @@ public final class Checkpointer {
             waiters.forEach(Runnable::run);
         };
         if (!truncates) {
-            store.checkpoint(onCompleted);
+            store.checkpoint(() -> {
+                // A merge that waits for this checkpoint drops entries too.
+                storeCommits.recordCheckpoint();
+                onCompleted.run();
+            });
             return;
         }
         Mark mark = takeMarks(checkpointAwaited || !log.hasCapacity());
         mark.storeCheckpoint.accept(() -> {
+            storeCommits.recordTruncation(mark.logPosition);
             if (erasesLog) {
                 log.truncateAndErase(mark.logPosition, onCompleted);
             } else {

@@ -448,6 +448,21 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public long getCommitNumber() {
+        return storage.log().getCommitNumber();
+    }
+
+    @Override
+    public void requireCommitNumber(long commitNumber) {
+        if (getCommitNumber() < commitNumber) {
+            damageMarker.create();
+            damaged = true;
+            // The files of the missing commit may return later, and must not pass for a newer state then.
+            storage.log().setMinNextCommitNumber(commitNumber + 1);
+        }
+    }
+
+    @Override
     public void close() {
         pipeline.close();
         reader.close();

@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param starts by stream
  * @param endOffset the end of the last segment; no record passes it
- * @param legacyEndOffset records before it have format 2 or 3, and all others format 4
+ * @param legacyEndOffset records before it have format 2 or 3, and all others a later one
  */
 record Manifest(List<StreamStart> starts, long endOffset, long legacyEndOffset) {
     /** The {@code legacyEndOffset} of an older log until its first recovery has found the end of its records. */

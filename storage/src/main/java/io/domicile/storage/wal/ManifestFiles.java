@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ManifestFiles {
     /** It covers the schema of the records too. */
-    static final int FORMAT_VERSION = 4;
+    static final int FORMAT_VERSION = 5;
+
+    /** Version 4 has the present blocks, and a subset of the record types and fields. */
+    private static final int FIRST_BLOCK_VERSION = 4;
 
     /** Versions 2 and 3 have the frames of {@link LegacyFrameReader}, and a subset of the record types and fields. */
     private static final int OLDEST_FORMAT_VERSION = 2;
@@ -153,7 +156,7 @@ final class ManifestFiles {
         long endOffset = buffer.getLong();
         long packed = buffer.getLong();
         long legacyEndOffset =
-                formatVersion < FORMAT_VERSION ? Manifest.UNKNOWN_OFFSET : packed & Manifest.UNKNOWN_OFFSET;
+                formatVersion < FIRST_BLOCK_VERSION ? Manifest.UNKNOWN_OFFSET : packed & Manifest.UNKNOWN_OFFSET;
         List<StreamStart> starts = new ArrayList<>();
         starts.add(new StreamStart(startOffset, startPosition, (packed & DAMAGED_FLAG) != 0));
         while (starts.size() <= packed >>> STREAM_COUNT_SHIFT) {

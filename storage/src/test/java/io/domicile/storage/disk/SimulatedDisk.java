@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +43,19 @@ public final class SimulatedDisk {
 
     /** An immutable copy of the device. */
     public static final class Snapshot {
+        public static final Snapshot EMPTY = new Snapshot(new SimulatedFileSystem());
+
         private final SimulatedFileSystem fileSystem;
 
         private Snapshot(SimulatedFileSystem fileSystem) {
             this.fileSystem = fileSystem;
+        }
+
+        /** Returns a snapshot in which the paths that match {@code selector} are as in {@code source}. */
+        public Snapshot replaceFiles(Predicate<String> selector, Snapshot source) {
+            SimulatedFileSystem copy = fileSystem.copyFileSystem();
+            copy.replaceFiles(selector, source.fileSystem);
+            return new Snapshot(copy);
         }
     }
 

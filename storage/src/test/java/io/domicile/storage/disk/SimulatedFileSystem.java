@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +100,18 @@ final class SimulatedFileSystem {
                     operation.directory, operation.oldPath, operation.newPath, copyFile.apply(operation.file)));
         }
         return copy;
+    }
+
+    /** Replaces the selected paths by those of {@code source}. Neither file system has unsynced changes. */
+    void replaceFiles(Predicate<String> selector, SimulatedFileSystem source) {
+        files.keySet().removeIf(selector);
+        source.files.forEach((path, file) -> {
+            if (selector.test(path)) {
+                files.put(path, file.copyFile());
+            }
+        });
+        durableFiles.clear();
+        durableFiles.putAll(files);
     }
 
     private void retainIfNonzero(SimulatedFile file) {

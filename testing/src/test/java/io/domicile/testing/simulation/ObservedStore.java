@@ -275,6 +275,16 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
+    public long getCommitNumber() {
+        return delegate.getCommitNumber();
+    }
+
+    @Override
+    public void requireCommitNumber(long commitNumber) {
+        delegate.requireCommitNumber(commitNumber);
+    }
+
+    @Override
     public void close() {
         delegate.close();
     }

@@ -53,7 +53,8 @@ public final class SegmentLog {
     private @Nullable Segment head;
     private volatile long nextSegmentId;
     private volatile long liveBytes;
-    private long commitNumber;
+    private volatile long commitNumber;
+    private volatile long minNextCommitNumber;
     private volatile long purgedSegmentId;
     private boolean changed;
 
@@ -98,6 +99,15 @@ public final class SegmentLog {
     /** Returns the result of the last {@link #measureLiveBytes}, which each commit calls. Any thread may call it. */
     public long getLiveBytes() {
         return liveBytes;
+    }
+
+    /** Returns the number of the last durable commit. Any thread may call it. */
+    public long getCommitNumber() {
+        return commitNumber;
+    }
+
+    public void setMinNextCommitNumber(long number) {
+        minNextCommitNumber = number;
     }
 
     public void measureLiveBytes() {
@@ -199,8 +209,10 @@ public final class SegmentLog {
             parities.forEach(this::writeParity);
             parities.keySet().removeIf(segment -> !segment.equals(head));
             syncSegments();
+            long nextCommitNumber = Math.max(commitNumber + 1, minNextCommitNumber);
             manifestFiles.writeManifest(
-                    new Manifest(++commitNumber, nextSegmentId, purgedSegmentId, List.copyOf(segments.values())));
+                    new Manifest(nextCommitNumber, nextSegmentId, purgedSegmentId, List.copyOf(segments.values())));
+            commitNumber = nextCommitNumber;
             changed = false;
             measureLiveBytes();
         }

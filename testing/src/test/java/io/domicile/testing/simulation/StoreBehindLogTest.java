@@ -1,0 +1,126 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.storage.disk.SimulatedDisk.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A store that lacks entries which its own log has dropped is never served. */
+class StoreBehindLogTest {
+    private static final Predicate<String> STORE_FILES = path -> path.startsWith("store-");
+
+    /** Exceeds the checkpoint size of {@link FaultScript#createCheckpointingSettings}. */
+    private static final String FILLER = "f".repeat(20_000);
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false"})
+    void nodeWithOlderStoreCopiesWhatItLacks(boolean isStoreEmpty, boolean isFlagged) {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            SimulatedNode node = script.getNode(EU, 0);
+            writeAndCheckpoint(script, "old");
+            Snapshot earlier = isStoreEmpty ? Snapshot.EMPTY : takeSnapshot(node);
+            writeAndCheckpoint(script, "new");
+
+            restoreSnapshot(node, takeSnapshot(node).replaceFiles(STORE_FILES, earlier));
+            if (isFlagged) {
+                node.markUntrusted();
+            }
+            node.release();
+
+            script.runForMillis(100);
+            assertThat(script.listGroups(node)).isNotEmpty().allMatch(GroupStatus::getRecovering);
+            script.waitUntilSettled();
+            assertThat(script.read(EU, "key")).startsWith("new");
+        });
+    }
+
+    /** The copy takes the store first, then the log's segments, and the log's manifest after the next truncation. */
+    @Test
+    void copyWhoseLogSegmentsEndBeforeCheckpointCopiesWhatItLacks() {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            SimulatedNode node = script.getNode(EU, 0);
+            script.cluster.nodes.forEach(each -> each.getAgent().stop());
+            writeAndCheckpoint(script, "old");
+            script.write(EU, "key", "new" + FILLER);
+            Snapshot beforeCommit = takeSnapshotBeforeLastCommit(script, node);
+
+            restoreSnapshot(
+                    node, beforeCommit.replaceFiles(path -> path.startsWith("log/manifest"), takeSnapshot(node)));
+            node.markUntrusted();
+            node.release();
+
+            script.waitUntilSettled();
+            assertThat(script.read(EU, "key")).startsWith("new");
+        });
+    }
+
+    /** Only one store is complete. Its node has the oldest checkpoint, and applies nothing before a commit. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void recoveryFromCopiesTakesEachCustomerFromCompleteStore(int completeRegion) {
+        FaultScript.run(script -> {
+            List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+            List<SimulatedNode> incomplete = new ArrayList<>(nodes);
+            SimulatedNode complete = incomplete.remove(completeRegion);
+            for (SimulatedNode node : incomplete) {
+                node.shardSettings = FaultScript.createCheckpointingSettings();
+                node.crash(false);
+                script.waitUntilSettled();
+            }
+            writeAndCheckpoint(script, "old");
+            List<Snapshot> earlier =
+                    incomplete.stream().map(StoreBehindLogTest::takeSnapshot).toList();
+            for (int index = 0; index < 20; index++) {
+                script.write(EU, "key", "intermediate" + FILLER);
+            }
+            writeAndCheckpoint(script, "new");
+            complete.holdDown(true);
+            // With these settings, the node applies its long log in steps between checkpoints.
+            complete.shardSettings = FaultScript.createCheckpointingSettings();
+            for (SimulatedNode node : incomplete) {
+                restoreSnapshot(
+                        node, takeSnapshot(node).replaceFiles(STORE_FILES, earlier.get(incomplete.indexOf(node))));
+            }
+            nodes.forEach(SimulatedNode::markUntrusted);
+            nodes.forEach(SimulatedNode::release);
+
+            script.recoverJurisdiction(EU, () -> {});
+
+            assertThat(script.read(EU, "key")).startsWith("new");
+        });
+    }
+
+    private static void writeAndCheckpoint(FaultScript script, String valuePrefix) {
+        script.write(EU, "key", valuePrefix + FILLER);
+        script.runForMillis(3_000);
+    }
+
+    private static Snapshot takeSnapshotBeforeLastCommit(FaultScript script, SimulatedNode node) {
+        Snapshot beforeCommit = null;
+        for (int elapsedMillis = 0; elapsedMillis < 300; elapsedMillis++) {
+            Snapshot snapshot = takeSnapshot(node);
+            long commitNumber = node.findShard(0).store.getCommitNumber();
+            script.runForMillis(1);
+            beforeCommit = node.findShard(0).store.getCommitNumber() > commitNumber ? snapshot : beforeCommit;
+        }
+        assertThat(beforeCommit).isNotNull();
+        return beforeCommit;
+    }
+
+    private static Snapshot takeSnapshot(SimulatedNode node) {
+        return node.getDevice().disk.takeSnapshot();
+    }
+
+    private static void restoreSnapshot(SimulatedNode node, Snapshot snapshot) {
+        node.holdDown(true);
+        node.getDevice().disk.restoreSnapshot(snapshot);
+    }
+}
