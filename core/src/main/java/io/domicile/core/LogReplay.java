@@ -1,6 +1,5 @@
 package io.domicile.core;
 
-import io.domicile.core.runtime.StoreCommits;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.partition.GroupStorage;
@@ -10,6 +9,7 @@ import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.Session;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.SteadyClock;
+import io.domicile.core.runtime.StoreCommits;
 import io.domicile.protocol.codec.MalformedMessageException;
 import io.domicile.protocol.wire.LogRecord;
 
@@ -23,7 +23,7 @@ final class LogReplay {
             Peers peers,
             Incarnations incarnations,
             SteadyClock steadyClock,
- StoreCommits storeCommits,
+            StoreCommits storeCommits,
             ByteString encoded) {
         try {
             LogRecord record = LogRecord.parseFrom(encoded);
@@ -48,7 +48,7 @@ final class LogReplay {
                 return;
             }
             if (record.hasPeerDisk()) {
-                peers.get(record.getPeerDisk().getNodeId()).restoreDisk(record.getPeerDisk());
+                peers.get(record.getPeerDisk().getNodeId()).getDiskRecord().restoreRecord(record.getPeerDisk());
                 return;
             }
             Partition partition = lifecycle.openForReplay(record.getPartition(), record.getReplicaId());

@@ -74,6 +74,9 @@ public final class Shard {
             components.purger.requestPurge();
             listener.handleDurableStart();
         });
+        if (components.bootstrap.isRequired() && !components.hasReplicatedState()) {
+            components.session.markBootstrapping();
+        }
     }
 
     /**
@@ -126,6 +129,7 @@ public final class Shard {
             components.purger.tick();
             components.checkpointer.tick();
             components.witnesses.tick();
+            components.peers.persistDuePositions();
         }
         if (++tickCount % TICKS_PER_PERIODIC_RUN == 0) {
             runPeriodicTasks();

@@ -149,8 +149,8 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
     }
 
     @Override
-    public boolean isEarlierDisk(int nodeId, long diskId, long otherDiskId) {
-        return shard.getComponents().holders.isEarlierDisk(nodeId, diskId, otherDiskId);
+    public List<Long> listOtherDiskIds(int nodeId, long diskId) {
+        return shard.getComponents().holders.listOtherDiskIds(nodeId, diskId);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.domicile.core;
 
-import io.domicile.core.runtime.StoreCommits;
 import io.domicile.core.host.Host;
 import io.domicile.core.host.Network;
 import io.domicile.core.host.ShardIdentity;
@@ -45,6 +44,7 @@ import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.runtime.SteadyClock;
+import io.domicile.core.runtime.StoreCommits;
 import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.scrub.Scrubber;
 import io.domicile.core.time.LocalClock;
@@ -160,11 +160,13 @@ final class ShardComponents {
                 localShard,
                 clock,
                 log,
+                durability,
                 incarnations,
                 session,
                 peers,
                 border::sendToNode,
                 this::hasReplicatedState,
+                () -> holders.listOtherDiskIds(localShard.getNodeId(), localShard.getDiskId()),
                 callbacks::distrustDisk);
         moveDriver = createMoveDriver(network, volume, signer, router);
         locator = new Locator(localShard, settings, clock, random, border);
@@ -329,7 +331,7 @@ final class ShardComponents {
                 borderInbox);
     }
 
-    private boolean hasReplicatedState() {
+    boolean hasReplicatedState() {
         return recovery.hasData() || !partitions.getGroups().stream().allMatch(RaftGroup::isEmpty);
     }
 }

@@ -56,8 +56,8 @@ public final class Heartbeats {
         /** A trustworthy peer has rejected this shard's disk. */
         void rejectDisk(Peer peer, RejectionReason reason);
 
-        /** Returns whether the holder sets show that a node had {@code diskId} before {@code otherDiskId}. */
-        boolean isEarlierDisk(int nodeId, long diskId, long otherDiskId);
+        /** Lists a node's disks in the holder sets, except {@code diskId}. */
+        List<Long> listOtherDiskIds(int nodeId, long diskId);
 
         /** Lists a node's disks that precede {@code diskId} in a holder set that has both. */
         List<Long> listEarlierDiskIds(int nodeId, long diskId);
@@ -86,6 +86,10 @@ public final class Heartbeats {
         @Nullable
         DiskRejection rejection;
 
+        /** The last local session that the peer has established, and whether the peer was trusted at its last heartbeat. */
+        long acceptedSession;
+
+        boolean trusted;
         long staleSession;
         long lastReceivedRound;
         int utilizationPercent;
@@ -191,6 +195,7 @@ public final class Heartbeats {
         if (session.isOpen() && nowMillis >= nextRoundMillis) {
             nextRoundMillis = nowMillis + settings.supportMillis() / HEARTBEATS_PER_SUPPORT_TIME;
             round++;
+            confirmDiskIfAccepted();
             load.sampleLocalRate(nowMillis, counters.getCount(Counter.REQUESTS));
             failbackRamp.observeGroups(groups.getGroups());
             if (balancer.observeGroups(groups.getGroups())) {
@@ -222,8 +227,9 @@ public final class Heartbeats {
             listener.distrustDisk();
             return;
         }
-        if (heartbeat.getTrusted() && from.acceptFrame(frame)) {
-            session.confirmDisk();
+        if (from.acceptFrame(frame)) {
+            link.acceptedSession = session.getId();
+            link.trusted = heartbeat.getTrusted();
         }
         from.recordHeartbeat(heartbeat);
         HeartbeatReply.Builder reply = HeartbeatReply.newBuilder()
@@ -231,6 +237,7 @@ public final class Heartbeats {
                 .setSentAtMillis(heartbeat.getSentAtMillis())
                 .setSentAtWallMillis(heartbeat.getSentAtWallMillis())
                 .setDiskId(localShard.getDiskId())
+                .addAllSupersededDiskIds(listener.listOtherDiskIds(localShard.getNodeId(), localShard.getDiskId()))
                 .setLineage(session.getLineage())
                 .putAllForeignIncarnations(incarnations.getForeign())
                 .setHighestIncarnation(incarnations.getHighest())
@@ -260,9 +267,6 @@ public final class Heartbeats {
             }
             reply.setReceivesBacklog(receivesBacklog);
             heartbeat.getRetiredDiskIdsList().forEach(diskId -> listener.attestRetirement(from.getNodeId(), diskId));
-        }
-        if (frame.getPeerSession() != session.getId()) {
-            reply.addAllEarlierDiskIds(listener.listEarlierDiskIds(localShard.getNodeId(), localShard.getDiskId()));
         }
         from.sendHeartbeatReply(frame.getSession(), reply);
     }
@@ -330,6 +334,7 @@ public final class Heartbeats {
         peer.closeSession();
         groups.getGroups().forEach(group -> group.resetSession(peer.getNodeId()));
         RejectionReason reason = listener.findRejectionReason(peer.getNodeId(), reply);
+        List<Long> earlierDiskIds = listener.listEarlierDiskIds(peer.getNodeId(), peer.getDiskId());
         if (reason != null) {
             if (link.rejection == null || link.rejection.getSession() != newSession) {
                 LOG.warn("{}: rejects the disk of node id {}: {}", localShard, peer.getNodeId(), reason);
@@ -338,31 +343,30 @@ public final class Heartbeats {
                     .setSession(newSession)
                     .setReason(reason)
                     .build();
-        } else if (peer.isStale(newSession, reply) && !hasLaterDisk(peer, reply)) {
+        } else if (peer.getDiskRecord().isStale(newSession, reply, earlierDiskIds)) {
             LOG.warn("{}: node id {} started from an old disk state and must recover", localShard, peer.getNodeId());
             counters.count(Counter.STALE_DISKS_DETECTED);
             link.staleSession = newSession;
         } else {
             link.rejection = null;
-            peer.establishSession(newSession, reply);
+            peer.establishSession(newSession, reply, listener.listOtherDiskIds(peer.getNodeId(), reply.getDiskId()));
         }
     }
 
-    /** A replacement disk recovers with the voters alone, so a learner or a replaced voter can first meet it trusted. */
-    private boolean hasLaterDisk(Peer peer, HeartbeatReply reply) {
-        return reply.getDiskId() != peer.getDiskId()
-                && (!listener.isEarlierDisk(peer.getNodeId(), reply.getDiskId(), peer.getDiskId())
-                        || hasReplacedKnownDisk(peer, reply));
-    }
-
-    /**
-     * A partition that came to the node after a replacement lists only the later disk, so the peer's own holder sets
-     * decide. An old disk cannot list its successor. If a local set has the two in the opposite order, that prevails.
-     */
-    private boolean hasReplacedKnownDisk(Peer peer, HeartbeatReply reply) {
-        return reply.getEarlierDiskIdsList().contains(peer.getDiskId())
-                && !listener.listEarlierDiskIds(peer.getNodeId(), peer.getDiskId())
-                        .contains(reply.getDiskId());
+    /** A peer that was down while the others committed has seen nothing, so the answer of one peer proves nothing. */
+    private void confirmDiskIfAccepted() {
+        boolean hasPeer = false;
+        boolean arePeersTrusted = true;
+        for (Link link : links.values()) {
+            if (link.sharesPartition) {
+                if (link.acceptedSession != session.getId()) {
+                    return;
+                }
+                hasPeer = true;
+                arePeersTrusted &= link.trusted;
+            }
+        }
+        session.confirmDisk(hasPeer && arePeersTrusted);
     }
 
     private void sendHeartbeat(Peer peer, Link link, long nowMillis) {

@@ -82,12 +82,19 @@ public final class HolderRegistry {
                         holder -> holder.getRetired() && holder.getNodeId() == nodeId && holder.getDiskId() == diskId);
     }
 
-    /** Returns whether a holder set has the node's {@code diskId} before {@code otherDiskId}, or without it. */
-    public boolean isEarlierDisk(int nodeId, long diskId, long otherDiskId) {
-        return partitions.getGroups().stream()
-                .anyMatch(group -> streamDiskIds(group, nodeId)
-                        .takeWhile(id -> id != otherDiskId)
-                        .anyMatch(id -> id == diskId));
+    /** Lists the node's disks in the holder sets, except {@code diskId}. */
+    public List<Long> listOtherDiskIds(int nodeId, long diskId) {
+        List<Long> diskIds = new ArrayList<>();
+        for (RaftGroup group : partitions.getGroups()) {
+            for (Holder holder : group.getHolders()) {
+                if (holder.getNodeId() == nodeId
+                        && holder.getDiskId() != diskId
+                        && !diskIds.contains(holder.getDiskId())) {
+                    diskIds.add(holder.getDiskId());
+                }
+            }
+        }
+        return diskIds;
     }
 
     /** Lists the node's disks that precede {@code diskId} in a holder set that has both. */

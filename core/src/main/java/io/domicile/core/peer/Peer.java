@@ -13,14 +13,12 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.wire.Heartbeat;
 import io.domicile.protocol.wire.HeartbeatReply;
-import io.domicile.protocol.wire.Lineage;
-import io.domicile.protocol.wire.LogRecord;
-import io.domicile.protocol.wire.PeerDisk;
 import io.domicile.protocol.wire.PeerFrame;
 import io.domicile.protocol.wire.PeerFrameOrBuilder;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.storage.WriteAheadLog;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** The shard of the same index on another node of this jurisdiction, and the messages that wait to go to it. */
@@ -41,6 +39,7 @@ public final class Peer {
     private final Incarnations incarnations;
     private final Session localSession;
     private final int nodeId;
+    private final PeerDiskRecord diskRecord;
 
     private final Outbox heartbeatOutbox;
     private final Outbox replicationOutbox;
@@ -52,13 +51,6 @@ public final class Peer {
     /** The established session, or 0. */
     private long session;
 
-    /** The last session and disk ever established, which survive this shard's restarts. */
-    private long knownSession;
-
-    private long diskId;
-    private Lineage lineage = Lineage.getDefaultInstance();
-    private long durablePosition;
-    private boolean isDiskRecordOutdated;
     private int region = -1;
     private long contactUntilMillis;
     private long lastReplyMillis;
@@ -91,6 +83,7 @@ public final class Peer {
         this.incarnations = incarnations;
         this.localSession = localSession;
         this.nodeId = nodeId;
+        diskRecord = new PeerDiskRecord(durability, nodeId);
         heartbeatOutbox = new Outbox(counters, network, nodeId, Lane.HEARTBEAT, this::writeSender);
         replicationOutbox = new Outbox(counters, network, nodeId, Lane.REPLICATION, this::writeEnvelope);
         bulkOutbox = new Outbox(counters, network, nodeId, Lane.BULK, this::writeEnvelope);
@@ -134,7 +127,7 @@ public final class Peer {
     }
 
     public long getDiskId() {
-        return diskId;
+        return diskRecord.getDiskId();
     }
 
     /** Returns the time since the peer last answered a heartbeat, or since this shard started. */
@@ -164,47 +157,22 @@ public final class Peer {
         return confirmedHolders.contains(replica);
     }
 
-    /** Returns whether a new session trusts a disk that lacks something that the peer once reported durable. */
-    public boolean isStale(long newSession, HeartbeatReply reply) {
-        if (knownSession == 0 || newSession == knownSession || reply.getUntrusted()) {
-            return false;
-        }
-        if (reply.getDiskId() != diskId) {
-            return !isDiskRecordOutdated;
-        }
-        Lineage reported = reply.getLineage();
-        if (reported.getId() == lineage.getId()) {
-            return reply.getStartPosition() < durablePosition;
-        }
-        boolean isAncestor = reported.getRecoveryCount() == 0 || reported.getId() == lineage.getParentId();
-        // Any other lineage is an old one too, unless it comes from a recovery that this shard missed or forgot.
-        return isAncestor || (!isDiskRecordOutdated && reported.getRecoveryCount() <= lineage.getRecoveryCount());
+    public PeerDiskRecord getDiskRecord() {
+        return diskRecord;
     }
 
     /** Notes that this shard may have forgotten later disks and lineages of the peer. */
     public void markDiskRecordOutdated() {
-        if (knownSession != 0 && session == 0) {
-            isDiskRecordOutdated = true;
-            persistDisk();
+        if (session == 0) {
+            diskRecord.markOutdated();
         }
     }
 
-    public void establishSession(long newSession, HeartbeatReply reply) {
+    /** Accepts a session. {@code usedDiskIds} are the node's disks in the local holder sets. */
+    public void establishSession(long newSession, HeartbeatReply reply, List<Long> usedDiskIds) {
         closeSession();
         session = newSession;
-        if (newSession != knownSession || isDiskRecordOutdated) {
-            durablePosition = newSession == knownSession ? durablePosition : reply.getStartPosition();
-            isDiskRecordOutdated = false;
-            knownSession = newSession;
-            int recoveryCount = Math.max(
-                    reply.getLineage().getRecoveryCount(),
-                    reply.getDiskId() == diskId ? lineage.getRecoveryCount() : 0);
-            lineage = reply.getLineage().toBuilder()
-                    .setRecoveryCount(recoveryCount)
-                    .build();
-            diskId = reply.getDiskId();
-            persistDisk();
-        }
+        diskRecord.recordSession(newSession, reply, usedDiskIds);
     }
 
     public void closeSession() {
@@ -228,6 +196,7 @@ public final class Peer {
         lastReplyMillis = clock.getNowMillis();
         healthy = reply.getHealthy();
         hasCapacity = reply.getHasCapacity();
+        diskRecord.recordSupersededDisks(reply.getSupersededDiskIdsList());
     }
 
     /** Returns whether both ends of {@code frame} are the established sessions, and if so notes its position. */
@@ -238,27 +207,8 @@ public final class Peer {
                 || frame.getIncarnation() != incarnations.getCurrent()) {
             return false;
         }
-        durablePosition = Math.max(durablePosition, frame.getDurablePosition());
+        diskRecord.recordPosition(frame.getDurablePosition());
         return true;
-    }
-
-    void persistDisk() {
-        PeerDisk.Builder disk = PeerDisk.newBuilder()
-                .setNodeId(nodeId)
-                .setDiskId(diskId)
-                .setSession(knownSession)
-                .setLineage(lineage)
-                .setOutdated(isDiskRecordOutdated)
-                .setDurablePosition(durablePosition);
-        durability.append(LogRecord.newBuilder().setPeerDisk(disk).build());
-    }
-
-    public void restoreDisk(PeerDisk disk) {
-        knownSession = disk.getSession();
-        diskId = disk.getDiskId();
-        lineage = disk.getLineage();
-        isDiskRecordOutdated = disk.getOutdated();
-        durablePosition = disk.getDurablePosition();
     }
 
     public void send(PeerMessage.Builder message) {
@@ -336,7 +286,7 @@ public final class Peer {
 
     private void writeSender(ProtoWriter frame) {
         frame.writeFixed64(PeerFrame.SESSION_FIELD_NUMBER, localSession.getId());
-        frame.writeVarint(PeerFrame.DURABLE_POSITION_FIELD_NUMBER, log.getDurablePosition());
+        frame.writeVarint(PeerFrame.DURABLE_POSITION_FIELD_NUMBER, durability.getReportedPosition());
         frame.writeVarint(PeerFrame.INCARNATION_FIELD_NUMBER, incarnations.getCurrent());
     }
 }

@@ -84,10 +84,20 @@ public final class Peers {
         return witnessedDisks;
     }
 
+    /** Stores the positions that peers have reported, so that this shard recognizes a rollback after its own restart too. */
+    public void persistDuePositions() {
+        if (log.hasCapacity()) {
+            long nowMillis = clock.getNowMillis();
+            for (int index = 0; index < peers.size(); index++) {
+                peers.get(index).getDiskRecord().persistPositionIfDue(nowMillis);
+            }
+        }
+    }
+
     /** Appends what must survive a truncation of the log to recognize an old disk, this shard's own or another's. */
     public void persistDisks() {
         session.persistLineage();
-        getAll().forEach(Peer::persistDisk);
+        getAll().forEach(peer -> peer.getDiskRecord().persistRecord());
         witnessedDisks.persistAll();
     }
 }

@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
  * acknowledgement from before a disk loss cannot count after it.
  */
 public final class Session {
-    /** How long a start waits for witnesses, so that no jurisdiction depends on another. */
+    /** How long a start waits for peers and witnesses, so that it depends on no other region or jurisdiction. */
     private static final long WITNESS_TIMEOUT_MILLIS = 2_500;
 
     private final ShardSettings settings;
@@ -27,6 +27,8 @@ public final class Session {
     private long startMillis;
     private boolean untrusted;
     private boolean confirmed;
+    private boolean confirmedByWitnesses;
+    private boolean bootstrapping;
     private boolean open;
 
     public Session(
@@ -49,6 +51,8 @@ public final class Session {
         untrusted = diskUntrusted;
         // A rollback cannot make an untrusted disk less trustworthy.
         confirmed = diskUntrusted;
+        confirmedByWitnesses = false;
+        bootstrapping = false;
         if (untrusted) {
             lineage = Lineage.newBuilder()
                     .setId(newId)
@@ -96,9 +100,26 @@ public final class Session {
         return open;
     }
 
-    /** Notes that all witnesses, or a trusted peer, found no sign of an old disk. */
-    public void confirmDisk() {
-        confirmed = true;
+    /** Notes that this session may create the partitions of a new cluster. */
+    public void markBootstrapping() {
+        bootstrapping = true;
+    }
+
+    boolean isBootstrapping() {
+        return bootstrapping;
+    }
+
+    /** Notes that every witness has answered, and found no sign of an old disk. */
+    void recordWitnessConfirmation() {
+        confirmedByWitnesses = true;
+    }
+
+    /**
+     * Notes that every peer that shares a partition has accepted this session. One of them took part in each quorum of
+     * this disk, but it may have been rolled back too. So the witnesses must agree unless {@code arePeersTrusted}.
+     */
+    public void confirmDisk(boolean arePeersTrusted) {
+        confirmed |= arePeersTrusted || confirmedByWitnesses;
     }
 
     /**

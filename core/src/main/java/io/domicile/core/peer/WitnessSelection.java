@@ -3,7 +3,6 @@ package io.domicile.core.peer;
 import io.domicile.protocol.Topology;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /** Chooses the nodes of other jurisdictions that remember a node's durable positions. */
@@ -13,29 +12,44 @@ final class WitnessSelection {
     private WitnessSelection() {}
 
     /**
-     * Returns one node of each of the next two jurisdictions, or nodes of two regions of the only other one. The three
-     * regions of a jurisdiction get different regions, so one lost region leaves the others both witnesses. Inside a
-     * region, rendezvous hashing keeps the choice stable, so that a disk with an old map asks the nodes that know it.
+     * Returns the nodes of one region of each of the next two jurisdictions, or of two regions of the only other one. The
+     * three regions of a jurisdiction get different regions, so one lost region leaves the others both witnesses. The last
+     * node of each list is the present witness, and the others can have been witnesses before it was added.
      */
-    static List<Integer> selectWitnesses(Topology topology, int nodeId) {
+    static List<List<Integer>> listWitnessSequences(Topology topology, int nodeId) {
         Topology.Location location = topology.locateNode(nodeId);
         List<Topology.Jurisdiction> jurisdictions = topology.jurisdictions();
         int localIndex = jurisdictions.indexOf(location.jurisdiction());
         int foreignCount = jurisdictions.size() - 1;
-        List<Integer> witnessIds = new ArrayList<>();
+        List<List<Integer>> sequences = new ArrayList<>();
         for (int index = 0; index < WITNESS_COUNT && foreignCount > 0; index++) {
-            jurisdictions
+            Topology.Region region = jurisdictions
                     .get((localIndex + 1 + index % foreignCount) % jurisdictions.size())
                     .regions()
-                    .get((location.regionIndex() + index) % Topology.REGION_COUNT)
-                    .nodes()
-                    .stream()
-                    .filter(node -> node.state() != Topology.NodeState.REMOVED)
-                    .map(Topology.Node::id)
-                    .max(Comparator.comparingLong(
-                            witnessId -> HashCommon.murmurHash3(((long) nodeId << 32) | witnessId)))
-                    .ifPresent(witnessIds::add);
+                    .get((location.regionIndex() + index) % Topology.REGION_COUNT);
+            sequences.add(listSuccessiveWitnesses(region, nodeId));
         }
+        sequences.removeIf(List::isEmpty);
+        return sequences;
+    }
+
+    /** Node ids rise with each addition, and rendezvous hashing makes a node the witness if it outranks all older ones. */
+    private static List<Integer> listSuccessiveWitnesses(Topology.Region region, int nodeId) {
+        List<Integer> witnessIds = new ArrayList<>();
+        region.nodes().stream()
+                .filter(node -> node.state() != Topology.NodeState.REMOVED)
+                .map(Topology.Node::id)
+                .sorted()
+                .forEachOrdered(candidateId -> {
+                    if (witnessIds.isEmpty()
+                            || computeRank(nodeId, candidateId) > computeRank(nodeId, witnessIds.getLast())) {
+                        witnessIds.add(candidateId);
+                    }
+                });
         return witnessIds;
+    }
+
+    private static long computeRank(int nodeId, int witnessId) {
+        return HashCommon.murmurHash3(((long) nodeId << 32) | witnessId);
     }
 }

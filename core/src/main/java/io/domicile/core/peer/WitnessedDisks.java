@@ -8,6 +8,7 @@ import io.domicile.protocol.wire.DiskReportReply;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.WitnessedDisk;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  * The durable positions that shards of other jurisdictions have reported to this one, their witness.
  *
  * <p>A {@link Peer} takes part in every recovery, so it can order the disks and lineages of a node. A witness may miss
- * any of them, so it compares positions only within one lineage of one disk, where only a rollback lowers them. A
- * verdict is therefore never false, whichever reports were lost, repeated or reordered, and whatever the witness forgot.
+ * any of them, so it compares positions only within one lineage of one disk, where only a rollback lowers them. A lineage
+ * ends when a report names it as its parent, or its disk as superseded. An unknown lineage is never stale.
+ *
+ * <p>A node whose disk has had state does not belong to a new cluster, so its bootstrap on another disk is stale too.
  */
 public final class WitnessedDisks {
     private static final int MAX_LINEAGES_PER_NODE = 8;
@@ -54,18 +57,31 @@ public final class WitnessedDisks {
                 .setDurablePosition(report.getDurablePosition())
                 .build();
         WitnessedDisk known = findDisk(new Key(reported));
-        if (known != null
+        boolean isRolledBack = known != null
                 && known.getSession() != report.getSession()
-                && report.getStartPosition() < known.getDurablePosition()) {
+                && report.getStartPosition() < known.getDurablePosition();
+        List<Key> knownKeys = listKeys(nodeId);
+        List<Long> knownDiskIds = knownKeys.stream().map(Key::diskId).toList();
+        boolean repeatsBootstrap =
+                report.getBootstrapping() && knownDiskIds.stream().anyMatch(id -> id != report.getDiskId());
+        if (isRolledBack || repeatsBootstrap) {
             counters.count(Counter.STALE_DISKS_DETECTED);
             return reply.setStale(true);
         }
+        // A disk that has never had state has nothing to lose, and is no reason to refuse a later bootstrap.
+        if (report.getEmpty() && !knownDiskIds.contains(report.getDiskId())) {
+            return reply;
+        }
         if (report.hasParentLineageId()) {
-            raisePosition(reported.toBuilder()
-                    .setLineageId(report.getParentLineageId())
-                    .clearSession()
-                    .setDurablePosition(ENDED_POSITION)
-                    .build());
+            endLineage(new Key(nodeId, report.getDiskId(), report.getParentLineageId()));
+        }
+        if (report.getSupersededDiskIdsCount() > 0) {
+            // The first lineage of a new cluster's disk has id 0, so it can be ended although it was never reported
+            // here.
+            endLineage(new Key(nodeId, report.getSupersededDiskIds(0), 0));
+            knownKeys.stream()
+                    .filter(key -> report.getSupersededDiskIdsList().contains(key.diskId()))
+                    .forEach(this::endLineage);
         }
         raisePosition(reported);
         return reply;
@@ -99,12 +115,27 @@ public final class WitnessedDisks {
         }
     }
 
+    private void endLineage(Key key) {
+        raisePosition(WitnessedDisk.newBuilder()
+                .setNodeId(key.nodeId())
+                .setDiskId(key.diskId())
+                .setLineageId(key.lineageId())
+                .setDurablePosition(ENDED_POSITION)
+                .build());
+    }
+
+    private List<Key> listKeys(int nodeId) {
+        Map<Key, WitnessedDisk> disks = disksByNodeId.get(nodeId);
+        return disks == null ? List.of() : List.copyOf(disks.keySet());
+    }
+
     private @Nullable WitnessedDisk findDisk(Key key) {
         Map<Key, WitnessedDisk> disks = disksByNodeId.get(key.nodeId());
         return disks == null ? null : disks.get(key);
     }
 
     private void persistDisk(WitnessedDisk disk) {
-        durability.append(LogRecord.newBuilder().setWitnessedDisk(disk).build());
+        durability.appendUnreported(
+                LogRecord.newBuilder().setWitnessedDisk(disk).build());
     }
 }

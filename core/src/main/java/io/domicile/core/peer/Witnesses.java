@@ -1,5 +1,6 @@
 package io.domicile.core.peer;
 
+import io.domicile.core.runtime.Durability;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Exchanges durable positions with shards of other jurisdictions. If all disks of a jurisdiction are rolled back
@@ -25,49 +27,51 @@ public final class Witnesses {
     private final LocalShard localShard;
     private final LocalClock clock;
     private final WriteAheadLog log;
+    private final Durability durability;
     private final Incarnations incarnations;
     private final Session session;
     private final WitnessedDisks witnessedDisks;
     private final BiConsumer<Integer, BorderMessage.Builder> sender;
     private final BooleanSupplier hasReplicatedState;
+    private final Supplier<List<Long>> supersededDiskIds;
     private final Runnable onOldDisk;
 
-    /** By the node id of each of this shard's witnesses, the highest position of this session that it has answered. */
+    /** By the node id of each present or former witness, the highest position of this session that it has answered. */
     private final Map<Integer, Long> answeredPositions = new LinkedHashMap<>();
 
+    private List<Integer> presentWitnessIds = List.of();
     private long reportedSession;
     private long nextRoundMillis;
-
-    /** The end of the log after the last round. */
-    private long roundEndPosition;
-
-    /** Reports continue until this position is answered. */
-    private long targetPosition;
 
     /**
      * Creates the exchange.
      *
      * @param sender sends a message to a node of another jurisdiction
      * @param hasReplicatedState whether the shard has anything that belongs to an incarnation
+     * @param supersededDiskIds this node's other disks in the holder sets
      * @param onOldDisk a witness has seen a later state of this disk than the one that the session started from
      */
     public Witnesses(
             LocalShard localShard,
             LocalClock clock,
             WriteAheadLog log,
+            Durability durability,
             Incarnations incarnations,
             Session session,
             Peers peers,
             BiConsumer<Integer, BorderMessage.Builder> sender,
             BooleanSupplier hasReplicatedState,
+            Supplier<List<Long>> supersededDiskIds,
             Runnable onOldDisk) {
         this.localShard = localShard;
         this.clock = clock;
         this.log = log;
+        this.durability = durability;
         this.incarnations = incarnations;
         this.session = session;
         this.sender = sender;
         this.hasReplicatedState = hasReplicatedState;
+        this.supersededDiskIds = supersededDiskIds;
         this.onOldDisk = onOldDisk;
         witnessedDisks = peers.getWitnessedDisks();
         updateWitnesses();
@@ -79,7 +83,10 @@ public final class Witnesses {
 
     /** Follows a change of the topology. */
     public void updateWitnesses() {
-        List<Integer> nodeIds = WitnessSelection.selectWitnesses(localShard.getTopology(), localShard.getNodeId());
+        List<List<Integer>> sequences =
+                WitnessSelection.listWitnessSequences(localShard.getTopology(), localShard.getNodeId());
+        presentWitnessIds = sequences.stream().map(List::getLast).toList();
+        List<Integer> nodeIds = sequences.stream().flatMap(List::stream).toList();
         answeredPositions.keySet().retainAll(nodeIds);
         nodeIds.forEach(nodeId -> answeredPositions.putIfAbsent(nodeId, NO_ANSWER));
     }
@@ -92,7 +99,7 @@ public final class Witnesses {
             nextRoundMillis = 0;
         }
         if (!answeredPositions.containsValue(NO_ANSWER)) {
-            session.confirmDisk();
+            session.recordWitnessConfirmation();
         }
         if (clock.getNowMillis() >= nextRoundMillis) {
             nextRoundMillis =
@@ -107,7 +114,8 @@ public final class Witnesses {
         if (message.hasDiskReport()) {
             DiskReportReply.Builder reply = witnessedDisks
                     .checkReport(nodeId, message.getDiskReport())
-                    .setIncarnation(incarnations.getForeign().getOrDefault(jurisdiction, 0));
+                    .setIncarnation(incarnations.getForeign().getOrDefault(jurisdiction, 0))
+                    .setMapVersion(localShard.getJurisdiction().version());
             sender.accept(nodeId, BorderMessage.newBuilder().setDiskReportReply(reply));
             return;
         }
@@ -117,9 +125,14 @@ public final class Witnesses {
         }
         if (reply.getStale() || hasStateBefore(reply.getIncarnation())) {
             onOldDisk.run();
-        } else {
+        } else if (session.isSettled() || knowsAllWitnesses(nodeId, reply)) {
             answeredPositions.merge(nodeId, reply.getDurablePosition(), Math::max);
         }
+    }
+
+    /** An old disk has an old map, which can lack the witness that has seen the later state. */
+    private boolean knowsAllWitnesses(int nodeId, DiskReportReply reply) {
+        return localShard.getTopology().locateNode(nodeId).jurisdiction().version() >= reply.getMapVersion();
     }
 
     /**
@@ -132,16 +145,12 @@ public final class Witnesses {
     }
 
     private void runRound() {
-        // The records about other disks do not raise the target, or idle shards would make each other sync forever.
-        if (log.getLastPosition() != roundEndPosition) {
-            targetPosition = log.getLastPosition();
-        }
         if (log.hasCapacity()) {
             witnessedDisks.persistChanges();
         }
-        roundEndPosition = log.getLastPosition();
         answeredPositions.forEach((nodeId, position) -> {
-            if (position < targetPosition) {
+            if (position == NO_ANSWER
+                    || (position < durability.getReportedPosition() && presentWitnessIds.contains(nodeId))) {
                 sender.accept(nodeId, BorderMessage.newBuilder().setDiskReport(createReport()));
             }
         });
@@ -153,7 +162,10 @@ public final class Witnesses {
                 .setDiskId(localShard.getDiskId())
                 .setLineageId(session.getLineage().getId())
                 .setStartPosition(session.getStartPosition())
-                .setDurablePosition(log.getDurablePosition());
+                .setDurablePosition(durability.getReportedPosition())
+                .setEmpty(!hasReplicatedState.getAsBoolean())
+                .setBootstrapping(session.isBootstrapping())
+                .addAllSupersededDiskIds(session.isSettled() ? supersededDiskIds.get() : List.of());
         return session.getLineage().getRecoveryCount() > 0
                 ? report.setParentLineageId(session.getLineage().getParentId())
                 : report;

@@ -103,7 +103,8 @@ final class TrustRecovery {
                 .setMembership(state.getMembership())
                 .setRecovering(state.isRecovering())
                 .setCommanded(node.isRecoveryCommanded());
-        transport.send(from, PeerMessage.newBuilder().setTermReply(reply));
+        // The answer lets the sender's disk vote, so a crash must not make this replica forget which disk that is.
+        transport.sendWhenDurable(from, PeerMessage.newBuilder().setTermReply(reply));
     }
 
     void receiveTermReply(Replica from, TermReply reply) {

@@ -23,6 +23,11 @@ public final class Durability {
 
     private int allowedDelayMillis = Integer.MAX_VALUE;
 
+    /** The last consecutive records of {@link #appendUnreported} follow this position, and end at the next. */
+    private long unreportedStartPosition;
+
+    private long unreportedEndPosition;
+
     public Durability(WriteAheadLog log, Runnable onSync) {
         this.onSync = onSync;
         countedPosition = log.getDurablePosition();
@@ -31,6 +36,25 @@ public final class Durability {
 
     public void append(LogRecord record) {
         log.append(new Slice().wrap(record.toByteArray()));
+    }
+
+    /**
+     * Appends a record about another node's disk. It does not by itself raise {@link #getReportedPosition}, or idle shards
+     * would make each other sync forever.
+     */
+    public void appendUnreported(LogRecord record) {
+        unreportedStartPosition = getLastReportablePosition();
+        append(record);
+        unreportedEndPosition = log.getLastPosition();
+    }
+
+    /** Returns the durable position that other nodes remember, to recognize a rollback of this disk. */
+    public long getReportedPosition() {
+        return Math.min(log.getDurablePosition(), getLastReportablePosition());
+    }
+
+    private long getLastReportablePosition() {
+        return log.getLastPosition() == unreportedEndPosition ? unreportedStartPosition : log.getLastPosition();
     }
 
     /** Appends an encoded {@link LogRecord}. */

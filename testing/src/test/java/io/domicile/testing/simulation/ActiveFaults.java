@@ -9,7 +9,13 @@ final class ActiveFaults {
     /** The jurisdiction of a fault that disturbs no traffic inside one. */
     static final int NO_JURISDICTION = -1;
 
-    private record Fault(int jurisdiction, boolean isExclusive, String description, Runnable ending) {}
+    private enum Effect {
+        DISTURBANCE,
+        OUTAGE,
+        EXCLUSION
+    }
+
+    private record Fault(int jurisdiction, Effect effect, String description, Runnable ending) {}
 
     private final Environment environment;
     private final List<Fault> faults = new ArrayList<>();
@@ -20,21 +26,29 @@ final class ActiveFaults {
     }
 
     void addFault(int jurisdiction, String description, long durationMillis, Runnable ending) {
-        addFault(new Fault(jurisdiction, false, description, ending), durationMillis);
+        addFault(new Fault(jurisdiction, Effect.DISTURBANCE, description, ending), durationMillis);
+    }
+
+    /** Adds a fault that keeps a node down, and leaves the running ones undisturbed. */
+    void addOutage(int jurisdiction, String description, long durationMillis, Runnable ending) {
+        addFault(new Fault(jurisdiction, Effect.OUTAGE, description, ending), durationMillis);
     }
 
     /** Keeps new faults out of a jurisdiction. */
     void reserveJurisdiction(int jurisdiction, long durationMillis) {
-        addFault(new Fault(jurisdiction, true, "exclusion of other faults", () -> {}), durationMillis);
+        addFault(new Fault(jurisdiction, Effect.EXCLUSION, "exclusion of other faults", () -> {}), durationMillis);
     }
 
     boolean acceptsFault(int jurisdiction) {
-        return !healed && faults.stream().noneMatch(fault -> fault.isExclusive && fault.jurisdiction == jurisdiction);
+        return !healed
+                && faults.stream()
+                        .noneMatch(fault -> fault.effect == Effect.EXCLUSION && fault.jurisdiction == jurisdiction);
     }
 
+    /** Counts the faults other than outages. */
     long countFaults(int jurisdiction) {
         return faults.stream()
-                .filter(fault -> fault.jurisdiction == jurisdiction)
+                .filter(fault -> fault.jurisdiction == jurisdiction && fault.effect != Effect.OUTAGE)
                 .count();
     }
 

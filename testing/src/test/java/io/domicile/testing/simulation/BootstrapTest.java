@@ -93,6 +93,37 @@ class BootstrapTest {
         });
     }
 
+    /** Each start is on another empty disk, of which the witnesses must not remember so many that they forget the first. */
+    @Test
+    void repeatedBootstrapOfAllRegionsCreatesNoPartition() {
+        FaultScript.run(script -> {
+            List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+            script.runForMillis(1_500);
+            for (int startCount = 0; startCount < 10; startCount++) {
+                nodes.forEach(BootstrapTest::restartOnNewDisk);
+
+                script.runForMillis(5_000);
+                assertRecovering(script, nodes);
+            }
+        });
+    }
+
+    @Test
+    void jurisdictionThatNeverFormedCanBootstrapOnOtherDisks() {
+        FaultScript.runFromFirstStart(
+                ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT), ShardSettings.DEFAULT, script -> {
+                    script.getNode(EU, 2).holdDown(true);
+                    script.runForMillis(5_000);
+
+                    script.cluster.listNodes(EU).forEach(BootstrapTest::restartOnNewDisk);
+                    script.getNode(EU, 2).release();
+
+                    script.waitUntilSettled();
+                    assertThat(script.call(EU, script.createCustomer(0)).hasPlacement())
+                            .isTrue();
+                });
+    }
+
     private static void restartOnNewDisk(SimulatedNode node) {
         node.holdDown(true);
         node.bootstrapDevice(false);

@@ -24,6 +24,8 @@ final class Cluster {
     /** The nodes that have joined, and are neither removed nor destroyed. */
     final List<SimulatedNode> nodes = new ArrayList<>();
 
+    final List<SimulatedShard.FrameListener> frameListeners = new ArrayList<>();
+
     private final Map<Integer, SimulatedNode> nodesById = new HashMap<>();
     private final Map<Machine, SimulatedNode> nodesByMachine = new HashMap<>();
     private final Map<Integer, RecoveryOperator> recoveryOperators = new HashMap<>();

@@ -42,6 +42,7 @@ final class Device {
     boolean retired;
 
     boolean corrupted;
+    boolean hasLostStoreFiles;
     boolean syncFailurePending;
     boolean hasFailedSync;
     boolean hasTransientReadErrors;

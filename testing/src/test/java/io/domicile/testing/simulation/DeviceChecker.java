@@ -25,7 +25,7 @@ final class DeviceChecker {
         require(
                 !device.hasTransientReadErrors
                         || device.corrupted
-                        || !(recoveredLog.isDamaged() || recoveredStore.isDamaged()),
+                        || !(recoveredLog.isDamaged() || (recoveredStore.isDamaged() && !device.hasLostStoreFiles)),
                 Invariant.DURABILITY,
                 () -> "shard " + shardIndex + " reports damage after transient read errors on " + device);
         // A store may notice more latent damage at a second recovery.

@@ -8,11 +8,15 @@ import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Request;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * The faults that destroy durable state. The product promises to survive one such replica, so a jurisdiction gets no
@@ -24,8 +28,19 @@ final class DiskLossInjector {
     private static final int ISOLATION_MILLIS = 1_500;
     private static final int RETIRE_RETRY_MILLIS = 500;
 
-    /** How long after its start an unflagged restore stays in contact with the peer that can see it. */
+    /** How long an unflagged restore stays in contact with the node that can see it. */
     private static final int DETECTION_MILLIS = 400;
+
+    /** With {@link #DETECTION_MILLIS}, it stays below the time for which a start waits. */
+    private static final int MAX_ANSWER_DELAY_MILLIS = 1_900;
+
+    private static final int MAX_SWAP_DOWN_MILLIS = 300;
+
+    /** A disk takes part in writes only once it has recovered. */
+    private static final int MAX_SWAP_GAP_MILLIS = 2_000;
+
+    /** An earlier state of a node, with the maps that it had. {@code installation} runs while the node is down. */
+    private record OldState(String kind, Topology topology, boolean isFlagged, Runnable installation) {}
 
     private final Cluster cluster;
     private final EventQueue events;
@@ -33,13 +48,18 @@ final class DiskLossInjector {
     private final ActiveFaults active;
     private final NetworkFaultInjector links;
 
+    /** The jurisdictions that a disaster can strike at any time. */
+    private final Set<Integer> reservedJurisdictions;
+
     /** By jurisdiction, the node that may lack durable state. */
     private final SimulatedNode[] unrecoveredNodes = new SimulatedNode[Scenario.JURISDICTIONS.size()];
 
     private final boolean[] formedJurisdictions = new boolean[Scenario.JURISDICTIONS.size()];
     private final int[] lossCounts = new int[Scenario.JURISDICTIONS.size()];
 
-    DiskLossInjector(Cluster cluster, ActiveFaults active, NetworkFaultInjector links) {
+    DiskLossInjector(
+            Cluster cluster, ActiveFaults active, NetworkFaultInjector links, Set<Integer> reservedJurisdictions) {
+        this.reservedJurisdictions = reservedJurisdictions;
         this.links = links;
         this.cluster = cluster;
         this.active = active;
@@ -135,60 +155,205 @@ final class DiskLossInjector {
 
     /** Takes a snapshot now, and restores it later if the assumptions hold then. */
     void scheduleRestore(SimulatedNode node, int downMillis, boolean flagged) {
-        int jurisdiction = node.machine.jurisdiction;
         Device device = node.getDevice();
         SimulatedDisk.Snapshot snapshot = device.disk.takeSnapshot();
         Topology topology = device.topology;
-        Map<SimulatedShard, Long> snapshotPositions = new LinkedHashMap<>();
-        node.getShards().forEach(shard -> snapshotPositions.put(shard, shard.log.getDurablePosition()));
-        int peerStartCount = countPeerStarts(node);
-        boolean wasUntrusted = node.isUntrusted();
-        int delayMillis = drawLogUniform(random, 200, 6_000);
-        Machine lagging = Draws.drawElement(random, cluster.listNodes(jurisdiction)).machine;
-        boolean cutsPeer = lagging != node.machine;
-        if (cutsPeer) {
-            // Writes then depend on the disk that forgets them. The peer that got them can still see the rollback.
-            links.cutLinks(
-                    jurisdiction,
-                    delayMillis + downMillis + DETECTION_MILLIS,
-                    (from, to) -> from == lagging || to == lagging);
-        }
-        events.scheduleMillis(delayMillis, () -> {
-            if (node.getDevice() != device || !active.acceptsFault(jurisdiction) || !mayLoseState(node)) {
-                return;
-            }
-            if (!flagged) {
-                // A peer sees the rollback only if it remembers what the node told it, and is reachable at the start.
-                if (countPeerStarts(node) != peerStartCount
-                        || active.countFaults(jurisdiction) > (cutsPeer ? 1 : 0)
-                        || !areAllRunning(jurisdiction)
-                        || isProgressUnreported(snapshotPositions)) {
-                    return;
-                }
-                active.reserveJurisdiction(jurisdiction, downMillis + DETECTION_MILLIS);
-            }
-            beginLoss(node, flagged ? "flagged_restore" : "unflagged_restore", downMillis);
-            device.disk.restoreSnapshot(snapshot);
-            device.topology = topology;
-            cluster.monitor.residency.observeRestore(device);
-            cluster.membershipChecker.observeRestore(device);
-            if (flagged || wasUntrusted) {
+        OldState state = new OldState(
+                flagged ? "flagged_restore" : "unflagged_restore",
+                topology,
+                flagged || node.isUntrusted(),
+                () -> restoreSnapshot(device, snapshot, topology));
+        scheduleReturn(node, state, downMillis, true, _ -> {});
+    }
+
+    /** Copies some files now and the others later, and then restores that copy. A node recognizes any copy of its files. */
+    void scheduleNonAtomicRestore(SimulatedNode node, int downMillis) {
+        Device device = node.getDevice();
+        SimulatedDisk.Snapshot earlier = device.disk.takeSnapshot();
+        boolean splitsDirectories = random.nextBoolean();
+        Map<String, Boolean> earlyPaths = new HashMap<>();
+        Predicate<String> isCopiedEarly = path -> earlyPaths.computeIfAbsent(
+                splitsDirectories ? path : path.substring(0, path.indexOf('/')), _ -> random.nextBoolean());
+        events.scheduleMillis(drawLogUniform(random, 20, 4_000), () -> {
+            if (mayLoseStateLater(node, device)) {
+                SimulatedDisk.Snapshot copy = device.disk.takeSnapshot().replaceFiles(isCopiedEarly, earlier);
+                beginLoss(node, "non_atomic_copy", downMillis);
+                restoreSnapshot(device, copy, device.topology);
+                // Files of one directory that do not belong together fail their checksums.
+                device.corrupted |= splitsDirectories;
+                device.hasLostStoreFiles = true;
                 node.markUntrusted();
-            } else {
-                node.hasUndetectedRollback = true;
-            }
-            if (cutsPeer && random.nextBoolean()) {
-                events.scheduleMillis(downMillis + DETECTION_MILLIS, () -> isolatePair(node.machine, lagging));
             }
         });
     }
 
-    /** To its peers, a rollback over unreported syncs is the same as a power loss before them. */
-    private static boolean isProgressUnreported(Map<SimulatedShard, Long> snapshotPositions) {
-        return !snapshotPositions.isEmpty()
-                && snapshotPositions.entrySet().stream()
-                        .noneMatch(entry ->
-                                entry.getKey().isStopped() || entry.getKey().reportedPosition > entry.getValue());
+    /** Later removes the files of one store, or restores their present state, without a flag. */
+    void scheduleStoreLoss(SimulatedNode node, int downMillis) {
+        Device device = node.getDevice();
+        SimulatedDisk.Snapshot source =
+                random.nextBoolean() ? device.disk.takeSnapshot() : SimulatedDisk.Snapshot.EMPTY;
+        String directory = SimulatedShard.getStoreDirectory(random.nextInt(device.topology.shardCount())) + "/";
+        events.scheduleMillis(drawLogUniform(random, 20, 4_000), () -> {
+            if (mayLoseStateLater(node, device)) {
+                beginLoss(node, "store_loss", downMillis);
+                restoreSnapshot(
+                        device,
+                        device.disk.takeSnapshot().replaceFiles(path -> path.startsWith(directory), source),
+                        device.topology);
+                device.hasLostStoreFiles = true;
+            }
+        });
+    }
+
+    /** Installs an empty disk, and then swaps it with the previous one up to three times. */
+    void alternateDisks(SimulatedNode node, int downMillis) {
+        if (mayLoseState(node)) {
+            int shortDownMillis = Math.min(downMillis, MAX_SWAP_DOWN_MILLIS);
+            Device spare = node.getDevice();
+            boolean isSpareUntrusted = node.isUntrusted();
+            beginLoss(node, "replacement", shortDownMillis);
+            node.replaceDevice(false);
+            int swapCount = random.nextInt(1, 4);
+            events.scheduleMillis(
+                    shortDownMillis + random.nextInt(MAX_SWAP_GAP_MILLIS),
+                    () -> scheduleSwap(node, spare, isSpareUntrusted, shortDownMillis, swapCount));
+        }
+    }
+
+    private void scheduleSwap(
+            SimulatedNode node, Device spare, boolean isSpareUntrusted, int downMillis, int swapCount) {
+        if (swapCount == 0 || spare.retired) {
+            scheduleRetirement(spare);
+            return;
+        }
+        Device device = node.getDevice();
+        boolean[] wasUntrusted = {false};
+        OldState state = new OldState("replaced_disk_return", spare.topology, isSpareUntrusted, () -> {
+            wasUntrusted[0] = node.isUntrusted();
+            node.reinstallDevice(spare);
+        });
+        scheduleReturn(node, state, downMillis, false, remainingMillis -> {
+            if (node.getDevice() == spare) {
+                events.scheduleMillis(
+                        remainingMillis + random.nextInt(MAX_SWAP_GAP_MILLIS),
+                        () -> scheduleSwap(node, device, wasUntrusted[0], downMillis, swapCount - 1));
+            } else {
+                scheduleRetirement(spare);
+            }
+        });
+    }
+
+    /**
+     * Lets the node go on, often beside a lagging peer, and then returns it to {@code state}. Without a flag, that needs a
+     * reachable node that has seen a later state. Only one such node is kept reachable, and it may answer late.
+     *
+     * @param isSameDisk a witness can compare {@code state} with the present one
+     * @param onDecided receives the time until the detection, once the return has happened or was left out
+     */
+    private void scheduleReturn(
+            SimulatedNode node, OldState state, int downMillis, boolean isSameDisk, IntConsumer onDecided) {
+        int jurisdiction = node.machine.jurisdiction;
+        Device device = node.getDevice();
+        boolean hasWitnesses = isSameDisk && unrecoveredNodes[jurisdiction] != node;
+        LaterStateObservers observers = new LaterStateObservers(cluster, node);
+        int delayMillis = drawLogUniform(random, 200, 6_000);
+        SimulatedNode lagging = Draws.drawElement(random, cluster.listNodes(jurisdiction));
+        if (lagging != node) {
+            scheduleLag(lagging, random.nextBoolean() ? 0 : random.nextInt(delayMillis / 2), delayMillis - 1);
+        }
+        events.scheduleMillis(delayMillis, () -> {
+            List<SimulatedNode> detectors = observers.finishObservation().stream()
+                    .filter(observer -> hasWitnesses || observer.node.machine.jurisdiction == jurisdiction)
+                    .filter(observer -> isReachableAtStart(observer, node, state.topology))
+                    .map(observer -> observer.node)
+                    .toList();
+            if (!mayLoseStateLater(node, device) || (!state.isFlagged && detectors.isEmpty())) {
+                onDecided.accept(0);
+                return;
+            }
+            int answerDelayMillis =
+                    state.isFlagged || random.nextBoolean() ? 0 : random.nextInt(MAX_ANSWER_DELAY_MILLIS);
+            int detectionMillis = downMillis + answerDelayMillis + DETECTION_MILLIS;
+            beginLoss(node, state.kind, downMillis);
+            state.installation.run();
+            if (state.isFlagged) {
+                node.markUntrusted();
+            } else {
+                node.hasUndetectedRollback = true;
+                Machine detector = Draws.drawElement(random, detectors).machine;
+                cluster.environment.addCount(
+                        detector.jurisdiction == jurisdiction
+                                ? "detections_left_to_peer"
+                                : "detections_left_to_witness",
+                        1);
+                limitContacts(node.machine, List.of(lagging.machine), downMillis + answerDelayMillis);
+                limitContacts(node.machine, List.of(lagging.machine, detector), detectionMillis);
+                IntStream.range(0, Scenario.JURISDICTIONS.size())
+                        .forEach(each -> active.reserveJurisdiction(each, detectionMillis));
+            }
+            if (lagging != node) {
+                limitContacts(lagging.machine, List.of(node.machine), detectionMillis);
+                if (random.nextBoolean()) {
+                    events.scheduleMillis(detectionMillis, () -> isolatePair(node.machine, lagging.machine));
+                }
+            }
+            onDecided.accept(detectionMillis);
+        });
+    }
+
+    /** Makes writes depend on the disk that will forget them. The lagging peer may restart too. */
+    private void scheduleLag(SimulatedNode lagging, int fromMillis, int toMillis) {
+        events.scheduleMillis(fromMillis, () -> {
+            if (active.acceptsFault(lagging.machine.jurisdiction) && cluster.nodes.contains(lagging)) {
+                limitContacts(lagging.machine, List.of(), toMillis - fromMillis);
+                if (random.nextBoolean()) {
+                    lagging.crash(true);
+                }
+            }
+        });
+    }
+
+    private void limitContacts(Machine machine, List<Machine> contacts, int millis) {
+        links.cutLinks(
+                machine.jurisdiction,
+                millis,
+                (from, to) ->
+                        (from == machine && !contacts.contains(to)) || (to == machine && !contacts.contains(from)));
+    }
+
+    /** Returns whether the node, started with {@code topology}, will be in contact with the observer's shard. */
+    private boolean isReachableAtStart(SimulatedShard observer, SimulatedNode node, Topology topology) {
+        if (!isUndisturbed(node)
+                || !isUndisturbed(observer.node)
+                || topology.findLocation(observer.node.nodeId).isEmpty()) {
+            return false;
+        }
+        boolean isWitness = observer.node.machine.jurisdiction != node.machine.jurisdiction;
+        return (!isWitness || active.countFaults(ActiveFaults.NO_JURISDICTION) == 0)
+                && topology.listPartitions(node.nodeId).stream()
+                        .filter(partition -> topology.getShard(partition) == observer.index)
+                        .anyMatch(partition -> isWitness
+                                || topology.listPartitions(observer.node.nodeId).contains(partition));
+    }
+
+    private boolean isUndisturbed(SimulatedNode node) {
+        return node.isRunning()
+                && !node.isLeaving
+                && !node.getDevice().syncFailurePending
+                && !reservedJurisdictions.contains(node.machine.jurisdiction)
+                && active.countFaults(node.machine.jurisdiction) == 0;
+    }
+
+    private void restoreSnapshot(Device device, SimulatedDisk.Snapshot snapshot, Topology topology) {
+        device.disk.restoreSnapshot(snapshot);
+        device.topology = topology;
+        cluster.monitor.residency.observeRestore(device);
+        cluster.membershipChecker.observeRestore(device);
+    }
+
+    /** Returns whether a fault that was prepared on {@code device} may take effect now. */
+    private boolean mayLoseStateLater(SimulatedNode node, Device device) {
+        return node.getDevice() == device && active.acceptsFault(node.machine.jurisdiction) && mayLoseState(node);
     }
 
     /** Leaves the two replicas that lack the latest writes alone, so that they could elect a leader. */
@@ -230,23 +395,12 @@ final class DiskLossInjector {
         return formedJurisdictions[jurisdiction];
     }
 
-    private boolean areAllRunning(int jurisdiction) {
-        return cluster.listNodes(jurisdiction).stream()
-                .allMatch(node -> node.isRunning() && !node.getDevice().syncFailurePending);
-    }
-
-    private int countPeerStarts(SimulatedNode node) {
-        return cluster.listNodes(node.machine.jurisdiction).stream()
-                .filter(peer -> peer != node)
-                .mapToInt(SimulatedNode::getStartCount)
-                .sum();
-    }
-
     private void beginLoss(SimulatedNode node, String kind, int downMillis) {
         int jurisdiction = node.machine.jurisdiction;
         cluster.environment.addCount("disk_loss." + kind, 1);
         active.addFault(jurisdiction, kind + " of " + node.getDevice(), downMillis, node::release);
         node.holdDown(true);
+        node.lossCount++;
         unrecoveredNodes[jurisdiction] = node;
         int lossCount = ++lossCounts[jurisdiction];
         events.scheduleMillis(downMillis + DETECTION_MILLIS, () -> pollRecovery(node, lossCount, List.of()));

@@ -41,7 +41,7 @@ final class FaultInjector implements PlacementTracker.MoveListener {
         random = cluster.environment.createRandom("faults");
         active = new ActiveFaults(cluster.environment);
         links = new NetworkFaultInjector(cluster, active);
-        diskLosses = new DiskLossInjector(cluster, active, links);
+        diskLosses = new DiskLossInjector(cluster, active, links, reservedJurisdictions);
         syncFailures = new SyncFailureInjector(cluster.environment, active);
         clocks = new ClockFaultInjector(cluster, active);
         moveTriggerProbability = drawElement(random, List.of(0.0, 0.1, 0.4));
@@ -197,6 +197,9 @@ final class FaultInjector implements PlacementTracker.MoveListener {
             case DISK_REPLACEMENT -> diskLosses.replaceDisk(node, millis);
             case FLAGGED_RESTORE, UNFLAGGED_RESTORE ->
                 diskLosses.scheduleRestore(node, millis, kind == FaultKind.FLAGGED_RESTORE);
+            case NON_ATOMIC_COPY -> diskLosses.scheduleNonAtomicRestore(node, millis);
+            case STORE_LOSS -> diskLosses.scheduleStoreLoss(node, millis);
+            case REPLACED_DISK_RETURN -> diskLosses.alternateDisks(node, millis);
             case DIRECTORY_COPY -> {
                 for (SimulatedNode each : cluster.listNodes(jurisdiction)) {
                     // A copy of a disk that holds nothing yet is an empty disk.
@@ -211,7 +214,7 @@ final class FaultInjector implements PlacementTracker.MoveListener {
     }
 
     private void holdNodeDown(SimulatedNode node, int millis, boolean losesPower) {
-        active.addFault(node.machine.jurisdiction, node.machine + " down", millis, node::release);
+        active.addOutage(node.machine.jurisdiction, node.machine + " down", millis, node::release);
         node.holdDown(losesPower);
     }
 

@@ -53,8 +53,14 @@ enum FaultKind {
     DISK_REPLACEMENT,
     /** The disk is rolled back, and the node knows that it may be. */
     FLAGGED_RESTORE,
-    /** The disk is rolled back, which only the peers can see. */
+    /** The disk is rolled back, which only peers and witnesses can see. */
     UNFLAGGED_RESTORE,
+    /** The node starts on a copy whose files were read at different times. */
+    NON_ATOMIC_COPY,
+    /** The files of a store vanish or are rolled back, beside an intact log. */
+    STORE_LOSS,
+    /** The node gets an empty disk, and then alternates between its two disks without a flag. */
+    REPLACED_DISK_RETURN,
     /**
      * Up to all data directories of a jurisdiction are copied, so they are untrusted although nothing is lost.
      * An operator runs {@code region recover} if that is needed.

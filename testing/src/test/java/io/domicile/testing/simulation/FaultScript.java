@@ -48,14 +48,14 @@ final class FaultScript {
     private final Recorder recorder = new Recorder(environment);
     private final List<Runnable> linkRepairs = new ArrayList<>();
 
-    private FaultScript(Topology topology, ShardSettings settings) {
+    private FaultScript(Topology topology, ShardSettings settings, List<Integer> growingJurisdictions) {
         SplittableRandom random = environment.createRandom("customers");
         customer = Stream.generate(() -> Customer.drawCustomers(random, 1).getFirst())
                 .filter(candidate -> candidate.issuer() == EU)
                 .findFirst()
                 .orElseThrow();
         Scenario scenario = ScaleSimulation.createScenario(
-                topology, settings, new Scenario.Load(1, 0, 1, 1, 0, 0, 0, 0, 0), List.of(EU));
+                topology, settings, new Scenario.Load(1, 0, 1, 1, 0, 0, 0, 0, 0), growingJurisdictions);
         cluster = new Cluster(environment, scenario, new Monitor(environment, List.of(customer)));
     }
 
@@ -76,7 +76,18 @@ final class FaultScript {
     }
 
     static void runFromFirstStart(Topology topology, ShardSettings settings, Consumer<FaultScript> steps) {
-        FaultScript script = new FaultScript(topology, settings);
+        runScript(new FaultScript(topology, settings, List.of(EU)), steps);
+    }
+
+    /** Runs {@code steps} from the first start of a cluster that has spare machines in the two other jurisdictions. */
+    static void runWithSparesAbroad(Consumer<FaultScript> steps) {
+        runScript(
+                new FaultScript(
+                        ScaleSimulation.createTopology(1, PARTITION_COUNT), ShardSettings.DEFAULT, List.of(US, BR)),
+                steps);
+    }
+
+    private static void runScript(FaultScript script, Consumer<FaultScript> steps) {
         LogCapture.runCapturing(_ -> {}, () -> {
             script.cluster.nodes.forEach(SimulatedNode::start);
             steps.accept(script);

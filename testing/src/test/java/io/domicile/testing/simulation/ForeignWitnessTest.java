@@ -58,6 +58,49 @@ class ForeignWitnessTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void returnToReplacedDiskIsRevealed(int diskIndex) {
+        FaultScript.run(script -> {
+            SimulatedNode node = script.getNode(EU, 0);
+            for (int count = 0; count < 2; count++) {
+                node.holdDown(true);
+                node.replaceDevice(false);
+                node.release();
+                script.waitUntilSettled();
+                script.runForMillis(REPORT_MILLIS);
+            }
+            script.cluster.listNodes(EU).forEach(each -> each.holdDown(true));
+            node.reinstallDevice(node.listDevices().get(diskIndex));
+
+            node.release();
+
+            assertDistrustedBeforeService(script, List.of(node));
+        });
+    }
+
+    /** The later state is known to the former witnesses alone. */
+    @Test
+    void rollbackIsRevealedAfterGrowthAbroad() {
+        FaultScript.runWithSparesAbroad(script -> {
+            script.waitUntilSettled();
+            script.call(EU, script.createCustomer(0));
+            List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+            script.runForMillis(REPORT_MILLIS);
+            Runnable rollback = takeSnapshots(nodes);
+            script.write(EU, "key", "new");
+            script.runForMillis(REPORT_MILLIS);
+            rollback.run();
+            addAllSpares(script, US);
+            addAllSpares(script, BR);
+            nodes.forEach(node -> node.getDevice().topology = script.cluster.maps.getTopology());
+
+            nodes.forEach(SimulatedNode::release);
+
+            assertDistrustedBeforeService(script, nodes);
+        });
+    }
+
     @Test
     void jurisdictionRestartsWhileAllOthersAreDown() {
         FaultScript.run(script -> {
@@ -182,6 +225,17 @@ class ForeignWitnessTest {
                 && cluster.maps.findUnfinishedChange(cluster.nodes) == null);
         script.waitUntilSettled();
         return spares.stream().map(cluster::getNode).toList();
+    }
+
+    private static void addAllSpares(FaultScript script, int jurisdiction) {
+        MapEditor editor = new MapEditor(script.cluster, jurisdiction);
+        for (Machine spare : script.cluster.listSpares(jurisdiction)) {
+            NodeAddress address = new NodeAddress(spare.name, spare.name, 1, 2, 3);
+            String region = Scenario.JURISDICTIONS.get(jurisdiction) + "-" + (spare.region + 1);
+            editor.addEdit("add " + spare, false, (topology, _) -> MapEdits.addNode(topology, region, address));
+        }
+        script.waitUntil(() -> script.cluster.listSpares(jurisdiction).isEmpty());
+        script.runForMillis(5_000);
     }
 
     private static List<Long> listSyncCounts(FaultScript script) {

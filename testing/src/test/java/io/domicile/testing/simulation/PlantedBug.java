@@ -39,7 +39,11 @@ enum PlantedBug {
             Invariant.ONE_HOME,
             Invariant.HISTORY),
     OLD_DISK_UNDETECTED(
-            "core.lease.Heartbeats", "peer.isStale(newSession, reply)", "false", Invariant.ONE_HOME, Invariant.HISTORY),
+            "core.lease.Heartbeats",
+            "peer.getDiskRecord().isStale(newSession, reply, earlierDiskIds)",
+            "false",
+            Invariant.ONE_HOME,
+            Invariant.HISTORY),
     READ_IGNORES_INHERITED_ENTRY(
             "core.raft.Leader", "!log.hasEntryAfter(appliedIndex, ownerKey)", "true", Invariant.HISTORY),
     SERVICE_BEFORE_FIRST_COMMIT(

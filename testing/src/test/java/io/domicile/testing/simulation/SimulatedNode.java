@@ -32,6 +32,9 @@ final class SimulatedNode implements DiskListener {
     /** The disk was rolled back without a flag, and no node has noticed. A witness that is cut off still can. */
     boolean hasUndetectedRollback;
 
+    /** How often the node has lost or distrusted its durable state. */
+    int lossCount;
+
     /** Why the node stopped for its disk, or null. On a retired disk it stays down until {@link #release}. */
     String rejectionReason;
 
@@ -186,6 +189,7 @@ final class SimulatedNode implements DiskListener {
 
     /** Makes the next start treat the disk as possibly old. The node must be down. */
     void markUntrusted() {
+        lossCount++;
         untrusted = true;
     }
 
@@ -222,6 +226,7 @@ final class SimulatedNode implements DiskListener {
 
     @Override
     public void handleOldDisk() {
+        lossCount++;
         hasUndetectedRollback = false;
         shards.forEach(SimulatedShard::distrustDisk);
     }

@@ -37,17 +37,23 @@ import java.util.function.Consumer;
 final class SimulatedShard implements Network {
     private static final long CYCLE_NANOS = 500_000;
 
+    /** Sees each frame as it is delivered. */
+    interface FrameListener {
+        void observeFrame(SimulatedShard sender, SimulatedShard receiver, boolean crossesBorder, ByteString frame);
+    }
+
+    final SimulatedNode node;
+    final int index;
+    final int startNumber;
     final RecordStore store;
     final WriteAheadLog log;
 
-    /** The highest durable position of this shard that a peer has received. */
-    long reportedPosition;
+    /** The ticks at which the log had capacity. */
+    long writableTickCount;
 
     private final Cluster cluster;
     private final Environment environment;
-    private final SimulatedNode node;
     private final Machine machine;
-    private final int index;
     private final SplittableRandom random;
     private final SendQueues sendQueues;
     final Shard shard;
@@ -57,11 +63,13 @@ final class SimulatedShard implements Network {
     private boolean flushScheduled;
     private boolean isNextCycleScheduled;
     private int unansweredCount;
+    private int skippedTickCount;
 
     SimulatedShard(
             Cluster cluster, SimulatedNode node, ShardIdentity identity, SharedLog sharedLog, SplittableRandom random) {
         this.cluster = cluster;
         this.node = node;
+        startNumber = node.getStartCount();
         this.random = random;
         environment = cluster.environment;
         machine = node.machine;
@@ -135,6 +143,11 @@ final class SimulatedShard implements Network {
 
     void setWarmingUp(boolean warmingUp) {
         execute(() -> shard.setWarmingUp(warmingUp));
+    }
+
+    /** Leaves out the next {@code count} ticks. The shard still handles frames and requests. */
+    void skipTicks(int count) {
+        skippedTickCount = count;
     }
 
     void beginShutdown() {
@@ -249,7 +262,6 @@ final class SimulatedShard implements Network {
         } else {
             cluster.traffic.recordMessage(TrafficMeter.Kind.SHARD_FRAMES, machine, to);
         }
-        long durablePosition = log.getDurablePosition();
         int timeSkipCount = cluster.network.timeSkipCount;
         sendQueues.sendFrame(target, lane, frame.size(), () -> {
             // The host discards the frames of a connection that has made no progress for that long.
@@ -268,10 +280,10 @@ final class SimulatedShard implements Network {
                 environment.trace(
                         TraceLevel.FRAMES,
                         () -> to + " receives from " + machine + " " + TraceText.describeFrame(frame, crossesBorder));
+                cluster.frameListeners.forEach(listener -> listener.observeFrame(this, receiver, crossesBorder, frame));
                 if (crossesBorder) {
                     receiver.shard.receiveBorderFrame(node.nodeId, frame);
                 } else {
-                    reportedPosition = Math.max(reportedPosition, durablePosition);
                     Slice buffer = Slice.copyOf(frame);
                     receiver.shard.receivePeerFrame(node.nodeId, buffer);
                     // The server reuses its receive buffer.
@@ -290,6 +302,11 @@ final class SimulatedShard implements Network {
             machine.runTimer(tickEvent);
         } else if (!stopped) {
             environment.events.scheduleMillis(Shard.TICK_MILLIS, tickEvent);
+            if (skippedTickCount > 0) {
+                skippedTickCount--;
+                return;
+            }
+            writableTickCount += log.hasCapacity() ? 1 : 0;
             execute(shard::tick);
         }
     }

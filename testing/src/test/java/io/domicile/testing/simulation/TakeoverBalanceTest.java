@@ -47,7 +47,7 @@ class TakeoverBalanceTest {
             script.cluster.listNodes(EU).forEach(node -> node.findShard(0).setUtilization(percent));
             script.runForMillis(2_000);
 
-            script.getNode(EU, 0).machine.pause();
+            pauseHomeSoThatSecondRegionWins(script);
             script.runForMillis(600);
 
             assertThat(List.of(
@@ -64,7 +64,7 @@ class TakeoverBalanceTest {
             SimulatedNode third = script.getNode(EU, 2);
             script.cluster.listNodes(EU).forEach(node -> node.findShard(0).setUtilization(45));
             script.runForMillis(2_000);
-            script.getNode(EU, 0).machine.pause();
+            pauseHomeSoThatSecondRegionWins(script);
             while (countTakenGroups(script, second) + countTakenGroups(script, third) == 0
                     && script.getNowMillis() < 60_000) {
                 script.runForMillis(1);
@@ -74,6 +74,12 @@ class TakeoverBalanceTest {
             assertThat(script.getCounter(second, "handovers_for_load") + script.getCounter(third, "handovers_for_load"))
                     .isEqualTo(3);
         });
+    }
+
+    /** Survivors with equal logs that campaign at the same time share the groups by the tie-break, without a handover. */
+    private static void pauseHomeSoThatSecondRegionWins(FaultScript script) {
+        script.getNode(EU, 0).machine.pause();
+        script.getNode(EU, 2).findShard(0).skipTicks(45);
     }
 
     private static long countTakenGroups(FaultScript script, SimulatedNode node) {

@@ -1,0 +1,22 @@
+# `--bootstrap` founded a jurisdiction a second time
+
+**Found by** a model that tested the operator's tools.
+
+**Symptom.** With a read-only configuration directory and `--bootstrap` left in the command line, three nodes that started without
+their volumes served an empty jurisdiction. A customer who had moved away was created again, and had two homes.
+
+**Cause.** The marker of the first start was the only memory of it, and could not be deleted.
+
+**Fix.** A session that may create partitions says so to its witnesses. One that remembers another disk of that node calls it
+stale, so the node behaves like any empty one. A late answer stops it too. Witnesses no longer remember a disk that never had
+state, so a jurisdiction that never formed can start again, and empty disks cannot displace the record of the real one.
+
+Refusing the option beside a used directory was rejected: it stops upgraded nodes that keep it, and misses a marker that is
+deployed again.
+
+**Limit.** With one jurisdiction, nothing is left that remembers the first start. If no witness answers within 2.5 s, the empty
+jurisdiction serves until one does.
+
+**Tests.** `BootstrapTest.repeatedBootstrapOfAllRegionsCreatesNoPartition` and `jurisdictionThatNeverFormedCanBootstrapOnOtherDisks`.
+
+**Cost.** Two new fields in disk reports.

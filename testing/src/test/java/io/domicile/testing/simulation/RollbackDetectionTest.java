@@ -1,0 +1,80 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.storage.disk.SimulatedDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code eu-1} is rolled back without a flag. It must not form a quorum with {@code eu-3}, which lacks the same write. */
+class RollbackDetectionTest {
+    private static final int ANSWER_DELAY_MILLIS = 1_800;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void startWaitsForLateAnswer(boolean isFromWitness) {
+        FaultScript.run(script -> {
+            SimulatedNode node = script.getNode(EU, 0);
+            SimulatedNode intact = script.getNode(EU, 1);
+            script.getNode(EU, 2).holdDown(true);
+            if (!isFromWitness) {
+                script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
+            }
+            writeAndRollBack(script, node.getDevice().disk.takeSnapshot());
+            script.healLinks();
+            script.cutLinks((from, to) -> isFromWitness
+                    ? from.jurisdiction != to.jurisdiction
+                    : from == intact.machine || to == intact.machine);
+            if (!isFromWitness) {
+                intact.release();
+            }
+
+            node.release();
+            script.runForMillis(ANSWER_DELAY_MILLIS);
+            script.healLinks();
+            script.runForMillis(5_000);
+
+            if (isFromWitness) {
+                intact.release();
+            }
+            assertWriteSurvives(script);
+        });
+    }
+
+    @Test
+    void restartedPeerRemembersLaterState() {
+        FaultScript.run(script -> {
+            SimulatedNode node = script.getNode(EU, 0);
+            script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
+            SimulatedDisk.Snapshot snapshot = node.getDevice().disk.takeSnapshot();
+            script.write(EU, "key", "seen by all");
+            script.runForMillis(200);
+            script.getNode(EU, 2).holdDown(true);
+            writeAndRollBack(script, snapshot);
+
+            node.release();
+            script.runForMillis(8_000);
+
+            script.getNode(EU, 1).release();
+            assertWriteSurvives(script);
+        });
+    }
+
+    /** Leaves {@code eu-1} and {@code eu-2} down, and {@code eu-3} running. */
+    private static void writeAndRollBack(FaultScript script, SimulatedDisk.Snapshot snapshot) {
+        script.write(EU, "key", "new");
+        script.runForMillis(1_500);
+        script.getNode(EU, 0).holdDown(true);
+        script.getNode(EU, 1).holdDown(true);
+        script.getNode(EU, 0).getDevice().disk.restoreSnapshot(snapshot);
+        script.getNode(EU, 2).release();
+        script.runForMillis(5_000);
+    }
+
+    private static void assertWriteSurvives(FaultScript script) {
+        script.waitUntilSettled();
+        assertThat(script.read(EU, "key")).isEqualTo("new");
+    }
+}
