@@ -369,6 +369,10 @@ abstract class UpgradeIT {
         for (String line : output.lines().toList()) {
             ObjectNode record = (ObjectNode) MAPPER.readTree(line);
             String customerId = record.required("customer").asText();
+            // An earlier release exports no such line. The placements are compared separately.
+            if (record.has("pinned") && !record.has("key")) {
+                continue;
+            }
             if (NAMED_CUSTOMERS.get("br").contains(customerId)) {
                 record.remove("home");
             }
