@@ -41,8 +41,6 @@ public final class Acceptor {
     private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
     private static final int MAX_CLIENT_HELLO_BYTES = 16 << 10;
     private static final ObjectMapper MAPPER = Json.createMapper();
-    private static final Welcome WELCOME =
-            Welcome.newBuilder().setFormatVersion(Connection.FORMAT_VERSION).build();
 
     private final TlsContexts tls;
     private final TopologySource topologySource;
@@ -134,9 +132,9 @@ public final class Acceptor {
 
     private void checkProtocol(Topology topology, Identity peer, Hello hello) throws HandshakeException {
         require(
-                hello.getFormatVersion() == Connection.FORMAT_VERSION,
+                hello.getFormatVersion() == Connection.getFormatVersion(hello.getKind()),
                 "format version " + hello.getFormatVersion() + " is not supported; this node speaks version "
-                        + Connection.FORMAT_VERSION);
+                        + Connection.getFormatVersion(hello.getKind()));
         require(
                 hello.getKind() != ConnectionKind.UNRECOGNIZED,
                 "connection kind " + hello.getKindValue() + " is unknown");
@@ -181,18 +179,22 @@ public final class Acceptor {
         if (!topologySource.isRevoked(peer) && hello.getMaps().getMapsJsonCount() > 0) {
             topologySource.offerMaps(MapOffers.parseMaps(hello.getMaps(), peer, tls.getIdentity()));
         }
-        return WELCOME.toBuilder()
+        return startWelcome(hello)
                 .setMaps(MapOffers.createReply(topology, tls.getIdentity(), peer, hello.getMaps()))
                 .build();
     }
 
+    private static Welcome.Builder startWelcome(Hello hello) {
+        return Welcome.newBuilder().setFormatVersion(Connection.getFormatVersion(hello.getKind()));
+    }
+
     private Welcome createWelcome(Topology topology, Hello hello) {
         return isBootstrap(hello)
-                ? WELCOME.toBuilder()
+                ? startWelcome(hello)
                         .setTopologyJson(MAPPER.valueToTree(topology).toString())
                         .setClusterSecret(clusterSecret)
                         .build()
-                : WELCOME;
+                : startWelcome(hello).build();
     }
 
     private static void sendLastFrame(Channel channel, Welcome welcome) {
@@ -245,7 +247,7 @@ public final class Acceptor {
                 checkMembership(topology, peer, hello);
             } catch (HandshakeException e) {
                 LOG.warn("Refused a connection from {}: {}", channel.remoteAddress(), e.getMessage());
-                Welcome refusal = WELCOME.toBuilder()
+                Welcome refusal = startWelcome(hello)
                         .setRefusal(String.valueOf(e.getMessage()))
                         .build();
                 sendLastFrame(channel, refusal);
@@ -276,7 +278,8 @@ public final class Acceptor {
             if (topologySource.isRevoked(connection.getPeer())) {
                 sendLastFrame(
                         channel,
-                        WELCOME.toBuilder()
+                        Welcome.newBuilder()
+                                .setFormatVersion(welcome.getFormatVersion())
                                 .setRefusal(connection.getPeer().describeRevocation())
                                 .build());
                 return;

@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An authenticated connection whose handshake is complete. Only its event loop may use it. */
 public final class Connection {
-    /** The version of the handshake and of every frame that follows it. */
+    /** The version of a client's handshake and of every frame that follows it. */
     public static final int FORMAT_VERSION = 3;
+
+    /** The same between nodes. */
+    private static final int NODE_FORMAT_VERSION = 4;
 
     /**
      * A larger frame or message is sent in fragments and is not copied, so its bytes must never change. On a client's
@@ -55,6 +58,10 @@ public final class Connection {
         writer = new FrameWriter(records::writeRecord);
         keepsOrder = hello.getKind() != ConnectionKind.CONNECTION_KIND_CLIENT;
         fragments = new FragmentQueue(channel, !keepsOrder, writer, this::finishFragment);
+    }
+
+    static int getFormatVersion(ConnectionKind kind) {
+        return kind == ConnectionKind.CONNECTION_KIND_CLIENT ? FORMAT_VERSION : NODE_FORMAT_VERSION;
     }
 
     public Channel getChannel() {

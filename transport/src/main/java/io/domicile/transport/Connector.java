@@ -219,6 +219,7 @@ public final class Connector {
 
     private static Hello.Builder createHello(Topology topology, ConnectionKind kind) {
         return createHello()
+                .setFormatVersion(Connection.getFormatVersion(kind))
                 .setKind(kind)
                 .setPartitionCount(topology.partitionCount())
                 .setShardCount(topology.shardCount());
@@ -290,9 +291,9 @@ public final class Connector {
                 throw new HandshakeException(
                         "node " + peer.name() + " refused the connection: " + welcome.getRefusal());
             }
-            if (welcome.getFormatVersion() != Connection.FORMAT_VERSION) {
+            if (welcome.getFormatVersion() != hello.getFormatVersion()) {
                 throw new HandshakeException("node " + peer.name() + " speaks format version "
-                        + welcome.getFormatVersion() + ", not " + Connection.FORMAT_VERSION);
+                        + welcome.getFormatVersion() + ", not " + hello.getFormatVersion());
             }
             promise.trySuccess(finishHandshake(new Connection(context.channel(), peer, hello), welcome));
         }

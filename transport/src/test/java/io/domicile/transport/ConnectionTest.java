@@ -48,6 +48,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Connects to an echoing node {@code eu-1-0} over loopback. */
 @Timeout(60)
@@ -233,8 +235,9 @@ class ConnectionTest {
                 .hasMessageContaining("the initiator has 6 partitions and 3 shards; this node has 6 and 2");
     }
 
-    @Test
-    void explainsAFormatVersionMismatch() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"CONNECTION_KIND_CLIENT, 99", "CONNECTION_KIND_PEER, 3"})
+    void explainsAFormatVersionMismatch(ConnectionKind kind, int version) throws Exception {
         TlsContexts tls = TlsContexts.createLocal(eu.issueCredentials(APP));
         CompletableFuture<Welcome> welcome = new CompletableFuture<>();
         Channel channel = new Bootstrap()
@@ -256,9 +259,10 @@ class ConnectionTest {
                 .channel();
 
         channel.writeAndFlush(Frames.encodeFrame(
-                channel.alloc(), Hello.newBuilder().setFormatVersion(99).build()));
+                channel.alloc(),
+                Hello.newBuilder().setKind(kind).setFormatVersion(version).build()));
 
-        assertThat(welcome.get().getRefusal()).contains("format version 99 is not supported");
+        assertThat(welcome.get().getRefusal()).contains("format version " + version + " is not supported");
         assertThat(welcome.get().getClusterSecret().size()).isZero();
         channel.closeFuture().sync();
     }
