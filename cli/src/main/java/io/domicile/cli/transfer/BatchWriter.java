@@ -2,6 +2,7 @@ package io.domicile.cli.transfer;
 
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.transfer.ImportWindow.Batch;
 import io.domicile.client.BlockingClient;
 import io.domicile.client.DomicileClient;
@@ -9,6 +10,7 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.RequestOptions;
 import io.domicile.client.ScanQuery;
+import io.domicile.protocol.Topology;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -17,7 +19,7 @@ class BatchWriter {
     private final Router router;
 
     /** Locating a region merges the clients' maps, which costs more than a small batch. */
-    private final Map<String, String> jurisdictionsByRegion = new ConcurrentHashMap<>();
+    private final Map<String, Topology.Location> locationsByHome = new ConcurrentHashMap<>();
 
     BatchWriter(Router router) {
         this.router = router;
@@ -28,7 +30,9 @@ class BatchWriter {
         String home = batch.target().home();
         try {
             router.selectJurisdiction(
-                    home == null ? Router.getIssuer(batch.target().customerId()) : getJurisdictionOfRegion(home));
+                    home == null
+                            ? Router.getIssuer(batch.target().customerId())
+                            : locateHome(home).jurisdiction().name());
         } catch (CommandException unknownRegion) {
             // The line selects nothing, and writeBatch reports it.
         }
@@ -43,12 +47,23 @@ class BatchWriter {
                     () -> router.routeClient(customerId, client -> createAndWrite(client, batch, client.getRegion())));
         } else {
             // No hint is followed: the line says in which jurisdiction its contents belong.
-            Retries.sendRequest(() -> createAndWrite(router.getClient(getJurisdictionOfRegion(home)), batch, home));
+            Topology.Location location = locateHome(home);
+            Retries.sendRequest(() -> createAndWrite(
+                    router.getClient(location.jurisdiction().name()),
+                    batch,
+                    location.getRegion().name()));
         }
     }
 
-    private String getJurisdictionOfRegion(String region) {
-        return jurisdictionsByRegion.computeIfAbsent(region, router::getJurisdictionOfRegion);
+    /** Returns the region named {@code home}, or the one that has replaced it since the line was exported. */
+    Topology.Location locateHome(String home) {
+        return locationsByHome.computeIfAbsent(home, _ -> {
+            Topology topology = router.getTopology();
+            return topology.listRegions().stream()
+                    .filter(location -> location.getRegion().formerNames().contains(home))
+                    .findFirst()
+                    .orElseGet(() -> ClusterDirectory.locateRegion(topology, home));
+        });
     }
 
     /** Most imported customers are new, so it tries the creation first. */

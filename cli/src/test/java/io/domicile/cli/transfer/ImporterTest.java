@@ -84,15 +84,32 @@ class ImporterTest {
                 .isLessThan(linkBytesPerSecond * Retries.REQUEST_TIMEOUT.toSeconds() / 2);
     }
 
-    private void runImport(String text, Consumer<Batch> batchConsumer) throws IOException {
+    @Test
+    void resolvesHomeInReplacedRegion() {
+        try (Router router = createRouter()) {
+            assertThat(new BatchWriter(router)
+                            .locateHome("former-2")
+                            .getRegion()
+                            .name())
+                    .isEqualTo("eu-2");
+        }
+    }
+
+    /** The router connects only for a request, and the tests send none. */
+    private Router createRouter() {
         List<Topology.Region> regions = IntStream.rangeClosed(1, Topology.REGION_COUNT)
                 .mapToObj(id -> new Topology.Region(
-                        "eu-" + id, List.of(new Topology.Node(id, "node-" + id, "127.0.0." + id, 1, 2, 3))))
+                        "eu-" + id,
+                        List.of(new Topology.Node(id, "node-" + id, "127.0.0." + id, 1, 2, 3)),
+                        List.of("former-" + id)))
                 .toList();
         Topology topology = new Topology("cluster", 1, 1, List.of(new Topology.Jurisdiction("eu", regions)), List.of());
-        // The router connects only for a request, and the writer sends none.
-        try (Router router = Router.connectDirectory(
-                new ClusterDirectory(directory, topology), null, Role.APP, UnaryOperator.identity())) {
+        return Router.connectDirectory(
+                new ClusterDirectory(directory, topology), null, Role.APP, UnaryOperator.identity());
+    }
+
+    private void runImport(String text, Consumer<Batch> batchConsumer) throws IOException {
+        try (Router router = createRouter()) {
             LineReader input = new LineReader(
                     new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)), ImportWindow.MAX_LINE_BYTES);
             Console console = new Console(InputStream.nullInputStream(), System.out, System.err);
