@@ -2,8 +2,6 @@ package io.domicile.core;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.domicile.core.partition.GroupStorage;
-import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.ReplicaLifecycle;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.Session;
@@ -51,11 +49,7 @@ final class LogReplay {
                 peers.get(record.getPeerDisk().getNodeId()).getDiskRecord().restoreRecord(record.getPeerDisk());
                 return;
             }
-            Partition partition = lifecycle.openForReplay(record.getPartition(), record.getReplicaId());
-            if (partition != null) {
-                GroupStorage.replayRecord(
-                        record, partition.getGroups().get(record.getHome()).getReplayer());
-            }
+            lifecycle.replayRecord(record);
         } catch (InvalidProtocolBufferException | MalformedMessageException e) {
             throw new IllegalStateException("a write-ahead log record with a valid checksum does not decode", e);
         }

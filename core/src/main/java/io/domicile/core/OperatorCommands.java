@@ -134,6 +134,9 @@ final class OperatorCommands {
                 .setEndsReconciliation(
                         group.isReconciling() && !group.getMembership().getReconciling())
                 .setElectable(group.isElectable())
+                .setMembership(group.getMembership())
+                .setLastTerm(group.getLastTerm())
+                .setLastIndex(group.getLastIndex())
                 .setAppliedIndex(partition.getAppliedIndex(group));
         Leader leadership = group.getLeader();
         Topology.Replica leader = group.getRemoteLeader();
@@ -161,10 +164,7 @@ final class OperatorCommands {
             for (int region = 0; region < Topology.REGION_COUNT; region++) {
                 report.addVoterIds(partition.getOldestVoterId(region));
             }
-            report.setVoting(!partition.isRecovering()
-                    && memberships.stream()
-                            .allMatch(membership ->
-                                    membership.getVoters(localShard.getRegion()).getReplicaId() == localId));
+            report.setVoting(partition.isVoting());
         }
         return report;
     }

@@ -5,6 +5,7 @@ import io.domicile.core.merge.CatchUp;
 import io.domicile.core.move.BorderInbox;
 import io.domicile.core.move.MoveDriver;
 import io.domicile.core.partition.Bootstrap;
+import io.domicile.core.partition.Departures;
 import io.domicile.core.partition.HolderRegistry;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
@@ -31,6 +32,7 @@ final class PeerInbox {
     private final PeerFrameReader peerFrame;
     private final Heartbeats heartbeats;
     private final Bootstrap bootstrap;
+    private final Departures departures;
     private final HolderRegistry holders;
     private final CatchUp catchUp;
     private final Scrubber scrubber;
@@ -46,6 +48,7 @@ final class PeerInbox {
             PeerFrameReader peerFrame,
             Heartbeats heartbeats,
             Bootstrap bootstrap,
+            Departures departures,
             HolderRegistry holders,
             CatchUp catchUp,
             Scrubber scrubber,
@@ -59,6 +62,7 @@ final class PeerInbox {
         this.peerFrame = peerFrame;
         this.heartbeats = heartbeats;
         this.bootstrap = bootstrap;
+        this.departures = departures;
         this.holders = holders;
         this.catchUp = catchUp;
         this.scrubber = scrubber;
@@ -127,6 +131,8 @@ final class PeerInbox {
             case HASH_REQUEST, HASH_REPLY, COMPARISON_REQUEST -> scrubber.receive(partition, from, body);
             case BOOTSTRAP_QUERY -> bootstrap.receiveQuery(partition, from, body.getBootstrapQuery());
             case BOOTSTRAP_REPLY -> bootstrap.receiveReply(partition, from, body.getBootstrapReply());
+            case DEPARTURE_QUERY -> departures.receiveQuery(partition, from);
+            case DEPARTURE_CONFIRMATION -> departures.receiveConfirmation(partition);
             case ERASURE_REQUEST -> moveDriver.receiveErasureRequest(from, body.getErasureRequest());
             case ERASURE_REPLY ->
                 moveDriver.receiveStatement(from.id(), from.peer().getDiskId(), body.getErasureReply());

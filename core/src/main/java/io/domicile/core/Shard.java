@@ -252,7 +252,8 @@ public final class Shard {
         components.health.checkDiskSpace(components.localShard);
         components.bootstrap.tick();
         components.holders.tick();
-        components.recovery.admitEmptyDisks();
+        components.recovery.advancePlans();
+        components.departures.sendQueries();
         if (components.customers.pollNewRepair()) {
             components.purger.requestPurge();
         }

@@ -43,8 +43,8 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
     }
 
     @Override
-    public boolean isRecoveryCommanded() {
-        return shard.getComponents().recovery.isOrdered();
+    public boolean isRecoveryCommanded(Partition partition) {
+        return shard.getComponents().recovery.isOrdered(partition);
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.domicile.core.partition.Bootstrap;
 import io.domicile.core.partition.CachePrefill;
 import io.domicile.core.partition.Checkpointer;
 import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.Departures;
 import io.domicile.core.partition.GroupFactory;
 import io.domicile.core.partition.HolderRegistry;
 import io.domicile.core.partition.LogRetention;
@@ -79,6 +80,7 @@ final class ShardComponents {
     final Heartbeats heartbeats;
     final Witnesses witnesses;
     final Bootstrap bootstrap;
+    final Departures departures;
     final HolderRegistry holders;
     final RecoveryCoordinator recovery;
     final Checkpointer checkpointer;
@@ -141,12 +143,15 @@ final class ShardComponents {
                 volume,
                 partitions,
                 peers,
+                durability,
+                incarnations,
                 customers,
                 purger,
                 callbacks,
                 replicas ->
                         new Partition(clock, counters, health, replicas, customers, waitList, groupFactory, callbacks));
         bootstrap = new Bootstrap(localShard, session, partitions);
+        departures = new Departures(localShard, partitions, lifecycle);
         holders = new HolderRegistry(localShard, clock, counters, partitions, peers, lifecycle);
 
         catchUp = createCatchUp(host, random);
@@ -274,10 +279,10 @@ final class ShardComponents {
                 random,
                 counters,
                 health,
-                durability,
                 incarnations,
                 session,
                 partitions,
+                lifecycle,
                 customers,
                 catchUp,
                 border,
@@ -323,6 +328,7 @@ final class ShardComponents {
                 new PeerFrameReader(validator),
                 heartbeats,
                 bootstrap,
+                departures,
                 holders,
                 catchUp,
                 scrubber,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.domicile.client.DomicileClient;
 import io.domicile.core.host.DiskListener;
+import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
@@ -249,6 +250,7 @@ public final class DomicileServer implements AutoCloseable {
             shards.forEach(shard -> shard.updateTopology(topology, dialTopology));
         });
         holder.addListener(this::handleTopologyChange);
+        holder.setExclusionListener(() -> stopWithReason(TopologyHolder.describeExclusion(setup.node)));
         ShardDiskListener listener = new ShardDiskListener();
         shards.forEach(shard -> shard.start(listener));
         listener.durableStarts.acquireUninterruptibly(shards.size());
@@ -329,6 +331,9 @@ public final class DomicileServer implements AutoCloseable {
     private CompletableFuture<Void> prepareRecovery(ForcedRebuild order) {
         return surveyor.thenCompose(Surveyor::surveyShards).thenCompose(survey -> {
             RecoveryGuard.requireJustified(order, survey);
+            if (!order.getMapJson().isEmpty()) {
+                return holder.installOwnMap(RecoveryProcedure.decodeMap(order));
+            }
             return order.getStart() ? CompletableFuture.completedFuture(null) : restoreRevocations(order);
         });
     }

@@ -1,6 +1,7 @@
 package io.domicile.server;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.domicile.core.catalog.MapEdits;
 import io.domicile.protocol.Topology;
 import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.StrictJson;
@@ -55,6 +56,7 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
             Thread.ofPlatform().name("topology").daemon().factory());
     private final List<Runnable> revocationListeners = new CopyOnWriteArrayList<>();
     private volatile Topology current;
+    private volatile Runnable exclusionListener = () -> {};
 
     /** Includes the maps that are not durable yet, so that a full or hung disk delays no revocation. */
     private volatile Topology newest;
@@ -103,6 +105,10 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
                 + " it under a new name with an empty data directory";
     }
 
+    static String describeExclusion(Topology.Node node) {
+        return "the map after a 'region recover' lacks this node, so " + describeRemoval(node);
+    }
+
     @Override
     public Topology getTopology() {
         return current;
@@ -128,6 +134,11 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
         preparers.add(preparer);
     }
 
+    /** Sets the action for a newer map that lacks this node, which a recovery has therefore given up. */
+    void setExclusionListener(Runnable listener) {
+        exclusionListener = listener;
+    }
+
     /** Calls {@code listener} with each new topology, once {@link #getTopology} returns it. */
     void addListener(Consumer<Topology> listener) {
         listeners.add(listener);
@@ -147,6 +158,14 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
         } catch (RejectedExecutionException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    /** Like {@link #installMap}, for a source that may supply only the map of this node's jurisdiction. */
+    CompletableFuture<Void> installOwnMap(Topology.Jurisdiction map) {
+        return map.name().equals(current.locateNode(nodeId).jurisdiction().name())
+                ? installMap(map)
+                : CompletableFuture.failedFuture(
+                        new IllegalArgumentException("the map is that of jurisdiction " + map.name()));
     }
 
     /** Completes once this node durably refuses {@code users}. The map keeps its version. */
@@ -177,8 +196,14 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
             if (merged.equals(current)) {
                 return;
             }
-            if (!merged.getNode(nodeId).name().equals(current.getNode(nodeId).name())) {
-                throw new IllegalArgumentException("it gives node id " + nodeId + " another name");
+            String nodeName = current.getNode(nodeId).name();
+            if (merged.findNode(nodeId)
+                    .filter(node -> node.name().equals(nodeName))
+                    .isEmpty()) {
+                exclusionListener.run();
+                // The stored removal prevents every later start, at which the node might not reach the newer map.
+                writeFile(current.withJurisdiction(MapEdits.markRemoved(current, nodeName)));
+                throw new IllegalArgumentException("it lacks node " + nodeName + " with id " + nodeId);
             }
             writeFile(merged);
         } catch (IOException | RuntimeException e) {

@@ -3,6 +3,7 @@ package io.domicile.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig.AddressOverride;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,6 +67,21 @@ class TopologyHolderTest {
 
             assertThat(holder.getTopology()).isEqualTo(initial);
         }
+    }
+
+    @Test
+    void stopsForGoodOnNewerMapWithoutItsNode() throws IOException {
+        Topology grown = initial.withJurisdiction(grownMap);
+        Topology.Jurisdiction restored = initial.jurisdictions().getFirst();
+        AtomicBoolean isExcluded = new AtomicBoolean();
+        try (TopologyHolder holder = new TopologyHolder(directory, grown, 9)) {
+            holder.setExclusionListener(() -> isExcluded.set(true));
+            holder.offerMaps(List.of(new Topology.Jurisdiction(
+                    restored.name(), restored.regions(), MapRanges.getFirstVersion(1), restored.replicas())));
+        }
+
+        assertThat(isExcluded).isTrue();
+        assertThatThrownBy(() -> new TopologyHolder(directory, grown, 9)).hasMessageContaining("was removed");
     }
 
     @Test

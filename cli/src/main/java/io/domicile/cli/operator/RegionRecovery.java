@@ -13,6 +13,7 @@ import io.domicile.client.ShardReport;
 import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.server.admin.JurisdictionHealth;
@@ -99,6 +100,16 @@ final class RegionRecovery {
 
     /** Returns once every group serves, which can take as long as copying one region. */
     Result recoverRegions(boolean acceptsDataLoss, RecoveryEvidence evidence) {
+        try {
+            return previewOrRecover(acceptsDataLoss, evidence);
+        } catch (RecoveryProcedure.BlockedException e) {
+            throw new CommandException(CommandException.UNAVAILABLE, String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    private Result previewOrRecover(boolean acceptsDataLoss, RecoveryEvidence evidence) {
+        // A restored node may give the client a map that lacks the nodes that were added later.
+        router.getClient(jurisdiction).updateTopology(router.getTopology());
         waitForElections();
         JurisdictionReports current = JurisdictionReports.fetch(router, jurisdiction);
         if (isServing(current.health())) {
@@ -123,6 +134,7 @@ final class RegionRecovery {
                 .map(time -> time.truncatedTo(ChronoUnit.SECONDS).toString())
                 .orElse(null);
         String possibleLoss = describePossibleLoss(nodeNames, erased.size())
+                + describeRemovedHolders(reports)
                 + (newestWriteAt == null
                         ? "\nNo disk states the time of its newest write."
                         : "\nThe newest surviving write is from " + newestWriteAt + ".");
@@ -150,11 +162,7 @@ final class RegionRecovery {
                 erased);
         procedure.addForeignErasures(erasedAbroad);
         procedure.addRevokedUsers(evidence.listRevokedUsers());
-        try {
-            runProcedure(procedure, current.reports());
-        } catch (RecoveryProcedure.BlockedException e) {
-            throw new CommandException(CommandException.UNAVAILABLE, String.valueOf(e.getMessage()), e);
-        }
+        runProcedure(procedure, current.reports());
         return new Result(
                 jurisdiction,
                 false,
@@ -191,9 +199,13 @@ final class RegionRecovery {
         List<ShardReport> answers = firstReports;
         while (true) {
             List<RecoveryProcedure.Report> reports = requireAllNodes(answers);
-            ForcedRebuild order = procedure.planOrder(reports);
+            ForcedRebuild order = procedure.planOrder(router.getTopology(), reports);
             JurisdictionHealth health = JurisdictionHealth.create(router.getTopology(), jurisdiction, answers);
-            if (order == null && isServing(health)) {
+            // Until the new map is published, a change of nodes could repeat the version of a lost map.
+            boolean isMapPublished = reports.stream()
+                    .allMatch(report -> report.status().getRecovery().getMapVersion()
+                            >= MapRanges.getFirstVersion(procedure.getIncarnation()));
+            if (order == null && isServing(health) && isMapPublished) {
                 return;
             }
             Set<String> awaited = procedure.listAwaitedJurisdictions(reports);
@@ -221,16 +233,20 @@ final class RegionRecovery {
         return health.serving() && health.catalogAvailable();
     }
 
-    /** A leader is elected only with the votes of all replicas. Returns the statuses of the shards that answered. */
+    /** Any node may have a replica that only a lost map lists. Returns the statuses of the shards that answered. */
     private List<RecoveryProcedure.Report> requireAllNodes(List<ShardReport> reports) {
-        List<String> missing = reports.stream()
-                .filter(report -> report.status().isEmpty())
-                .map(ShardReport::nodeName)
-                .distinct()
-                .filter(name -> !router.getTopology()
-                        .listPartitions(router.findNode(name).id())
-                        .isEmpty())
+        Topology topology = router.getTopology();
+        List<RecoveryProcedure.Report> answers = JurisdictionHealth.listAnswers(topology, reports).stream()
+                .filter(answer -> topology.getNode(answer.nodeId()).state() != Topology.NodeState.REMOVED)
                 .toList();
+        List<String> missing =
+                RecoveryProcedure.listSilentNodes(
+                                topology,
+                                topology.findJurisdiction(jurisdiction).orElseThrow(),
+                                answers)
+                        .stream()
+                        .map(Topology.Node::name)
+                        .toList();
         if (reports.isEmpty() || !missing.isEmpty()) {
             throw new CommandException(
                     CommandException.UNAVAILABLE,
@@ -238,7 +254,7 @@ final class RegionRecovery {
                             .formatted(
                                     missing.isEmpty() ? "jurisdiction " + jurisdiction : String.join(", ", missing)));
         }
-        return JurisdictionHealth.listAnswers(router.getTopology(), reports);
+        return answers;
     }
 
     private void requireRecoveryNeeded(List<RecoveryProcedure.Report> reports) {
@@ -247,8 +263,9 @@ final class RegionRecovery {
                 "SURVIVOR " + survivor.getRegion().name()
                         + " has no intact replica; name a region that still has its disks, or restored ones");
         requireArgument(
-                RecoveryProcedure.isNeeded(reports),
+                RecoveryProcedure.isNeeded(router.getTopology(), reports),
                 "no partition of " + jurisdiction + " has lost state in two regions; see 'status'");
+        RecoveryProcedure.requireRecoverable(router.getTopology(), reports);
     }
 
     private String describePossibleLoss(List<String> nodeNames, int erasureCount) {
@@ -266,5 +283,22 @@ final class RegionRecovery {
                         nodeNames.isEmpty() ? "two regions" : String.join(", ", nodeNames),
                         survivor.getRegion().name(),
                         erasureCount);
+    }
+
+    private String describeRemovedHolders(List<RecoveryProcedure.Report> reports) {
+        Topology topology = router.getTopology();
+        List<String> nodeNames = reports.stream()
+                .flatMap(report -> report.status().getHoldersList().stream())
+                .filter(holder -> !holder.getRetired())
+                .flatMap(holder -> topology.findNode(holder.getNodeId()).stream())
+                .filter(node -> node.state() == Topology.NodeState.REMOVED)
+                .map(Topology.Node::name)
+                .distinct()
+                .sorted()
+                .toList();
+        return nodeNames.isEmpty()
+                ? ""
+                : "\nThe disks of the removed nodes " + String.join(", ", nodeNames)
+                        + " take no part. Destroy and retire them afterwards.";
     }
 }

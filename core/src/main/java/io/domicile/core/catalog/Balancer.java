@@ -59,7 +59,7 @@ public final class Balancer {
         return draft.build();
     }
 
-    /** Voter ids are committed and only rise, so a report of any age is evidence. */
+    /** Voter ids are committed, and fall only after the voter has left the map, so a report of any age is evidence. */
     private static void pruneFinishedMoves(MapDraft draft, List<NodeReport> reports) {
         for (NodeReport report : reports) {
             for (ReplicaReport replica : report.getReplicasList()) {
@@ -86,8 +86,19 @@ public final class Balancer {
                                 !isBusy(targetId) && hasDiskSpace(targetId) && !draft.isListed(partition, targetId))
                         .map(targetId -> new Move(partition, source.id(), targetId))
                         .toList();
-                selectMove(moves, region).ifPresent(move -> loads.startMove(partition, region, move.targetId()));
+                selectMove(moves, region)
+                        .ifPresentOrElse(
+                                move -> loads.startMove(partition, region, move.targetId()),
+                                () -> revertMove(partition, region));
             }
+        }
+    }
+
+    /** Returns a partition whose target is down to a source of that move, if every possible target is such a source. */
+    private void revertMove(int partition, int region) {
+        List<Integer> targetIds = listTargets(region);
+        if (!targetIds.isEmpty() && targetIds.stream().allMatch(targetId -> draft.isListed(partition, targetId))) {
+            draft.removeNewest(partition, region);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.domicile.core.catalog;
 
 import io.domicile.protocol.Clock;
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.Topology.Jurisdiction;
 import io.domicile.protocol.wire.Holder;
@@ -30,7 +31,6 @@ public final class CatalogAgent {
     /** The shard counter of the time during which client requests waited for the shard's thread. */
     public static final String BACKLOG_COUNTER = "client_backlog_millis";
 
-    private static final long MAP_VERSIONS_PER_INCARNATION = 1_000_000_000;
     private static final Logger LOG = LoggerFactory.getLogger(CatalogAgent.class);
 
     private final int nodeId;
@@ -93,13 +93,17 @@ public final class CatalogAgent {
                         / Math.max(1, statuses.size()))
                 .setStoredBytes(
                         statuses.stream().mapToLong(ShardStatus::getStoredBytes).sum());
-        statuses.forEach(status -> report.addAllReplicas(status.getReplicasList()));
+        statuses.forEach(
+                status -> report.addAllReplicas(status.getReplicasList()).setDiskId(status.getDiskId()));
         statuses.stream()
                 .flatMap(status -> status.getHoldersList().stream())
                 .filter(holder -> !holder.getRetired())
+                .distinct()
+                .forEach(report::addHolders);
+        report.addAllHolderNodeIds(report.getHoldersList().stream()
                 .map(Holder::getNodeId)
                 .distinct()
-                .forEach(report::addHolderNodeIds);
+                .toList());
         return report.build();
     }
 
@@ -129,7 +133,7 @@ public final class CatalogAgent {
         ClusterView view = monitor.observe(map, reports, getNowMillis());
         logNewDeadNodes(topology, view);
         // Clients and other jurisdictions may hold maps that this one lost, and would ignore lower versions.
-        long minVersion = incarnation * MAP_VERSIONS_PER_INCARNATION;
+        long minVersion = MapRanges.getFirstVersion(incarnation);
         Jurisdiction next = map.version() < minVersion
                 ? new MapDraft(topology, map).build(minVersion)
                 : Balancer.planMap(topology, map, view, settings);

@@ -1,11 +1,14 @@
 package io.domicile.core.catalog;
 
+import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.NodeReport;
 import io.domicile.protocol.wire.ReplicaReport;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a {@link NodeMonitor} has concluded about the nodes of one jurisdiction. A node that has been silent for less
@@ -30,6 +33,16 @@ public record ClusterView(
         return liveNodeIds.contains(nodeId);
     }
 
+    /** Returns whether {@code nodeId} is live, and a trusted voter in all three groups of {@code partition}. */
+    boolean isVoting(int nodeId, int partition) {
+        return streamLiveReplicas(partition, id -> id == nodeId).anyMatch(ReplicaReport::getVoting);
+    }
+
+    /** Returns whether a live replica leads or closely follows all three groups of {@code partition}. */
+    boolean isServing(int partition) {
+        return streamLiveReplicas(partition, _ -> true).anyMatch(replica -> !replica.getLagging());
+    }
+
     public double getWorkRate(int partition, int region) {
         return workRates.getOrDefault(new Slot(partition, region), 0.0);
     }
@@ -51,5 +64,25 @@ public record ClusterView(
                 || reports.stream()
                         .flatMap(report -> report.getReplicasList().stream())
                         .anyMatch(replica -> !currentPartitions.contains(replica.getPartition()));
+    }
+
+    /** Lists the disks of {@code nodeId} that a live node lists as holders, except the one on which that node last ran. */
+    List<Long> listReplacedDiskIds(int nodeId) {
+        return reports.stream()
+                .filter(report -> isLive(report.getNodeId()))
+                .flatMap(report -> report.getHoldersList().stream())
+                .filter(holder -> holder.getNodeId() == nodeId)
+                .map(Holder::getDiskId)
+                .distinct()
+                .filter(diskId -> reports.stream()
+                        .noneMatch(report -> report.getNodeId() == nodeId && report.getDiskId() == diskId))
+                .toList();
+    }
+
+    private Stream<ReplicaReport> streamLiveReplicas(int partition, IntPredicate nodeIdFilter) {
+        return reports.stream()
+                .filter(report -> isLive(report.getNodeId()) && nodeIdFilter.test(report.getNodeId()))
+                .flatMap(report -> report.getReplicasList().stream())
+                .filter(replica -> replica.getPartition() == partition);
     }
 }

@@ -1,5 +1,6 @@
 package io.domicile.core.catalog;
 
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.Topology.Jurisdiction;
 import io.domicile.protocol.Topology.Node;
@@ -92,14 +93,25 @@ final class MapDraft {
 
     void appendReplica(int partition, int nodeId, int region) {
         List<Replica> listed = getReplicas(partition);
-        listed.add(new Replica(listed.getLast().id() + 1, nodeId, region));
+        int replicaId = Math.max(listed.getLast().id() + 1, MapRanges.getFirstReplicaId(original));
+
+        listed.add(new Replica(replicaId, nodeId, region));
         changed = true;
     }
 
-    /** Removes the replicas of a region that {@code voterId} has replaced. The newest one always stays. */
+    /** Reverts the last move of {@code partition} in {@code region}, which must have an older replica. */
+    void removeNewest(int partition, int region) {
+        changed |= getReplicas(partition).remove(getNewest(partition, region));
+    }
+
+    /** Removes the replicas of a region that {@code voterId} has replaced, unless that voter has left or its node is removed. */
     void removeReplaced(int partition, int region, int voterId) {
-        int limit = Math.min(voterId, getNewest(partition, region).id());
-        changed |= getReplicas(partition).removeIf(replica -> replica.region() == region && replica.id() < limit);
+        List<Replica> listed = getReplicas(partition);
+        if (listed.stream()
+                .anyMatch(replica ->
+                        replica.id() == voterId && getNode(replica.nodeId()).state() != Topology.NodeState.REMOVED)) {
+            changed |= listed.removeIf(replica -> replica.region() == region && replica.id() < voterId);
+        }
     }
 
     /** Returns the next version of the map, or the original if nothing changed. */

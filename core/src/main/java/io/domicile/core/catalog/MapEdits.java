@@ -1,6 +1,7 @@
 package io.domicile.core.catalog;
 
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.Topology.Jurisdiction;
 import io.domicile.protocol.Topology.Location;
@@ -88,6 +89,11 @@ public final class MapEdits {
             requireOtherRegionsLive(topology, location, Set.of(node.id()), view);
         }
         return setState(topology, node, NodeState.REMOVED);
+    }
+
+    /** Removes a node without the checks of {@link #removeNode}. */
+    public static Jurisdiction markRemoved(Topology topology, String nodeName) {
+        return setState(topology, requireNode(topology, nodeName), NodeState.REMOVED);
     }
 
     /** Removes all nodes of a lost region, and gives its index to a new region. */
@@ -185,13 +191,31 @@ public final class MapEdits {
                 continue;
             }
             for (int region = 0; region < Topology.REGION_COUNT; region++) {
-                Node voter = topology.getReplica(location.jurisdiction(), partition, region);
-                require(
-                        region == location.regionIndex() || view.isLive(voter.id()),
-                        "partition " + partition + " would lose its quorum for good, because its replica on node "
-                                + voter.name() + " is down too; restart one of the two nodes");
+                if (region != location.regionIndex()) {
+                    requireVoter(topology, location.jurisdiction(), partition, region, view);
+                }
             }
+            require(
+                    view.isServing(partition),
+                    "partition " + partition
+                            + " could lose its quorum for good, because no replica reports that it serves; see 'status', then repeat the command");
         }
+    }
+
+    /** Only the reports show which of a region's listed replicas votes, and whether its disk is trusted. */
+    private static void requireVoter(Topology topology, Jurisdiction map, int partition, int region, ClusterView view) {
+        List<Node> nodes = topology.listReplicas(map, partition).stream()
+                .filter(replica -> replica.region() == region)
+                .map(replica -> topology.getNode(replica.nodeId()))
+                .toList();
+        require(
+                nodes.stream().anyMatch(node -> view.isVoting(node.id(), partition)),
+                "partition " + partition + " would lose its quorum for good, because "
+                        + nodes.stream()
+                                .map(node -> "its replica on node " + node.name()
+                                        + (view.isLive(node.id()) ? " does not vote yet" : " is down too"))
+                                .collect(Collectors.joining(" and "))
+                        + "; restart a node that is down, if necessary with an empty disk");
     }
 
     /**
@@ -256,7 +280,7 @@ public final class MapEdits {
     }
 
     private static int allocateNodeId(Topology topology, Jurisdiction map) {
-        int firstId = NODE_ID_RANGE * (topology.jurisdictions().indexOf(map) + 1);
+        int firstId = NODE_ID_RANGE * (topology.jurisdictions().indexOf(map) + 1) + MapRanges.getFirstNodeOffset(map);
         return map.regions().stream()
                 .flatMap(region -> region.nodes().stream())
                 .mapToInt(node -> node.id() + 1)

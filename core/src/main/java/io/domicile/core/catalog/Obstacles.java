@@ -7,9 +7,11 @@ import io.domicile.protocol.Topology.NodeState;
 import io.domicile.protocol.Topology.Replica;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Says what the evacuation of a node is waiting for. */
 public final class Obstacles {
@@ -32,9 +34,7 @@ public final class Obstacles {
                 obstacles.add(
                         view.isLive(target.id())
                                 ? "replicas to be copied to node " + target.name()
-                                : "target node " + target.name()
-                                        + ", which is not reporting, or a further node in region "
-                                        + location.getRegion().name());
+                                : "target node " + target.name() + ", which is not reporting, or its removal");
             } else {
                 obstacles.addAll(
                         listTargetObstacles(listLegalTargets(draft, location, partition, view), location, loads));
@@ -54,6 +54,12 @@ public final class Obstacles {
     private static String describeErasure(Node node, ClusterView view) {
         if (node.state() == NodeState.REMOVED) {
             return "its disk to be retired";
+        }
+        List<Long> replacedDiskIds = view.listReplacedDiskIds(node.id());
+        if (view.isLive(node.id()) && !replacedDiskIds.isEmpty()) {
+            return replacedDiskIds.stream()
+                    .map(HexFormat.of()::toHexDigits)
+                    .collect(Collectors.joining(" and ", "its replaced disk ", " to be retired"));
         }
         return view.isLive(node.id())
                 ? "the node to confirm that it has erased its former replicas"

@@ -4,7 +4,6 @@ import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
-import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.LoopScheduler;
@@ -110,7 +109,7 @@ final class Merge {
         return peer.getSession() != session
                 || !peer.isReachable()
                 || unansweredCount > MAX_UNANSWERED_LIST_REQUESTS
-                || ReplicaSet.hasLeft(partition.getReplicas().getListed(), peer.id());
+                || partition.getReplicas().hasLeft(peer.id());
     }
 
     /** Returns whether the next customer that the merge needs matches {@code isStalled}. */

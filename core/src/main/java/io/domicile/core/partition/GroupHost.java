@@ -221,7 +221,7 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
 
     @Override
     public boolean isRecoveryCommanded() {
-        return listener.isRecoveryCommanded();
+        return listener.isRecoveryCommanded(partition);
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.domicile.core.partition;
 import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.RemoteReplica;
-import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.HolderSet;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
@@ -182,7 +181,9 @@ public final class HolderRegistry {
         List<Holder> changes = new ArrayList<>();
         for (RemoteReplica replica : partition.getReplicas().getListedOthers()) {
             // A replaced replica's node may be removed at any time, and could then never release a new disk.
-            boolean replaced = replica.id() < partition.getOldestVoterId(replica.region());
+            int voterId = partition.getOldestVoterId(replica.region());
+            boolean replaced =
+                    replica.id() < voterId && !partition.getReplicas().hasLeft(voterId);
             if (!replaced
                     && replica.isReachable()
                     && group.findHolder(replica.id(), replica.peer().getDiskId()) == null) {
@@ -207,8 +208,7 @@ public final class HolderRegistry {
 
     private void requestReleases(Partition partition, RaftGroup group) {
         for (Holder holder : group.getHolders()) {
-            if (HolderSet.isLive(holder)
-                    && ReplicaSet.hasLeft(partition.getReplicas().getListed(), holder.getReplicaId())) {
+            if (HolderSet.isLive(holder) && partition.getReplicas().hasLeft(holder.getReplicaId())) {
                 requestRelease(partition, holder);
             }
         }

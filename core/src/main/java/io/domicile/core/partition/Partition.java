@@ -165,6 +165,14 @@ public final class Partition {
                 || groups.get(2).isReconciling();
     }
 
+    /** Returns whether this replica is a trusted voter in the committed membership of all three groups. */
+    public boolean isVoting() {
+        return !isRecovering()
+                && groups.stream()
+                        .allMatch(group -> group.getCommittedMembership().getVotersList().stream()
+                                .anyMatch(voter -> voter.getReplicaId() == replicas.getLocalId()));
+    }
+
     /** Returns whether a merge has started, as opposed to waiting for that of another partition. */
     public boolean isMergeRunning() {
         return listener.isMergeRunning(this);

@@ -15,8 +15,8 @@ public interface PartitionListener {
 
     boolean isMergeRunning(Partition partition);
 
-    /** Returns whether an operator has accepted the loss of whatever this shard's disk has forgotten. */
-    boolean isRecoveryCommanded();
+    /** Returns whether an operator has accepted the loss of whatever {@code partition} has forgotten. */
+    boolean isRecoveryCommanded(Partition partition);
 
     /** The customer's generation has risen, so any contents of a lower one must be erased. */
     void notifyGeneration(Digest digest, int generation);

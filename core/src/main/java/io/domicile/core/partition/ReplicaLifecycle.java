@@ -7,11 +7,14 @@ import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Durability;
+import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.ReleaseStatement;
 import io.domicile.protocol.wire.Signed;
 import io.domicile.protocol.wire.Volume;
@@ -28,6 +31,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Opens the replicas that the topology gives this shard, and erases those that have left. A new replica is opened only
  * after its digest range has been erased, so it never inherits data, not even after a crash.
+ *
+ * <p>A replica that has left the map can be the last copy, so it stays open until {@link Departures} drops it. A recovery
+ * renumbers it instead, if the map assigns another id to this node.
  */
 public final class ReplicaLifecycle {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaLifecycle.class);
@@ -43,10 +49,15 @@ public final class ReplicaLifecycle {
     private final Volume volume;
     private final Partitions partitions;
     private final Peers peers;
+    private final Durability durability;
+    private final Incarnations incarnations;
     private final Customers customers;
     private final Purger purger;
     private final PartitionListener listener;
     private final Function<ReplicaSet, Partition> partitionFactory;
+    /** The partitions whose erasure waits for its log record. */
+    private final Set<Integer> droppingPartitions = new HashSet<>();
+
     private final Set<Integer> erasingPartitions = new HashSet<>();
     private final Set<Release> pendingReleases = new HashSet<>();
     private long lastRemovalMillis = Integer.MIN_VALUE;
@@ -60,6 +71,8 @@ public final class ReplicaLifecycle {
             Volume volume,
             Partitions partitions,
             Peers peers,
+            Durability durability,
+            Incarnations incarnations,
             Customers customers,
             Purger purger,
             PartitionListener listener,
@@ -72,14 +85,33 @@ public final class ReplicaLifecycle {
         this.volume = volume;
         this.partitions = partitions;
         this.peers = peers;
+        this.durability = durability;
+        this.incarnations = incarnations;
         this.customers = customers;
         this.purger = purger;
         this.listener = listener;
         this.partitionFactory = partitionFactory;
     }
 
-    /** Returns the replica that wrote a record of the write-ahead log, or null if it has left since. */
-    public @Nullable Partition openForReplay(int index, int replicaId) {
+    /** Replays a record that a replica wrote, or one that renumbers or erases a replica. */
+    public void replayRecord(LogRecord record) {
+        Partition partition = openForReplay(
+                record.getPartition(),
+                record.hasPreviousReplicaId() ? record.getPreviousReplicaId() : record.getReplicaId());
+        if (partition == null) {
+            return;
+        }
+        switch (record.getBodyCase()) {
+            case PREVIOUS_REPLICA_ID -> reopenReplica(partition, record.getReplicaId());
+            case ERASES_REPLICA -> partitions.remove(partition);
+            default ->
+                GroupStorage.replayRecord(
+                        record, partition.getGroup(record.getHome()).getReplayer());
+        }
+    }
+
+    /** Returns the replica that wrote a record of the write-ahead log, or null if a later one is open. */
+    private @Nullable Partition openForReplay(int index, int replicaId) {
         if (!partitions.belongsToShard(index)) {
             throw new IllegalStateException("the write-ahead log holds partition " + index + " of another shard");
         }
@@ -87,9 +119,7 @@ public final class ReplicaLifecycle {
         if (partition != null && partition.getReplicas().getLocalId() >= replicaId) {
             return partition.getReplicas().getLocalId() == replicaId ? partition : null;
         }
-        if (ReplicaSet.hasLeft(listReplicas(index), replicaId)) {
-            return null;
-        }
+
         if (partition != null) {
             partitions.remove(partition);
         }
@@ -98,6 +128,8 @@ public final class ReplicaLifecycle {
 
     /** Ends replay: opens the initial replicas that have no record yet, and erases data that no replica owns. */
     public void finishReplay() {
+        // The record with a recovery plan can follow the first record of its replica.
+        partitions.getAll().forEach(partition -> partition.getReplicas().refresh());
         for (int index : listShardPartitions()) {
             Topology.Replica assigned = findAssigned(index);
             if (partitions.find(index) != null) {
@@ -119,19 +151,44 @@ public final class ReplicaLifecycle {
                 if (findAssigned(index) != null) {
                     erase(index);
                 }
-            } else if (ReplicaSet.hasLeft(
-                    listReplicas(index), partition.getReplicas().getLocalId())) {
-                LOG.info("{}: erases partition {}, which has left this node", localShard, index);
-                counters.count(Counter.REPLICAS_DROPPED);
-                lastRemovalMillis = clock.getNowMillis();
-                partitions.remove(partition);
-                partition.getGroups().forEach(RaftGroup::stepDown);
-                listener.notifyRemoval(partition);
-                erase(index);
             } else {
                 partition.getReplicas().refresh();
             }
         }
+    }
+
+    /** Erases a replica that has left the map. */
+    void dropReplica(Partition partition) {
+        int index = partition.getIndex();
+        LOG.info("{}: erases partition {}, which has left this node", localShard, index);
+        counters.count(Counter.REPLICAS_DROPPED);
+        closeReplica(partition);
+        // Without this record, a restart could open the logs beside a store that is partly erased.
+        durability.append(createRecord(index, partition.getReplicas().getLocalId())
+                .setErasesReplica(true)
+                .build());
+        droppingPartitions.add(index);
+        durability.runWhenDurable(() -> {
+            droppingPartitions.remove(index);
+            erase(index);
+        });
+    }
+
+    /** Continues {@code partition} as the untrusted replica {@code replicaId}, with its logs and records. */
+    public void renumberReplica(Partition partition, int replicaId) {
+        int previousId = partition.getReplicas().getLocalId();
+        LOG.info(
+                "{}: continues replica {} of partition {} as replica {}",
+                localShard,
+                previousId,
+                partition.getIndex(),
+                replicaId);
+        counters.count(Counter.REPLICAS_RENUMBERED);
+        closeReplica(partition);
+        durability.append(createRecord(partition.getIndex(), replicaId)
+                .setPreviousReplicaId(previousId)
+                .build());
+        reopenReplica(partition, replicaId).getGroups().forEach(group -> group.start(true, false));
     }
 
     /**
@@ -140,7 +197,8 @@ public final class ReplicaLifecycle {
      */
     public void release(int index, int replicaId, int requesterNodeId, Consumer<Signed> onReleased) {
         Release release = new Release(index, replicaId, requesterNodeId);
-        if (!ReplicaSet.hasLeft(listReplicas(index), release.replicaId())
+        if (!ReplicaSet.hasLeftMap(localShard, index, replicaId)
+                || retainsData(index, replicaId)
                 || network.hasPendingMessages(clock.getNowMillis() - lastRemovalMillis)
                 || clock.getNowMillis() < lastRemovalMillis + Limits.RESIDENCE_EXPIRY_MILLIS
                 || !pendingReleases.add(release)) {
@@ -166,15 +224,48 @@ public final class ReplicaLifecycle {
         });
     }
 
+    /** The data of a renumbered replica belongs to its former id until the holder sets have the new one. */
+    private boolean retainsData(int index, int replicaId) {
+        Partition partition = partitions.find(index);
+        if (partition == null) {
+            return droppingPartitions.contains(index);
+        }
+        int localId = partition.getReplicas().getLocalId();
+        return localId == replicaId
+                || (partition.hasReceivedEntries()
+                        && partition.getGroups().stream()
+                                .anyMatch(group -> group.findHolder(localId, localShard.getDiskId()) == null));
+    }
+
+    private void closeReplica(Partition partition) {
+        lastRemovalMillis = clock.getNowMillis();
+        partitions.remove(partition);
+        partition.getGroups().forEach(RaftGroup::stepDown);
+        listener.notifyRemoval(partition);
+    }
+
+    private Partition reopenReplica(Partition previous, int replicaId) {
+        partitions.remove(previous);
+        Partition successor = open(previous.getIndex(), replicaId);
+        previous.getGroups()
+                .forEach(group ->
+                        group.replayInto(successor.getGroup(group.getHome()).getReplayer()));
+        return successor;
+    }
+
+    private static LogRecord.Builder createRecord(int index, int replicaId) {
+        return LogRecord.newBuilder().setPartition(index).setReplicaId(replicaId);
+    }
+
     private Partition open(int index, int replicaId) {
-        Partition partition = partitionFactory.apply(new ReplicaSet(localShard, peers, index, replicaId));
+        Partition partition = partitionFactory.apply(new ReplicaSet(localShard, peers, incarnations, index, replicaId));
         partitions.add(partition);
         return partition;
     }
 
     /** Erases the partition's range, then opens the replica that the topology assigns to this node by then, if any. */
     private void erase(int index) {
-        if (!erasingPartitions.add(index)) {
+        if (droppingPartitions.contains(index) || !erasingPartitions.add(index)) {
             return;
         }
         removeData(index);
@@ -211,7 +302,8 @@ public final class ReplicaLifecycle {
         return localShard.getTopology().listReplicas(localShard.getJurisdiction(), index);
     }
 
-    private Topology.@Nullable Replica findAssigned(int index) {
+    /** Returns the replica of partition {@code index} that the map assigns to this node, or null. */
+    public Topology.@Nullable Replica findAssigned(int index) {
         return listReplicas(index).stream()
                 .filter(replica -> replica.nodeId() == localShard.getNodeId())
                 .findFirst()

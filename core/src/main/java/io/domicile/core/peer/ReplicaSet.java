@@ -1,20 +1,31 @@
 package io.domicile.core.peer;
 
+import io.domicile.core.raft.GroupRestart;
 import io.domicile.core.raft.ReplicaDirectory;
+import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.Membership;
+import io.domicile.protocol.wire.RecoveryPlan;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The replicas of one partition according to this shard's topology, which may lag behind the groups' memberships. */
 public final class ReplicaSet implements ReplicaDirectory {
     private final LocalShard localShard;
     private final Peers peers;
+    private final Incarnations incarnations;
     private final int partition;
     private final int localId;
     private List<Topology.Replica> listed = List.of();
     private List<RemoteReplica> listedOthers = List.of();
+    private @Nullable GroupRestart restart;
 
-    public ReplicaSet(LocalShard localShard, Peers peers, int partition, int localId) {
+    public ReplicaSet(LocalShard localShard, Peers peers, Incarnations incarnations, int partition, int localId) {
+        this.incarnations = incarnations;
         this.localShard = localShard;
         this.peers = peers;
         this.partition = partition;
@@ -23,8 +34,23 @@ public final class ReplicaSet implements ReplicaDirectory {
     }
 
     /** Returns whether a replica has left for good. Ids only rise, so an older topology never says so wrongly. */
-    public static boolean hasLeft(List<Topology.Replica> listed, int replicaId) {
-        return replicaId < listed.getLast().id() && listed.stream().noneMatch(replica -> replica.id() == replicaId);
+    public static boolean hasLeftMap(LocalShard localShard, int partition, int replicaId) {
+        List<Topology.Replica> assigned =
+                localShard.getTopology().listReplicas(localShard.getJurisdiction(), partition);
+        return replicaId < Math.max(assigned.getLast().id(), MapRanges.getFirstReplicaId(localShard.getJurisdiction()))
+                && assigned.stream().noneMatch(replica -> replica.id() == replicaId);
+    }
+
+    /** Returns whether a replica has left the map, and takes no part in a restart. */
+    @Override
+    public boolean hasLeft(int replicaId) {
+        return listed.stream().noneMatch(replica -> replica.id() == replicaId)
+                && hasLeftMap(localShard, partition, replicaId);
+    }
+
+    @Override
+    public @Nullable GroupRestart findRestart() {
+        return restart;
     }
 
     public int getPartition() {
@@ -75,12 +101,32 @@ public final class ReplicaSet implements ReplicaDirectory {
         return new RemoteReplica(partition, localId, replicaId, region, peer);
     }
 
-    /** Reads the shard's current topology. */
+    /** Reads the shard's current topology and recovery plan. */
     public void refresh() {
         listed = localShard.getTopology().listReplicas(localShard.getJurisdiction(), partition);
+        RecoveryPlan plan = incarnations.findPlan(partition);
+        restart = plan == null ? null : createRestart(plan);
+        if (restart != null) {
+            listed = Stream.concat(listed.stream(), restart.participants().stream())
+                    .distinct()
+                    .sorted(Comparator.comparingInt(Topology.Replica::id))
+                    .toList();
+        }
         listedOthers = listed.stream()
                 .filter(replica -> replica.nodeId() != localShard.getNodeId())
                 .map(replica -> resolve(replica.id(), peers.get(replica.nodeId()), replica.region()))
                 .toList();
+    }
+
+    private GroupRestart createRestart(RecoveryPlan plan) {
+        return new GroupRestart(
+                Membership.newBuilder()
+                        .setVersion(MapRanges.getFirstVersion(incarnations.getCurrent()))
+                        .addAllVoters(plan.getVotersList())
+                        .build(),
+                plan.getParticipantsList().stream()
+                        .map(each -> new Topology.Replica(each.getReplicaId(), each.getNodeId(), each.getRegion()))
+                        .toList(),
+                plan.getHoldersList());
     }
 }

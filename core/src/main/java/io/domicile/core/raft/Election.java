@@ -7,14 +7,16 @@ import io.domicile.protocol.wire.TimeoutNow;
 import io.domicile.protocol.wire.Trust;
 import io.domicile.protocol.wire.VoteReply;
 import io.domicile.protocol.wire.VoteRequest;
-import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Campaigns and votes, with pre-vote.
  *
  * <p>A candidate wins with the trusted votes of a quorum. If two regions may have lost state, there is no such quorum, and
- * no log need hold every committed entry. Only an operator can accept that: with a command at every untrusted voter, a
- * candidate wins with the votes of all voters. Its log is then the newest that exists, and it reconciles before it serves.
+ * no log need hold every committed entry. Only an operator can accept that: with a {@link GroupRestart}, a
+ * candidate wins with the votes of all participants. Its log is then the newest that exists, and it reconciles before it serves.
  */
 final class Election {
     private static final long RESEND_MILLIS = 30;
@@ -38,9 +40,9 @@ final class Election {
     private final LocalNode node;
     private final RoleTransitions transitions;
     private final RaftListener listener;
-    private final BitSet votes = new BitSet();
-    private final BitSet trustedVotes = new BitSet();
-    private final BitSet commandedVotes = new BitSet();
+    private final Set<Integer> votes = new HashSet<>();
+    private final Set<Integer> trustedVotes = new HashSet<>();
+    private final Set<Integer> commandedVotes = new HashSet<>();
     private Phase phase = Phase.IDLE;
     private boolean leadershipTransfer;
 
@@ -97,11 +99,11 @@ final class Election {
     }
 
     void resetSession(int nodeId) {
-        for (Replica voter : members.listOtherVoters()) {
+        for (Replica voter : members.listRemoteReplicas()) {
             if (voter.nodeId() == nodeId) {
-                votes.clear(voter.id());
-                trustedVotes.clear(voter.id());
-                commandedVotes.clear(voter.id());
+                votes.remove(voter.id());
+                trustedVotes.remove(voter.id());
+                commandedVotes.remove(voter.id());
             }
         }
     }
@@ -157,14 +159,22 @@ final class Election {
     }
 
     private boolean hasWonPhase() {
+        GroupRestart restart = findRestart();
         return hasTrustedQuorum()
-                || Quorums.listVoters(state.getMembership()).stream()
-                        .allMatch(voter ->
-                                trustedVotes.get(voter.getReplicaId()) || commandedVotes.get(voter.getReplicaId()));
+                || (restart != null
+                        && restart.participants().stream()
+                                .allMatch(participant -> trustedVotes.contains(participant.id())
+                                        || commandedVotes.contains(participant.id())));
+    }
+
+    /** Returns the restart by which this replica may be elected without a trusted quorum, or null. */
+    private @Nullable GroupRestart findRestart() {
+        GroupRestart restart = members.findRestart();
+        return restart != null && restart.isUnfinished(state.getMembership()) ? restart : null;
     }
 
     private boolean hasTrustedQuorum() {
-        return Quorums.computeQuorumValue(state.getMembership(), id -> trustedVotes.get(id) ? 1 : 0) == 1;
+        return Quorums.computeQuorumValue(state.getMembership(), id -> trustedVotes.contains(id) ? 1 : 0) == 1;
     }
 
     /** A candidate's own vote would break the support that it has promised. */
@@ -222,10 +232,11 @@ final class Election {
      * because its log may be the only one that can win. Its own vote does not count, and it hands over at once.
      */
     private boolean mayCampaign() {
-        return (state.getTrust() != Trust.TRUST_EMPTY || (state.isElectable() && node.isRecoveryCommanded()))
+        return (state.getTrust() != Trust.TRUST_EMPTY
+                        || (state.isElectable() && node.isRecoveryCommanded() && findRestart() != null))
                 && (members.isLocalVoter()
                         || phase == Phase.VOTE
-                        || support.getLeaderlessMillis() > NON_VOTER_DELAY_MILLIS)
+                        || (support.getLeaderlessMillis() > NON_VOTER_DELAY_MILLIS && members.isLocalListed()))
                 && !node.isShuttingDown()
                 && !state.isStorageStalled();
     }
@@ -251,9 +262,13 @@ final class Election {
     }
 
     private void recordVote(int replicaId, boolean recovering, boolean commanded) {
-        votes.set(replicaId);
-        commandedVotes.set(replicaId, commanded);
-        trustedVotes.set(replicaId, !recovering);
+        votes.add(replicaId);
+        if (commanded) {
+            commandedVotes.add(replicaId);
+        }
+        if (!recovering) {
+            trustedVotes.add(replicaId);
+        }
     }
 
     private void sendRequests() {
@@ -265,8 +280,8 @@ final class Election {
                 .setPreVote(phase == Phase.PRE_VOTE)
                 .setLeadershipTransfer(leadershipTransfer)
                 .build();
-        for (Replica voter : members.listOtherVoters()) {
-            if (transport.isReachable(voter) && !votes.get(voter.id())) {
+        for (Replica voter : findRestart() == null ? members.listOtherVoters() : members.listRemoteReplicas()) {
+            if (transport.isReachable(voter) && !votes.contains(voter.id())) {
                 listener.countEvent(RaftEvent.VOTE_MESSAGE_SENT);
                 transport.sendWhenDurable(voter, PeerMessage.newBuilder().setVoteRequest(request));
             }

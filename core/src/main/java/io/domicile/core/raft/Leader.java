@@ -12,6 +12,7 @@ import io.domicile.protocol.wire.Heartbeat;
 import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Membership;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
@@ -222,7 +223,7 @@ public final class Leader {
     /** Follows the directory: starts and stops replication, and takes the next step of a membership change. */
     public void reconfigure() {
         replicators.updateReplicas(members.listRemoteReplicas());
-        if (isServing() && lastMembershipIndex <= log.getCommitIndex()) {
+        if (isServing() && lastMembershipIndex <= log.getCommitIndex() && members.findRestart() == null) {
             Membership next = Reconfiguration.selectNext(
                     state.getMembership(), identity.getReplicaId(), members, replicators.getAll());
             if (next != null) {
@@ -235,11 +236,17 @@ public final class Leader {
     /** Appends the first entry of the term, whose commit also commits all earlier entries. */
     void startTerm(boolean forced) {
         Membership membership = state.getMembership();
+        List<Holder> holders = new ArrayList<>(state.getHolders());
+        GroupRestart restart = members.findRestart();
+        if (restart != null && membership.getVersion() < restart.membership().getVersion()) {
+            membership = restart.membership();
+            holders.addAll(restart.holders());
+        }
         proposeControlEntry(
                 membership.toBuilder()
                         .setReconciling(forced || membership.getReconciling())
                         .build(),
-                state.getHolders());
+                holders);
     }
 
     void markSteppedDown() {

@@ -5,6 +5,7 @@ import io.domicile.protocol.wire.Membership;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The replicas of a group: the voters of the membership in force, and those that only the directory lists. */
 final class Members {
@@ -29,6 +30,15 @@ final class Members {
         return Quorums.isVoter(state.getMembership(), localReplica.id());
     }
 
+    boolean isLocalListed() {
+        return directory.getListed().contains(localReplica);
+    }
+
+    @Nullable
+    GroupRestart findRestart() {
+        return directory.findRestart();
+    }
+
     /** Lists the replicas on other nodes: voters, learners and those that are leaving. */
     List<Replica> listRemoteReplicas() {
         refreshLists();
@@ -47,7 +57,14 @@ final class Members {
                 .toList();
     }
 
-    boolean isNewestInRegion(Replica replica) {
+    /** Returns whether {@code learner} should become the voter of its region in place of {@code voterId}. */
+    boolean isSuccessor(Replica learner, int voterId) {
+        return learner.id() != voterId
+                && (learner.id() > voterId || directory.hasLeft(voterId))
+                && isNewestInRegion(learner);
+    }
+
+    private boolean isNewestInRegion(Replica replica) {
         return directory.getListed().stream()
                 .noneMatch(other -> other.region() == replica.region() && other.id() > replica.id());
     }

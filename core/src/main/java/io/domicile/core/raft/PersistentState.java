@@ -171,6 +171,19 @@ final class PersistentState implements LogReplayer {
         }
     }
 
+    /** Passes the hard state, and the log from {@code baseIndex} on, to {@code successor}, which is untrusted. */
+    void replayInto(LogReplayer successor, long baseIndex) {
+        successor.replayHardState(HardState.newBuilder()
+                .setTerm(term)
+                .setVotedReplicaId(votedReplicaId)
+                .setTrust(isRecovering() ? trust : Trust.TRUST_OLD)
+                .build());
+        successor.replayBase(describeBase(baseIndex).toBuilder().setReset(true).build());
+        for (long index = baseIndex + 1; index <= log.getLastIndex(); index++) {
+            successor.replayEntry(index, decodeEntry(index));
+        }
+    }
+
     /** Replaces the log by one that starts after {@code base}. */
     void resetLog(LogBase base) {
         base.getHoldersList().forEach(log.getHolders()::merge);

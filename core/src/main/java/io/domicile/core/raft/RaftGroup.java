@@ -146,6 +146,10 @@ public final class RaftGroup implements EntryReader {
         return log.getLastIndex();
     }
 
+    public long getLastTerm() {
+        return log.getLastTerm();
+    }
+
     /** Returns the membership in force, which is the last one in the log even if it is not committed. */
     public Membership getMembership() {
         return state.getMembership();
@@ -217,6 +221,11 @@ public final class RaftGroup implements EntryReader {
         return follower.isCaughtUp();
     }
 
+    /** Returns whether the group serves, and this replica leads it or follows closely. */
+    public boolean isServing() {
+        return leader != null ? leader.isServing() : follower.isCaughtUp() && !isReconciling();
+    }
+
     /** Returns whether the leader has dropped entries that this follower lacks, so that only a merge can advance it. */
     public boolean isBehindLeaderBase() {
         return follower.isBehindLeaderBase();
@@ -282,6 +291,11 @@ public final class RaftGroup implements EntryReader {
             support.supportUnknownLeader();
         }
         recovery.requireMerge(state.getTrust() == Trust.TRUST_EMPTY ? log.getBaseIndex() : 0);
+    }
+
+    /** Passes the state that a restart would find to {@code successor}, which uses the same state machine. */
+    public void replayInto(LogReplayer successor) {
+        state.replayInto(successor, stateMachine.getAppliedIndex());
     }
 
     /** Makes an empty replica a first voter of a new group. A crash between the two records leaves it empty. */

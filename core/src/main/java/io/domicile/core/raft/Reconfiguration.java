@@ -25,8 +25,7 @@ final class Reconfiguration {
         }
         for (Replicator replicator : replicators) {
             Replica learner = replicator.getReplica();
-            if (learner.id() > current.getVoters(learner.region()).getReplicaId()
-                    && members.isNewestInRegion(learner)
+            if (members.isSuccessor(learner, current.getVoters(learner.region()).getReplicaId())
                     && replicator.isReadyFor(READY_MILLIS)) {
                 return current.toBuilder()
                         .setVersion(current.getVersion() + 1)

@@ -8,7 +8,7 @@ import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.TermReply;
 import io.domicile.protocol.wire.Trust;
-import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,7 +34,7 @@ final class TrustRecovery {
     private final LocalNode node;
     private final RoleTransitions transitions;
     private final RaftListener listener;
-    private final BitSet answeredReplicas = new BitSet();
+    private final Set<Integer> answeredReplicas = new HashSet<>();
 
     /** The newest membership that any replica has reported. */
     private Membership membership = Membership.getDefaultInstance();
@@ -117,14 +117,14 @@ final class TrustRecovery {
         boolean counts = !reply.getRecovering()
                 || from.region() == identity.getRegion()
                 || (reply.getCommanded() && node.isRecoveryCommanded());
-        if (counts && !answeredReplicas.get(from.id())) {
-            answeredReplicas.set(from.id());
+        if (counts && !answeredReplicas.contains(from.id())) {
+            answeredReplicas.add(from.id());
             transitions.observeTerm(reply.getTerm());
             if (state.getVotedReplicaId() == PersistentState.NO_VOTE) {
                 state.forfeitVote();
             }
         }
-        termsKnown = membership.getVersion() > 0 && hasEnoughAnswers();
+        termsKnown = (membership.getVersion() > 0 && hasEnoughAnswers()) || hasAllParticipantAnswers();
     }
 
     /** Returns whether this replica may process {@code append}, whose term is its own. */
@@ -159,7 +159,16 @@ final class TrustRecovery {
      */
     private boolean hasEnoughAnswers() {
         return Quorums.isVoter(membership, identity.getReplicaId())
-                ? members.listOtherVoters(membership).stream().allMatch(voter -> answeredReplicas.get(voter.id()))
-                : Quorums.computeQuorumValue(membership, id -> answeredReplicas.get(id) ? 1 : 0) == 1;
+                ? members.listOtherVoters(membership).stream().allMatch(voter -> answeredReplicas.contains(voter.id()))
+                : Quorums.computeQuorumValue(membership, id -> answeredReplicas.contains(id) ? 1 : 0) == 1;
+    }
+
+    /** The voters that take no part in a restart no longer exist. */
+    private boolean hasAllParticipantAnswers() {
+        GroupRestart restart = members.findRestart();
+        return restart != null
+                && node.isRecoveryCommanded()
+                && restart.participants().stream()
+                        .allMatch(each -> each.id() == identity.getReplicaId() || answeredReplicas.contains(each.id()));
     }
 }

@@ -7,6 +7,7 @@ import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.PartitionEntry;
 import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.raft.GroupRestart;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
@@ -19,13 +20,16 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.InventoryReply;
+import io.domicile.protocol.wire.RecoveryPlan;
 import io.domicile.storage.RecordStore;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -39,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * starts it again.
  *
  * <ol>
- *   <li>It applies all three logs and merges every other voter, since a store can hold a copy that no log has.
+ *   <li>It applies all three logs and merges every other participant, since a store can hold a copy that no log has.
  *   <li>It closes the gaps that lost entries have left.
  *   <li>Page by page, it resolves each customer of the group against the other jurisdictions, and logs the sequence
  *       number of every other customer. A replica that lacks any of these states then finds a gap, and copies it.
@@ -151,10 +155,15 @@ final class Reconciliation {
     }
 
     private void collectCustomers() {
-        if (!partition.getGroups().stream().allMatch(RaftGroup::hasCommittedInTerm)) {
+        GroupRestart restart = partition.getReplicas().findRestart();
+        if (restart == null || !partition.getGroups().stream().allMatch(RaftGroup::hasCommittedInTerm)) {
             return;
         }
-        for (RemoteReplica voter : partition.listOtherVoters(group)) {
+        List<RemoteReplica> participants = restart.participants().stream()
+                .filter(participant -> participant.nodeId() != localShard.getNodeId())
+                .map(partition.getReplicas()::resolve)
+                .toList();
+        for (RemoteReplica voter : participants) {
             if (!mergedVoters.contains(voter)) {
                 if (voter.isReachable()) {
                     catchUp.requestMerge(partition, voter, () -> mergedVoters.add(voter));
@@ -290,11 +299,18 @@ final class Reconciliation {
 
     /** A disk can have received data as a holder that only a lost entry named, and receipts must name it. */
     private void finish() {
-        boolean knowsHolders = partition.listOtherVoters(group).stream()
-                .allMatch(voter -> group.findHolder(voter.id(), voter.peer().getDiskId()) != null);
-        if (knowsHolders) {
+        RecoveryPlan plan = Objects.requireNonNullElse(
+                incarnations.findPlan(partition.getIndex()), RecoveryPlan.getDefaultInstance());
+        List<Holder> missingHolders = plan.getLostDisksList().stream()
+                .filter(disk -> group.findHolder(disk.getReplicaId(), disk.getDiskId()) == null
+                        && group.getHolders().stream()
+                                .noneMatch(holder -> holder.getDiskId() == disk.getDiskId() && !holder.hasRelease()))
+                .toList();
+        if (missingHolders.isEmpty()) {
             counters.count(Counter.GROUPS_RECONCILED);
             leader.finishReconciliation();
+        } else {
+            leader.proposeHolders(missingHolders);
         }
     }
 }

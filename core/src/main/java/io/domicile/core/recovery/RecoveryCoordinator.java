@@ -6,20 +6,23 @@ import io.domicile.core.move.Border;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
+import io.domicile.core.partition.ReplicaLifecycle;
 import io.domicile.core.peer.Session;
+import io.domicile.core.raft.GroupRestart;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
-import io.domicile.core.runtime.Durability;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.ForcedRebuild;
+import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.IncarnationNotice;
 import io.domicile.protocol.wire.RecoveryStatus;
 import java.util.LinkedHashMap;
@@ -28,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +50,7 @@ public final class RecoveryCoordinator {
     private final Customers customers;
     private final Border border;
     private final Runnable onJoin;
-    private final SurvivorRebuild survivorRebuild;
+    private final PlanExecutor planExecutor;
     private final InventoryResponder responder;
     private final WriteTimeRecorder writeTimeRecorder;
     private final Reconciliation.ReconciliationFactory reconciliationFactory;
@@ -56,7 +60,7 @@ public final class RecoveryCoordinator {
     private final Set<String> customersWithGaps = new LinkedHashSet<>();
 
     /** The jurisdictions that have told this process the highest incarnation that they know. */
-    private final Set<String> surveyedJurisdictions = new TreeSet<>();
+    private final Map<String, IncarnationNotice> surveyedJurisdictions = new TreeMap<>();
 
     /** The erasures of the order that started the current incarnation, or null if this process has not received it. */
     private @Nullable ProvenErasures erasures;
@@ -71,10 +75,10 @@ public final class RecoveryCoordinator {
             RandomGenerator random,
             Counters counters,
             ShardHealth health,
-            Durability durability,
             Incarnations incarnations,
             Session session,
             Partitions partitions,
+            ReplicaLifecycle lifecycle,
             Customers customers,
             CatchUp catchUp,
             Border border,
@@ -88,7 +92,7 @@ public final class RecoveryCoordinator {
         this.customers = customers;
         this.border = border;
         writeTimeRecorder = new WriteTimeRecorder(localShard, clock, health, incarnations, partitions);
-        survivorRebuild = new SurvivorRebuild(localShard, counters, durability);
+        planExecutor = new PlanExecutor(localShard, counters, incarnations, partitions, lifecycle);
         responder = new InventoryResponder(
                 localShard, settings, clock, partitions, customers, border, this::hasAllCustomers);
         reconciliationFactory = (partition, group, leader) -> new Reconciliation(
@@ -110,9 +114,12 @@ public final class RecoveryCoordinator {
                 leader);
     }
 
-    /** Returns whether an operator has accepted the loss of whatever this disk has forgotten. */
-    public boolean isOrdered() {
-        return incarnations.getCurrent() > 0
+    /** Returns whether an operator has accepted the loss of whatever {@code partition} has forgotten. */
+    public boolean isOrdered(Partition partition) {
+        GroupRestart restart = partition.getReplicas().findRestart();
+        return restart != null
+                && restart.participants().stream()
+                        .anyMatch(each -> each.id() == partition.getReplicas().getLocalId())
                 && incarnations.getOrdered(session.getLineage().getId()) == incarnations.getCurrent();
     }
 
@@ -125,11 +132,24 @@ public final class RecoveryCoordinator {
                 || order.getForeignErasedDigestsCount() % 2 != 0) {
             return "force_rebuild needs an incarnation of at most " + Limits.MAX_INCARNATION + ", and whole digests";
         }
+        if (!order.getPlansList().stream().allMatch(planExecutor::isValid)
+                || !order.getLostDisksList().stream().allMatch(planExecutor::isLocalDisk)) {
+            return "each plan of force_rebuild needs one voter per region, and only nodes of this jurisdiction";
+        }
         if (incarnation == 0) {
             surveyJurisdictions();
         } else if (!order.getStart()) {
             if (incarnation > incarnations.getCurrent() && incarnation >= incarnations.getLastOrdered()) {
-                incarnations.storeOrder(incarnation, session.getLineage().getId());
+                incarnations.storeOrder(
+                        incarnation,
+                        session.getLineage().getId(),
+                        order.getPlansList().stream()
+                                .filter(plan -> partitions.belongsToShard(plan.getPartition()))
+                                .map(plan -> plan.toBuilder()
+                                        .clearLostDisks()
+                                        .addAllLostDisks(order.getLostDisksList())
+                                        .build())
+                                .toList());
             }
         } else if (incarnation == incarnations.getCurrent()
                 || (incarnation > incarnations.getCurrent() && tryJoin(incarnation))) {
@@ -145,7 +165,7 @@ public final class RecoveryCoordinator {
             return false;
         }
         LOG.warn("{}: joins incarnation {} of its jurisdiction", localShard, incarnation);
-        incarnations.start(incarnation);
+        planExecutor.startIncarnation(incarnation);
         onJoin.run();
         erasures = null;
         earlierErasureCount = counters.getCount(Counter.ERASURES_REPEATED);
@@ -171,11 +191,34 @@ public final class RecoveryCoordinator {
         } else if (message.hasInventoryReply()) {
             reconciliations.values().forEach(each -> each.receiveReply(jurisdiction, message.getInventoryReply()));
         } else if (message.getIncarnationNotice().getRequestsReply()) {
-            border.sendReply(
-                    message, BorderMessage.newBuilder().setIncarnationNotice(IncarnationNotice.getDefaultInstance()));
+            border.sendReply(message, BorderMessage.newBuilder().setIncarnationNotice(describeMap(jurisdiction)));
         } else {
-            surveyedJurisdictions.add(jurisdiction);
+            surveyedJurisdictions.put(jurisdiction, message.getIncarnationNotice());
         }
+    }
+
+    private IncarnationNotice describeMap(String jurisdiction) {
+        Topology.Jurisdiction map =
+                localShard.getTopology().findJurisdiction(jurisdiction).orElseThrow();
+        return IncarnationNotice.newBuilder()
+                .setMapVersion(map.version())
+                .setHighestNodeId(map.regions().stream()
+                        .flatMap(region -> region.nodes().stream())
+                        .filter(node -> node.state() != Topology.NodeState.REMOVED)
+                        .mapToInt(Topology.Node::id)
+                        .max()
+                        .orElse(0))
+                .build();
+    }
+
+    /** Lists nodes that only a lost map has, of which another jurisdiction keeps a copy. */
+    private List<Integer> listUnknownNodeIds() {
+        return surveyedJurisdictions.values().stream()
+                .filter(notice ->
+                        notice.getMapVersion() > localShard.getJurisdiction().version())
+                .map(IncarnationNotice::getHighestNodeId)
+                .filter(nodeId -> localShard.getTopology().findNode(nodeId).isEmpty())
+                .toList();
     }
 
     public void tick() {
@@ -198,9 +241,8 @@ public final class RecoveryCoordinator {
         reconciliations.keySet().retainAll(leaders);
     }
 
-    /** Runs less often than {@link #tick}, so that the entries of one call are usually durable before the next. */
-    public void admitEmptyDisks() {
-        partitions.getAll().stream().filter(Partition::isReconciling).forEach(survivorRebuild::tryAdmitDisks);
+    public void advancePlans() {
+        planExecutor.advancePlans();
     }
 
     public RecoveryStatus getStatus() {
@@ -212,7 +254,11 @@ public final class RecoveryCoordinator {
                 .setOrderedIncarnation(
                         incarnations.getOrdered(session.getLineage().getId()))
                 .setStarted(erasures != null)
-                .addAllSurveyed(surveyedJurisdictions)
+                .addAllSurveyed(surveyedJurisdictions.keySet())
+                .addAllUnknownNodeIds(listUnknownNodeIds())
+                .addAllPlans(incarnations.listPlans())
+                .addAllReleasedDisks(listReleasedDisks())
+                .setMapVersion(localShard.getJurisdiction().version())
                 .addAllWaitingFor(awaited)
                 .addAllLostCustomers(lostCustomers)
                 .addAllUnrepeatedErasures(unrepeatedErasures)
@@ -220,6 +266,16 @@ public final class RecoveryCoordinator {
                 .setReerasedCustomerCount((int) (counters.getCount(Counter.ERASURES_REPEATED) - earlierErasureCount))
                 .setNewestWriteMillis(incarnations.getNewestWriteMillis())
                 .build();
+    }
+
+    private List<Holder> listReleasedDisks() {
+        return partitions.getGroups().stream()
+                .flatMap(group -> group.getHolders().stream())
+                .filter(Holder::hasRelease)
+                .map(holder ->
+                        holder.toBuilder().clearRelease().clearReplicaId().build())
+                .distinct()
+                .toList();
     }
 
     private void surveyJurisdictions() {

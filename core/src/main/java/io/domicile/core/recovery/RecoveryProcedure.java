@@ -1,16 +1,21 @@
 package io.domicile.core.recovery;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Json;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.RecoveryPlan;
 import io.domicile.protocol.wire.RecoveryStatus;
 import io.domicile.protocol.wire.ShardStatus;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -18,7 +23,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * run learns the highest incarnation, has every shard store an order for the next one, and then starts that.
  */
 public final class RecoveryProcedure {
+    private static final ObjectMapper MAPPER = Json.createMapper();
+
     /** The status of one shard. */
     public record Report(int nodeId, String nodeName, int region, ShardStatus status) {
         public boolean isRecovering() {
@@ -61,6 +70,9 @@ public final class RecoveryProcedure {
     private final Set<String> unrepeatedErasures = new TreeSet<>();
     private final Set<String> customersWithGaps = new TreeSet<>();
     private final Set<Topology.User> revokedUsers = new LinkedHashSet<>();
+    private final Map<Integer, RecoveryPlan> plansByPartition = new TreeMap<>();
+    private List<Integer> previousUncoveredPartitions = List.of();
+    private List<Holder> lostDisks = List.of();
     private int incarnation;
     private int reerasedCustomerCount;
     private boolean isStored;
@@ -70,39 +82,28 @@ public final class RecoveryProcedure {
         this.erasedDigests = List.copyOf(erasedDigests);
     }
 
-    /** Returns whether some group has untrusted replicas in two regions, or an earlier run is unfinished. */
-    public static boolean isNeeded(List<Report> reports) {
-        Map<GroupId, Set<Integer>> untrustedRegions = new HashMap<>();
-        for (Report report : reports) {
-            report.status().getGroupsList().stream()
-                    .filter(GroupStatus::getRecovering)
-                    .forEach(group -> untrustedRegions
-                            .computeIfAbsent(new GroupId(group), _ -> new HashSet<>())
-                            .add(report.region()));
-        }
+    /** Returns whether some group has no trusted quorum, or an earlier run is unfinished. */
+    public static boolean isNeeded(Topology topology, List<Report> reports) {
         long incarnationCount = reports.stream()
                 .filter(Report::hasState)
                 .map(report -> report.status().getRecovery().getIncarnation())
                 .distinct()
                 .count();
-        // Only the newest leader knows whether a reconciliation has ended: a replica that restarted or lags still
-        // reports it. A group without a leader elects one by itself, unless two of its regions are untrusted.
-        Map<GroupId, Long> terms = streamGroups(reports)
-                .filter(GroupStatus::getLeading)
-                .collect(Collectors.toMap(GroupId::new, GroupStatus::getTerm, Math::max));
-        // The replicas of a new cluster are untrusted too, until they have met.
         return incarnationCount > 1
-                || streamGroups(reports)
-                        .anyMatch(group -> (group.getLeading()
-                                        && group.getReconciling()
-                                        && !group.getEndsReconciliation()
-                                        && group.getTerm() == terms.getOrDefault(new GroupId(group), 0L))
-                                || (group.getElectable()
-                                        && (group.getTerm() > 0 || group.getRecovering())
-                                        && untrustedRegions
-                                                        .getOrDefault(new GroupId(group), Set.of())
-                                                        .size()
-                                                > 1));
+                || PartitionSurvey.surveyPartitions(topology, reports).stream()
+                        .anyMatch(PartitionSurvey::needsRecovery);
+    }
+
+    /** Lists the nodes of {@code map} that are not removed, and of which a shard has no report. A run needs all of them. */
+    public static List<Topology.Node> listSilentNodes(
+            Topology topology, Topology.Jurisdiction map, List<Report> reports) {
+        Map<Integer, Long> reportCounts =
+                reports.stream().collect(Collectors.groupingBy(Report::nodeId, Collectors.counting()));
+        return map.regions().stream()
+                .flatMap(region -> region.nodes().stream())
+                .filter(node -> node.state() != Topology.NodeState.REMOVED
+                        && reportCounts.getOrDefault(node.id(), 0L) < topology.shardCount())
+                .toList();
     }
 
     /** Returns the time of the newest write on any of the disks, unless only an earlier version wrote them. */
@@ -124,20 +125,43 @@ public final class RecoveryProcedure {
         revokedUsers.addAll(users);
     }
 
-    /** Returns the order that every shard must get next, or null if none is due. */
-    public @Nullable ForcedRebuild planOrder(List<Report> reports) {
+    /**
+     * Returns the order that every shard must get next, or null if none is due.
+     *
+     * @param topology has the newest map that the operator knows
+     * @param reports of all shards on the nodes that this map has not removed
+     */
+    public @Nullable ForcedRebuild planOrder(Topology topology, List<Report> reports) {
+        List<PartitionSurvey> surveys = PartitionSurvey.surveyPartitions(topology, reports);
         List<RecoveryStatus> statuses =
                 reports.stream().map(report -> report.status().getRecovery()).toList();
         if (incarnation == 0) {
-            requireRecoverable(reports);
+            requireRecoverable(topology, reports);
             statuses.forEach(status -> unsurveyedJurisdictions.removeAll(status.getSurveyedList()));
             if (!unsurveyedJurisdictions.isEmpty() || hasMixedGroup(reports)) {
                 return ForcedRebuild.getDefaultInstance();
             }
+            Topology.Jurisdiction map =
+                    topology.locateNode(reports.getFirst().nodeId()).jurisdiction();
+            if (statuses.stream().anyMatch(status -> status.getMapVersion() < map.version())) {
+                return ForcedRebuild.newBuilder()
+                        .setMapJson(MAPPER.valueToTree(map).toString())
+                        .build();
+            }
+            List<PartitionSurvey> planned =
+                    surveys.stream().filter(PartitionSurvey::needsPlan).toList();
+            if (statuses.stream().anyMatch(status -> status.getMapVersion() > map.version())
+                    || !planned.stream().allMatch(PartitionSurvey::hasQuorumOfParticipants)) {
+                return ForcedRebuild.getDefaultInstance();
+            }
+            planned.forEach(survey -> plansByPartition.put(survey.getPartition(), survey.createPlan()));
+            lostDisks = LostDisks.listLostDisks(map, reports);
             incarnation = selectIncarnation(statuses);
         }
+        requirePlansCoverReplicas(surveys);
         if (!isStored) {
-            isStored = statuses.stream().allMatch(status -> status.getOrderedIncarnation() == incarnation);
+            isStored = previousUncoveredPartitions.isEmpty()
+                    && statuses.stream().allMatch(status -> status.getOrderedIncarnation() == incarnation);
             return createOrder(reports);
         }
         requireOrderCoversLosses(reports);
@@ -150,6 +174,15 @@ public final class RecoveryProcedure {
         return statuses.stream().allMatch(status -> status.getIncarnation() == incarnation && status.getStarted())
                 ? null
                 : createOrder(reports);
+    }
+
+    /** Returns the map of {@code order}, which must have one. */
+    public static Topology.Jurisdiction decodeMap(ForcedRebuild order) {
+        try {
+            return MAPPER.readValue(order.getMapJson(), Topology.Jurisdiction.class);
+        } catch (JsonProcessingException e) {
+            throw new IllegalArgumentException("map_json of force_rebuild is malformed", e);
+        }
     }
 
     /** Lists the other jurisdictions that the run waits for. */
@@ -201,6 +234,7 @@ public final class RecoveryProcedure {
             foreignErasedDigests.forEach(
                     digest -> order.addForeignErasedDigests(digest.high()).addForeignErasedDigests(digest.low()));
         } else {
+            order.addAllPlans(plansByPartition.values()).addAllLostDisks(lostDisks);
             order.addAllRevokedUsers(Topology.User.encodeAll(revokedUsers));
         }
         return order.build();
@@ -217,21 +251,54 @@ public final class RecoveryProcedure {
         return highest + 1;
     }
 
-    private static void requireRecoverable(List<Report> reports) {
-        Set<GroupId> emptyGroups = new HashSet<>();
-        streamGroups(reports).forEach(group -> emptyGroups.add(new GroupId(group)));
-        streamGroups(reports)
-                .filter(GroupStatus::getElectable)
-                .forEach(group -> emptyGroups.remove(new GroupId(group)));
-        if (!emptyGroups.isEmpty()) {
-            throw new BlockedException("no node has a replica of partitions "
-                    + emptyGroups.stream()
-                            .map(GroupId::partition)
-                            .distinct()
-                            .sorted()
-                            .toList()
+    /** Throws a {@link BlockedException} if no order can restore service from {@code reports}. */
+    public static void requireRecoverable(Topology topology, List<Report> reports) {
+        List<Integer> unknownNodeIds = reports.stream()
+                .flatMap(report -> report.status().getRecovery().getUnknownNodeIdsList().stream())
+                .filter(nodeId -> topology.findNode(nodeId).isEmpty())
+                .distinct()
+                .toList();
+        if (!unknownNodeIds.isEmpty()) {
+            throw new BlockedException(
+                    "another jurisdiction knows added nodes, with ids " + unknownNodeIds
+                            + ", that neither cluster.json nor a running node lists; start every node that was added since the copies");
+        }
+        List<PartitionSurvey> surveys = PartitionSurvey.surveyPartitions(topology, reports);
+        List<Integer> emptyPartitions = listPartitions(surveys, PartitionSurvey::hasEmptyGroup);
+        if (!emptyPartitions.isEmpty()) {
+            throw new BlockedException("no node has a replica of partitions " + emptyPartitions
                     + "; start a node with a disk that holds them");
         }
+        List<Integer> unplacedPartitions = listPartitions(surveys, survey -> !survey.hasQuorumOfMembers());
+        if (!unplacedPartitions.isEmpty()) {
+            throw new BlockedException("the map has partitions " + unplacedPartitions
+                    + " only on removed nodes in two regions; add a node to one of those regions");
+        }
+    }
+
+    /** Shards answer at different times, so a partition must be uncovered in two consecutive calls. */
+    private void requirePlansCoverReplicas(List<PartitionSurvey> surveys) {
+        List<Integer> uncovered = listPartitions(surveys, survey -> {
+            RecoveryPlan plan = plansByPartition.get(survey.getPartition());
+            if (plan == null) {
+                return survey.needsRecovery();
+            }
+            return isStored
+                    ? survey.needsRecovery() && !survey.hasParticipants(plan)
+                    : survey.hasStateOutside(plan) || !survey.hasParticipants(plan);
+        });
+        if (!Collections.disjoint(uncovered, previousUncoveredPartitions)) {
+            throw new BlockedException(
+                    "the replicas of partitions " + uncovered + " changed after the order; repeat the command");
+        }
+        previousUncoveredPartitions = uncovered;
+    }
+
+    private static List<Integer> listPartitions(List<PartitionSurvey> surveys, Predicate<PartitionSurvey> filter) {
+        return surveys.stream()
+                .filter(filter)
+                .map(PartitionSurvey::getPartition)
+                .toList();
     }
 
     /**
@@ -262,9 +329,5 @@ public final class RecoveryProcedure {
 
     private static List<String> listNodes(Stream<Report> reports) {
         return reports.map(Report::nodeName).distinct().toList();
-    }
-
-    private static Stream<GroupStatus> streamGroups(List<Report> reports) {
-        return reports.stream().flatMap(report -> report.status().getGroupsList().stream());
     }
 }

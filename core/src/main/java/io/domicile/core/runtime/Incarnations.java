@@ -2,7 +2,10 @@ package io.domicile.core.runtime;
 
 import io.domicile.protocol.wire.IncarnationState;
 import io.domicile.protocol.wire.LogRecord;
+import io.domicile.protocol.wire.RecoveryPlan;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard durably knows of the recoveries that operators have ordered. Each starts a new incarnation of its
@@ -51,14 +54,43 @@ public final class Incarnations {
         return undurableOrderCount == 0 && state.getOrderedLineageId() == lineageId ? state.getOrdered() : 0;
     }
 
-    public void storeOrder(int incarnation, long lineageId) {
-        update(state.toBuilder().setOrdered(incarnation).setOrderedLineageId(lineageId));
+    public void storeOrder(int incarnation, long lineageId, List<RecoveryPlan> plans) {
+        update(state.toBuilder()
+                .setOrdered(incarnation)
+                .setOrderedLineageId(lineageId)
+                .clearOrderedPlans()
+                .addAllOrderedPlans(plans));
         undurableOrderCount++;
         durability.runWhenDurable(() -> undurableOrderCount--);
     }
 
     public void start(int incarnation) {
-        update(state.toBuilder().setCurrent(incarnation));
+        update(state.toBuilder()
+                .setCurrent(incarnation)
+                .clearPlans()
+                .addAllPlans(listOrderedPlans(incarnation))
+                .clearOrderedPlans());
+    }
+
+    /** Lists the plans that take effect when {@code incarnation} starts. */
+    public List<RecoveryPlan> listOrderedPlans(int incarnation) {
+        return incarnation == state.getOrdered() ? state.getOrderedPlansList() : List.of();
+    }
+
+    /** Lists the unfinished plans of the current incarnation. */
+    public List<RecoveryPlan> listPlans() {
+        return state.getPlansList();
+    }
+
+    public @Nullable RecoveryPlan findPlan(int partition) {
+        return listPlans().stream()
+                .filter(plan -> plan.getPartition() == partition)
+                .findFirst()
+                .orElse(null);
+    }
+
+    public void finishPlan(RecoveryPlan plan) {
+        update(state.toBuilder().removePlans(listPlans().indexOf(plan)));
     }
 
     public void raiseHighest(int incarnation) {

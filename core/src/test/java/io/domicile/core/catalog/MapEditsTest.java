@@ -110,6 +110,30 @@ class MapEditsTest {
     }
 
     @Test
+    void refusesRemovalBesideRunningReplicaThatDoesNotVote() {
+        stopNodes("eu-1-0", "eu-1-1");
+        cluster.nonVotingNodeIds.add(cluster.getNode("eu-2-0").id());
+        ClusterView view = cluster.observeNodes();
+
+        assertRefused(topology -> MapEdits.removeNode(topology, "eu-1-0", view, true), "eu-2-0 does not vote");
+        assertRefused(
+                topology -> MapEdits.replaceRegion(topology, "eu-1", "eu-new", List.of(cluster.createAddress()), view),
+                "eu-2-0 does not vote");
+    }
+
+    @Test
+    void nodeAddedAfterRecoveryGetsNoIdOfLostNode() {
+        Topology recovered = cluster.topology.withJurisdiction(
+                new MapDraft(cluster.topology, cluster.getMap()).build(1_000_000_000));
+        Node lost = cluster.addNode(0);
+
+        Topology grown = recovered.withJurisdiction(MapEdits.addNode(recovered, "eu-0", cluster.createAddress()));
+
+        assertThat(grown.listNodes()).hasSameSizeAs(cluster.topology.listNodes());
+        assertThat(grown.findNode(lost.id())).isEmpty();
+    }
+
+    @Test
     void replacesOnlyLostRegion() {
         List<NodeAddress> addresses = List.of(cluster.createAddress(), cluster.createAddress());
         stopNodes("eu-1-0");

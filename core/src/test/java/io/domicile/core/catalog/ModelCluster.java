@@ -42,6 +42,9 @@ final class ModelCluster implements Clock {
     /** The replicas of these nodes are catching up. */
     final Set<Integer> laggingNodeIds = new HashSet<>();
 
+    /** The replicas of these nodes do not vote in all groups, because they recover or are partly replaced. */
+    final Set<Integer> nonVotingNodeIds = new HashSet<>();
+
     /** In bytes, by node id. Other nodes have unlimited space. */
     final Map<Integer, Long> diskSizes = new HashMap<>();
 
@@ -98,7 +101,8 @@ final class ModelCluster implements Clock {
                         .setReplicaId(local.id())
                         .setWorkCount(workCounts[partition])
                         .setLagging(laggingNodeIds.contains(id))
-                        .setVoting(getVoterId(partition, local.region()) == local.id());
+                        .setVoting(
+                                !nonVotingNodeIds.contains(id) && getVoterId(partition, local.region()) == local.id());
                 IntStream.range(0, 3).forEach(region -> report.addVoterIds(getVoterId(partition, region)));
             }
             boolean leading = listRunningNodes(balancerRegion).stream().limit(1).anyMatch(node -> node.id() == id);
@@ -240,7 +244,16 @@ final class ModelCluster implements Clock {
             for (Replica replica : before) {
                 if (!after.contains(replica)) {
                     formerPlacements.add(List.of(partition, replica.nodeId()));
-                    assertThat(replica.id()).as("a pruned id").isLessThan(getVoterId(partition, replica.region()));
+                    boolean isReverted = after.stream()
+                            .noneMatch(other -> other.region() == replica.region() && other.id() > replica.id());
+                    if (isReverted) {
+                        assertThat(stoppedNodeIds.contains(replica.nodeId())
+                                        || topology.getNode(replica.nodeId()).state() == NodeState.REMOVED)
+                                .as("the target of a reverted move is down")
+                                .isTrue();
+                    } else {
+                        assertThat(replica.id()).as("a pruned id").isLessThan(getVoterId(partition, replica.region()));
+                    }
                 }
             }
             List<Replica> learners = new ArrayList<>();

@@ -3,6 +3,7 @@ package io.domicile.core.raft;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.wire.LogBase;
@@ -111,6 +112,28 @@ final class ScriptedGroup implements ReplicaDirectory {
     @Override
     public List<Replica> getListed() {
         return replicasById.values().stream().map(TestReplica::getAddress).toList();
+    }
+
+    /** Restarts the group with its three first replicas, once one of them has a command. */
+    @Override
+    public GroupRestart findRestart() {
+        if (replicasById.values().stream().noneMatch(TestReplica::isRecoveryCommanded)) {
+            return null;
+        }
+        Membership.Builder membership = Membership.newBuilder().setVersion(MapRanges.getFirstVersion(1));
+        getListed()
+                .subList(0, Topology.REGION_COUNT)
+                .forEach(replica -> membership
+                        .addVotersBuilder()
+                        .setReplicaId(replica.id())
+                        .setNodeId(replica.nodeId())
+                        .setRegion(replica.region()));
+        return new GroupRestart(membership.build(), getListed(), List.of());
+    }
+
+    @Override
+    public boolean hasLeft(int replicaId) {
+        return !replicasById.containsKey(replicaId);
     }
 
     @Override

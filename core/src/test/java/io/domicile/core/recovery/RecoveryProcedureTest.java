@@ -3,15 +3,29 @@ package io.domicile.core.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.recovery.RecoveryProcedure.Report;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.RecoveryStatus;
 import io.domicile.protocol.wire.ShardStatus;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RecoveryProcedureTest {
+    private static final Topology TOPOLOGY = new Topology(
+            "test",
+            1,
+            1,
+            List.of(new Topology.Jurisdiction(
+                    "eu",
+                    IntStream.range(0, 3)
+                            .mapToObj(id -> new Topology.Region(
+                                    "eu-" + id, List.of(new Topology.Node(id, "node-" + id, "host", 1, 2, 3))))
+                            .toList())),
+            List.of());
+
     private final RecoveryProcedure procedure = new RecoveryProcedure(List.of(), List.of());
 
     @Test
@@ -19,15 +33,15 @@ class RecoveryProcedureTest {
         List<Report> reports =
                 List.of(createReport(0, 0, 1), createReport(1, 0, 1), createReport(0, 1, 0), createReport(1, 1, 0));
 
-        assertThat(RecoveryProcedure.isNeeded(reports)).isTrue();
-        assertThat(procedure.planOrder(reports).getIncarnation()).isEqualTo(2);
+        assertThat(RecoveryProcedure.isNeeded(TOPOLOGY, reports)).isTrue();
+        assertThat(procedure.planOrder(TOPOLOGY, reports).getIncarnation()).isEqualTo(2);
     }
 
     @Test
     void ordersNothingWhileReplicasOfOneGroupHaveDifferentIncarnations() {
         List<Report> reports = List.of(createReport(0, 0, 1), createReport(1, 0, 0));
 
-        assertThat(procedure.planOrder(reports).getIncarnation()).isZero();
+        assertThat(procedure.planOrder(TOPOLOGY, reports).getIncarnation()).isZero();
     }
 
     @ParameterizedTest
@@ -50,7 +64,7 @@ class RecoveryProcedureTest {
                                 .setLeading(isPeerLeading)
                                 .setReconciling(isPeerReconciling)));
 
-        assertThat(RecoveryProcedure.isNeeded(reports)).isEqualTo(expectedNeeded);
+        assertThat(RecoveryProcedure.isNeeded(TOPOLOGY, reports)).isEqualTo(expectedNeeded);
     }
 
     private static Report createReport(int region, GroupStatus.Builder group) {

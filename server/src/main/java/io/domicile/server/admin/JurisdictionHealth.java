@@ -113,7 +113,7 @@ public record JurisdictionHealth(
                         && countCaughtUpReplicas(topology, members) == (long) groupCount * Topology.REGION_COUNT
                         && areAllVotersCaughtUp(topology, members),
                 catalogAvailable,
-                !(serving && catalogAvailable) && RecoveryProcedure.isNeeded(listAnswers(topology, reports)),
+                !(serving && catalogAvailable) && RecoveryProcedure.isNeeded(topology, listAnswers(topology, reports)),
                 reports.stream()
                         .flatMap(report -> report.status().stream())
                         .flatMap(status -> status.getRecovery().getWaitingForList().stream())

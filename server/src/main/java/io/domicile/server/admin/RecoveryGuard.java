@@ -3,6 +3,7 @@ package io.domicile.server.admin;
 import static io.domicile.server.admin.TopologyRules.requireArgument;
 
 import io.domicile.core.catalog.MapEdits;
+import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.RecoveryStatus;
@@ -23,6 +24,15 @@ public final class RecoveryGuard {
                 .findJurisdiction(health.name())
                 .orElseThrow()
                 .withRevokedUsers(Topology.User.decodeAll(order.getRevokedUsersList())));
+        if (!order.getMapJson().isEmpty()) {
+            // Without that map, the survey takes removed nodes for ones that may return, and finds no need for a
+            // recovery.
+            requireArgument(
+                    order.getIncarnation() == 0 && !(health.serving() && health.catalogAvailable()),
+                    "map_json needs incarnation 0, and a jurisdiction that does not serve");
+            MapEdits.requireRevocationLimit(RecoveryProcedure.decodeMap(order));
+            return;
+        }
         List<RecoveryStatus> statuses = survey.reports().stream()
                 .flatMap(report -> report.status().stream())
                 .map(ShardStatus::getRecovery)

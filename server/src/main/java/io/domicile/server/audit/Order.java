@@ -39,7 +39,8 @@ public record Order(
                 || request.hasAbortMove()
                 || request.hasRestoreRecords()
                 || request.hasRetireDisk()
-                || request.getForceRebuild().getIncarnation() != 0;
+                || request.getForceRebuild().getIncarnation() != 0
+                || !request.getForceRebuild().getMapJson().isEmpty();
     }
 
     /** Describes a request for which {@link #isOrder} holds. */

@@ -73,7 +73,7 @@ public record RequestAuditor(
                                             audited.accept(createRefusal(
                                                     request,
                                                     FailureCode.FAILURE_CODE_UNAVAILABLE,
-                                                    "the node cannot fetch or store the revocations"));
+                                                    "the node cannot fetch or store the revocations or the map"));
                                         }
                                     },
                                     executor);

@@ -109,6 +109,20 @@ final class Cluster {
         }
     }
 
+    /** Starts each destroyed node that the map has not removed with an empty disk, as a recovery requires. */
+    void restartDestroyedNodes(int jurisdiction) {
+        for (Topology.Node listed : maps.getTopology().listNodes()) {
+            SimulatedNode node = getNode(listed.id());
+            if (node.machine.jurisdiction == jurisdiction
+                    && listed.state() != Topology.NodeState.REMOVED
+                    && !nodes.contains(node)) {
+                nodes.add(node);
+                node.replaceDevice(false);
+                node.release();
+            }
+        }
+    }
+
     List<SimulatedNode> listNodes(int jurisdiction) {
         return nodes.stream()
                 .filter(node -> node.machine.jurisdiction == jurisdiction)

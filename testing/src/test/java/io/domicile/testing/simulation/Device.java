@@ -41,6 +41,9 @@ final class Device {
     /** An operator has attested that the disk is destroyed. */
     boolean retired;
 
+    /** The disk id under which an operator has attested that all former disks of this node are destroyed, or null. */
+    Long retiredPlaceholderId;
+
     boolean corrupted;
     boolean hasLostStoreFiles;
     boolean syncFailurePending;

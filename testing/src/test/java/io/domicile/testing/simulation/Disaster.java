@@ -4,19 +4,22 @@ import static io.domicile.testing.simulation.Environment.require;
 
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.ReplicaReport;
 import io.domicile.protocol.wire.Response;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
  * Two or three regions of one jurisdiction lose their disks or are rolled back, and an operator recovers it. Committed
  * changes are lost, so the customers that the jurisdiction knew are judged by the promises of {@code region recover}
- * until a {@link RecoveredHistory} begins.
+ * until a {@link RecoveredHistory} begins. Nodes may be added, drained, destroyed and removed before and after the snapshots.
  */
 final class Disaster {
     /** What happens to the disks of one region. */
@@ -25,6 +28,10 @@ final class Disaster {
         REPLACEMENT,
         ROLLBACK
     }
+
+    /** The files of one disk, its maps, and the partitions of which it has a complete replica. */
+    private record Snapshot(
+            SimulatedDisk.Snapshot files, Topology topology, int heldCustomerMask, List<Integer> partitions) {}
 
     static final int SETTLE_TIMEOUT_MILLIS = 15_000;
 
@@ -43,8 +50,9 @@ final class Disaster {
     private final int jurisdiction;
     private final SplittableRandom random;
     private final EventQueue events;
-    private final Map<SimulatedNode, SimulatedDisk.Snapshot> snapshots = new HashMap<>();
+    private final Map<SimulatedNode, Snapshot> snapshots = new HashMap<>();
     private final Map<SimulatedShard, Long> joinPositions = new HashMap<>();
+    private final List<SimulatedNode> initialNodes;
     private final List<Loss> lossesByRegion = new ArrayList<>();
     private final List<Customer> erasedCustomers = new ArrayList<>();
     private final List<Customer> witnessedCustomers = new ArrayList<>();
@@ -61,13 +69,14 @@ final class Disaster {
         this.jurisdiction = jurisdiction;
         this.random = random;
         events = cluster.environment.events;
+        initialNodes = cluster.listNodes(jurisdiction);
     }
 
     /** Schedules the run's disasters. A jurisdiction that has one gets no other loss of a disk. */
     static List<Disaster> scheduleDisasters(Cluster cluster, List<Customer> customers, FaultInjector faults) {
         SplittableRandom random = cluster.environment.createRandom("disasters");
         List<Disaster> disasters = new ArrayList<>();
-        if (!cluster.scenario.membership().runsAgents() && Draws.drawChance(random, PROBABILITY)) {
+        if (Draws.drawChance(random, PROBABILITY)) {
             int first = random.nextInt(Scenario.JURISDICTIONS.size());
             for (int index = Draws.drawChance(random, SECOND_JURISDICTION_PROBABILITY) ? 1 : 0; index >= 0; index--) {
                 int jurisdiction = (first + index) % Scenario.JURISDICTIONS.size();
@@ -128,6 +137,11 @@ final class Disaster {
                     lastSnapshotMillis - (sharesSnapshotTime ? 0 : Draws.drawLogUniform(random, 1, lastSnapshotMillis));
             events.scheduleMillis(millis, () -> takeSnapshot(node));
         }
+        events.scheduleMillis(
+                lastSnapshotMillis,
+                () -> cluster.listNodes(jurisdiction).stream()
+                        .filter(node -> !initialNodes.contains(node))
+                        .forEach(this::takeSnapshot));
         // Most disasters follow a step of a move that the snapshots lack.
         events.scheduleMillis(
                 lastSnapshotMillis,
@@ -148,7 +162,14 @@ final class Disaster {
             events.scheduleMillis(SNAPSHOT_RETRY_MILLIS, () -> takeSnapshot(node));
             return;
         }
-        snapshots.put(node, node.getDevice().disk.takeSnapshot());
+        Device device = node.getDevice();
+        snapshots.put(
+                node,
+                new Snapshot(
+                        device.disk.takeSnapshot(),
+                        device.topology,
+                        device.heldCustomerMask,
+                        listVotingPartitions(node)));
         if (lossesByRegion.get(node.machine.region) == Loss.NONE && Draws.drawChance(random, LAG_PROBABILITY)) {
             // The survivor lags as far as a rollback would leave it.
             if (survivorKeepsRunning) {
@@ -177,12 +198,44 @@ final class Disaster {
         return node.getShards().stream().allMatch(shard -> shard.log.getDurablePosition() >= joinPositions.get(shard));
     }
 
+    private static List<Integer> listVotingPartitions(SimulatedNode node) {
+        return node.getShards().stream()
+                .flatMap(shard -> shard.getStatus().getReplicasList().stream())
+                .filter(ReplicaReport::getVoting)
+                .map(ReplicaReport::getPartition)
+                .toList();
+    }
+
+    /** No recovery can restore a partition of which no member's disk has a replica. */
+    private boolean hasSurvivingReplicaOfEachPartition() {
+        Set<Integer> partitions = new HashSet<>();
+        for (SimulatedNode node : cluster.listNodes(jurisdiction)) {
+            Loss loss = node.isLeaving ? Loss.REPLACEMENT : lossesByRegion.get(node.machine.region);
+            if (snapshots.containsKey(node) && (loss == Loss.ROLLBACK || (loss == Loss.NONE && !node.isRunning()))) {
+                // An intact disk may have erased a replica since its snapshot, but only after a change of its map.
+                snapshots.get(node).partitions().stream()
+                        .filter(partition -> loss == Loss.ROLLBACK
+                                || hasSameReplicas(
+                                        snapshots.get(node).topology(), node.getDevice().topology, partition))
+                        .forEach(partitions::add);
+            } else if (loss == Loss.NONE) {
+                partitions.addAll(listVotingPartitions(node));
+            }
+        }
+        return partitions.size() > cluster.scenario.topology().partitionCount();
+    }
+
+    private boolean hasSameReplicas(Topology first, Topology second, int partition) {
+        return first.listReplicas(first.jurisdictions().get(jurisdiction), partition)
+                .equals(second.listReplicas(second.jurisdictions().get(jurisdiction), partition));
+    }
+
     private void loseState() {
         if (isPast) {
             return;
         }
         isPast = true;
-        if (snapshots.size() < cluster.listNodes(jurisdiction).size()) {
+        if (!hasSurvivingReplicaOfEachPartition()) {
             lagEndings.forEach(Runnable::run);
             return;
         }
@@ -208,14 +261,19 @@ final class Disaster {
             }
             node.holdDown(true);
             Loss loss = lossesByRegion.get(node.machine.region);
-            if (loss == Loss.REPLACEMENT) {
+            Snapshot snapshot = snapshots.get(node);
+            if (loss == Loss.REPLACEMENT || (loss == Loss.ROLLBACK && snapshot == null)) {
                 node.replaceDevice(true);
             } else if (loss == Loss.ROLLBACK) {
-                node.getDevice().disk.restoreSnapshot(snapshots.get(node));
+                node.getDevice().disk.restoreSnapshot(snapshot.files());
+                node.getDevice().topology = snapshot.topology();
+                node.getDevice().heldCustomerMask = snapshot.heldCustomerMask();
                 node.markUntrusted();
             }
             events.scheduleMillis(random.nextInt(MAX_DOWN_MILLIS), node::release);
         }
+        cluster.restartDestroyedNodes(jurisdiction);
+        cluster.membershipChecker.forgetReleases(jurisdiction);
         lagEndings.forEach(Runnable::run);
         hasLostState = true;
         Runnable endLoss = cluster.monitor.acceptDataLoss(jurisdiction);

@@ -3,6 +3,7 @@ package io.domicile.testing.simulation;
 import io.domicile.core.catalog.Catalog;
 import io.domicile.core.catalog.ClusterView;
 import io.domicile.core.catalog.NodeMonitor;
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import java.util.ArrayList;
@@ -61,12 +62,18 @@ final class MapEditor {
 
     private void scheduleRound() {
         cluster.environment.events.scheduleMillis(cluster.scenario.membership().agentTickMillis(), () -> {
-            if (edits.isEmpty()) {
+            if (edits.isEmpty() || isRecoveryRunning()) {
                 scheduleRound();
             } else {
                 machine.runTask(this::runRound);
             }
         });
+    }
+
+    /** {@code region recover} returns once the catalog has published the first map of the new incarnation. */
+    private boolean isRecoveryRunning() {
+        return cluster.monitor.allowsSequenceGaps(jurisdiction)
+                && cluster.maps.getMap(jurisdiction).version() < MapRanges.getFirstVersion(1);
     }
 
     private void runRound() {

@@ -28,10 +28,12 @@ final class MapTracker {
     private final List<Consumer<Topology>> listeners = new ArrayList<>();
     private final int[] catalogOutageCounts = new int[Scenario.JURISDICTIONS.size()];
     private Topology topology;
+    private Topology operatorTopology;
 
     MapTracker(Environment environment, Topology initialTopology) {
         this.environment = environment;
         topology = initialTopology;
+        operatorTopology = initialTopology;
         topology.jurisdictions().forEach(this::recordReplicas);
     }
 
@@ -41,6 +43,11 @@ final class MapTracker {
 
     Topology.Jurisdiction getMap(int jurisdiction) {
         return topology.jurisdictions().get(jurisdiction);
+    }
+
+    /** Returns the map as of the last change of nodes, which the operator has in {@code cluster.json}. */
+    Topology.Jurisdiction getOperatorMap(int jurisdiction) {
+        return operatorTopology.jurisdictions().get(jurisdiction);
     }
 
     List<Replica> listReplicas(int jurisdiction, int partition) {
@@ -75,6 +82,13 @@ final class MapTracker {
         if (other == null && map.version() > 0) {
             environment.trace(TraceLevel.EVENTS, () -> "MAP " + describeMap(map));
             environment.addCount("map_versions", 1);
+            if (!operatorTopology
+                    .findJurisdiction(map.name())
+                    .orElseThrow()
+                    .regions()
+                    .equals(map.regions())) {
+                operatorTopology = operatorTopology.withJurisdiction(map);
+            }
             recordReplicas(map);
             topology = topology.withJurisdiction(map);
             listeners.forEach(listener -> listener.accept(topology));

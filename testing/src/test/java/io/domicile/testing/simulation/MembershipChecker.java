@@ -9,6 +9,7 @@ import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.Membership;
+import io.domicile.protocol.wire.Signed;
 import io.domicile.protocol.wire.Voter;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
@@ -25,6 +26,7 @@ final class MembershipChecker {
     private final List<Device> devices;
     private final ReceiptChecker receipts;
     private final Set<Release> releases = new HashSet<>();
+    private final Set<Signed> statements = new HashSet<>();
 
     /** {@code devices} lists every disk that any node has had, and grows during the run. */
     MembershipChecker(Cluster cluster, List<Customer> customers, List<Device> devices, ReceiptChecker receipts) {
@@ -44,7 +46,7 @@ final class MembershipChecker {
             for (Holder holder : entry.getHoldersList()) {
                 Release release = new Release(
                         record.getPartition(), holder.getReplicaId(), holder.getNodeId(), holder.getDiskId());
-                if (holder.hasRelease() && releases.add(release)) {
+                if (holder.hasRelease() && statements.add(holder.getRelease()) && releases.add(release)) {
                     checkRelease(release);
                 }
             }
@@ -67,6 +69,11 @@ final class MembershipChecker {
                 device.restoredReplicaMask |= customer.getMask();
             }
         }
+    }
+
+    /** Notes that a disaster may have lost the releases of {@code jurisdiction}, which are then signed and checked again. */
+    void forgetReleases(int jurisdiction) {
+        releases.removeIf(release -> cluster.getNode(release.nodeId).machine.jurisdiction == jurisdiction);
     }
 
     /** Describes a copy on a node that has no replica of the customer's partition. Returns null if there is none. */

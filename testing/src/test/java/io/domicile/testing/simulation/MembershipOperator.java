@@ -57,7 +57,7 @@ final class MembershipOperator {
         for (int region = 0; region < Topology.REGION_COUNT && editor.findPendingEdit() == null; region++) {
             List<Topology.Node> nodes =
                     cluster.maps.getMap(jurisdiction).regions().get(region).nodes();
-            if (nodes.stream().noneMatch(node -> node.state() == NodeState.ACTIVE) || hasStuckMove(region, nodes)) {
+            if (nodes.stream().noneMatch(node -> node.state() == NodeState.ACTIVE)) {
                 int regionIndex = region;
                 nodes.stream()
                         .filter(node -> node.state() == NodeState.DRAINING)
@@ -66,20 +66,6 @@ final class MembershipOperator {
             }
         }
         return editor.findPendingEdit();
-    }
-
-    /** A move to a node that was removed needs a third node, since a move is never cancelled. */
-    private boolean hasStuckMove(int region, List<Topology.Node> nodes) {
-        Topology topology = cluster.maps.getTopology();
-        return getMap(topology).replicas().stream().anyMatch(replicas -> {
-            List<Integer> listedIds = replicas.stream()
-                    .filter(replica -> replica.region() == region)
-                    .map(Topology.Replica::nodeId)
-                    .toList();
-            return topology.getNode(listedIds.getLast()).state() == NodeState.REMOVED
-                    && nodes.stream()
-                            .noneMatch(node -> node.state() == NodeState.ACTIVE && !listedIds.contains(node.id()));
-        });
     }
 
     private void scheduleNextAction() {
@@ -189,6 +175,9 @@ final class MembershipOperator {
             // With a late removal, the dead node delay starts the replacement.
             long removalMillis = events.getNowMillis() + drawLogUniform(random, 500, MAX_OUTAGE_MILLIS);
             editor.addEdit("remove the dead " + name, false, (topology, view) -> {
+                if (isRestarted(node)) {
+                    return getMap(topology);
+                }
                 if (events.getNowMillis() < removalMillis) {
                     throw new IllegalArgumentException("the operator has not noticed yet");
                 }
@@ -209,25 +198,36 @@ final class MembershipOperator {
         List<Machine> reserved =
                 spares.stream().filter(spare -> spare.region == region).toList();
         spares.removeAll(reserved);
-        waitUntil(() -> cluster.maps.getTopology().findNode(address.name()).isPresent(), () -> spares.addAll(reserved));
+        waitUntil(
+                () -> isRestarted(member)
+                        || cluster.maps.getTopology().findNode(address.name()).isPresent(),
+                () -> spares.addAll(reserved));
         editor.addEdit(
                 "replace region " + oldName,
                 false,
-                (topology, view) -> topology.findNode(address.name()).isPresent()
-                        ? getMap(topology)
-                        : MapEdits.replaceRegion(topology, oldName, oldName + "x", List.of(address), view));
+                (topology, view) ->
+                        isRestarted(member) || topology.findNode(address.name()).isPresent()
+                                ? getMap(topology)
+                                : MapEdits.replaceRegion(topology, oldName, oldName + "x", List.of(address), view));
     }
 
+    /** Returns whether a recovery has started the destroyed {@code node} again. */
+    private boolean isRestarted(SimulatedNode node) {
+        return cluster.nodes.contains(node);
+    }
+
+    /** A disaster is the last loss of state in its jurisdiction. */
     private boolean tryDestroy(List<SimulatedNode> nodes) {
-        return diskLosses.tryDestroyNodes(
-                nodes,
-                () -> nodes.stream()
-                        .allMatch(node -> countReplicas(node) == 0
-                                && cluster.maps
-                                                .getTopology()
-                                                .getNode(node.nodeId)
-                                                .state()
-                                        == NodeState.REMOVED));
+        return !cluster.monitor.allowsSequenceGaps(jurisdiction)
+                && diskLosses.tryDestroyNodes(
+                        nodes,
+                        () -> nodes.stream()
+                                .allMatch(node -> countReplicas(node) == 0
+                                        && cluster.maps
+                                                        .getTopology()
+                                                        .getNode(node.nodeId)
+                                                        .state()
+                                                == NodeState.REMOVED));
     }
 
     /** The last spare of a region is kept for the end of the run. */

@@ -32,12 +32,7 @@ enum PlantedBug {
     LEASE_IGNORES_SUSPENSION(
             "core.raft.Lease", "clock.getWallMillis() < leaseUntilWallMillis", "true", Invariant.ONE_LEADER),
     VOTE_DURING_SUPPORT("core.raft.Election", "leading || support.isActive()", "false", Invariant.ONE_LEADER),
-    VOTE_FROM_EMPTY_DISK(
-            "core.raft.Election",
-            "trustedVotes.set(replicaId, !recovering)",
-            "trustedVotes.set(replicaId)",
-            Invariant.ONE_HOME,
-            Invariant.HISTORY),
+    VOTE_FROM_EMPTY_DISK("core.raft.Election", "if (!recovering) {", "{", Invariant.ONE_HOME, Invariant.HISTORY),
     OLD_DISK_UNDETECTED(
             "core.lease.Heartbeats",
             "peer.getDiskRecord().isStale(newSession, reply, earlierDiskIds)",
@@ -163,8 +158,12 @@ enum PlantedBug {
             List.of(
                     new Edit(
                             "core.recovery.RecoveryCoordinator",
-                            "return incarnations.getCurrent() > 0",
-                            "return true || incarnations.getCurrent() > 0"),
+                            "return restart != null",
+                            "return true || restart != null"),
+                    new Edit(
+                            "core.raft.Election",
+                            "return hasTrustedQuorum()",
+                            "return votes.size() > 2 || hasTrustedQuorum()"),
                     new Edit("core.raft.Leader", "forced || membership.getReconciling()", "false")),
             Invariant.RECOVERY),
     RECOVERY_IGNORES_OTHER_JURISDICTIONS(

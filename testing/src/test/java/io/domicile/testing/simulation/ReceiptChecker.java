@@ -14,6 +14,7 @@ import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Checks that a receipt accounts for every disk of the source that held the customer when the move committed. */
 final class ReceiptChecker implements PlacementTracker.MoveListener {
@@ -50,14 +51,18 @@ final class ReceiptChecker implements PlacementTracker.MoveListener {
             require(receipt.getMoveId().equals(moveId), Invariant.RECEIPT, () -> move + " has no receipt of its own");
             for (Device device : holdersByMove.get(move)) {
                 require(
-                        receipt.getHoldersList().stream().anyMatch(holder -> isSameDisk(holder, device)),
+                        receipt.getHoldersList().stream()
+                                .anyMatch(holder -> isSameDisk(holder, device)
+                                        || (device.retired && isPlaceholder(holder, device))),
                         Invariant.RECEIPT,
                         () -> "the receipt of " + move + " omits " + device);
             }
             for (ReceiptHolder holder : receipt.getHoldersList()) {
                 require(
                         holder.getRetired()
-                                ? devices.stream().anyMatch(device -> device.retired && isSameDisk(holder, device))
+                                ? devices.stream()
+                                        .anyMatch(device -> (device.retired && isSameDisk(holder, device))
+                                                || isPlaceholder(holder, device))
                                 : hasOwnStatement(holder, moveId) || hasOwnRelease(holder),
                         Invariant.RECEIPT,
                         () -> "the receipt of " + move + " has neither a statement nor an attestation for disk "
@@ -95,5 +100,12 @@ final class ReceiptChecker implements PlacementTracker.MoveListener {
 
     private static boolean isSameDisk(ReceiptHolder holder, Device device) {
         return holder.getNode().equals(device.machine.name) && holder.getDiskId() == device.diskId;
+    }
+
+    /** Returns whether {@code holder} is the operator's attestation for all lost disks of the node of {@code device}. */
+    private static boolean isPlaceholder(ReceiptHolder holder, Device device) {
+        return holder.getRetired()
+                && holder.getNode().equals(device.machine.name)
+                && Objects.equals(device.retiredPlaceholderId, holder.getDiskId());
     }
 }

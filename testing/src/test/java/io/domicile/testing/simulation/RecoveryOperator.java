@@ -2,8 +2,10 @@ package io.domicile.testing.simulation;
 
 import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Request;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import java.util.ArrayList;
@@ -26,6 +28,10 @@ final class RecoveryOperator {
     private final int jurisdiction;
     private final SplittableRandom random;
     private RecoveryProcedure procedure;
+
+    /** The newest maps of {@code cluster.json} and of the nodes that have answered. */
+    private Topology topology;
+
     private boolean isStarted;
     private boolean isStopped;
     private Runnable recoveryListener = () -> {};
@@ -33,6 +39,7 @@ final class RecoveryOperator {
     RecoveryOperator(Cluster cluster, int jurisdiction) {
         this.cluster = cluster;
         this.jurisdiction = jurisdiction;
+        topology = cluster.scenario.topology();
         random = cluster.environment.createRandom("recovery operator " + jurisdiction);
     }
 
@@ -63,12 +70,50 @@ final class RecoveryOperator {
 
     /** Hands {@code order} to the node's shards, each after its own delay. */
     void sendOrder(SimulatedNode node, ForcedRebuild order) {
+        if (!order.getMapJson().isEmpty()) {
+            node.getAgent().installMap(RecoveryProcedure.decodeMap(order));
+        }
         Request request = Request.newBuilder().setForceRebuild(order).build();
         for (SimulatedShard shard : node.getShards()) {
             cluster.environment.events.scheduleMillis(
                     random.nextInt(MAX_ORDER_DELAY_MILLIS),
                     () -> shard.execute(() -> shard.receiveRequest(request, _ -> {})));
         }
+    }
+
+    /** Attests each destroyed disk that a shard of {@code node} lists as a holder. */
+    void retireDestroyedDisks(SimulatedNode node) {
+        for (SimulatedShard shard : List.copyOf(node.getShards())) {
+            for (Holder holder : shard.getStatus().getHoldersList()) {
+                if (!holder.getRetired() && tryAttestDestruction(holder)) {
+                    Request request = Request.newBuilder()
+                            .setRetireDisk(holder.toBuilder().setRetired(true))
+                            .build();
+                    cluster.environment.events.scheduleMillis(
+                            1, () -> shard.execute(() -> shard.receiveRequest(request, _ -> {})));
+                }
+            }
+        }
+    }
+
+    private boolean tryAttestDestruction(Holder holder) {
+        SimulatedNode owner = cluster.getNode(holder.getNodeId());
+        if (cluster.monitor.allowsSequenceGaps(jurisdiction) && !cluster.nodes.contains(owner)) {
+            // A removed node cannot sign a lost release again, so the operator destroys its disks.
+            owner.listDevices().forEach(device -> device.retired = true);
+        }
+        if (holder.getDiskId() != holder.getNodeId()) {
+            return owner.listDevices().stream()
+                    .anyMatch(device -> device.retired && device.diskId == holder.getDiskId());
+        }
+        boolean areAllDestroyed = owner.listDevices().stream()
+                .allMatch(device -> device.retired
+                        || device.heldCustomerMask == 0
+                        || (device == owner.getDevice() && cluster.nodes.contains(owner)));
+        if (areAllDestroyed) {
+            owner.listDevices().forEach(device -> device.retiredPlaceholderId = holder.getDiskId());
+        }
+        return areAllDestroyed;
     }
 
     private void poll() {
@@ -80,10 +125,14 @@ final class RecoveryOperator {
         if (!nodes.stream().allMatch(node -> node.isRunning() && !node.machine.isPaused())) {
             return;
         }
+        nodes.forEach(this::retireDestroyedDisks);
+        topology = topology.withJurisdiction(cluster.maps.getOperatorMap(jurisdiction));
+        nodes.forEach(node -> topology = topology.withJurisdiction(
+                node.getDevice().topology.jurisdictions().get(jurisdiction)));
         List<RecoveryProcedure.Report> reports = listReports();
         reports.forEach(
                 report -> lostCustomers.addAll(report.status().getRecovery().getLostCustomersList()));
-        if (!RecoveryProcedure.isNeeded(reports)) {
+        if (!RecoveryProcedure.isNeeded(topology, reports)) {
             if (reports.stream()
                     .flatMap(report -> report.status().getGroupsList().stream())
                     .anyMatch(GroupStatus::getReconciling)) {
@@ -102,7 +151,7 @@ final class RecoveryOperator {
             procedure.addForeignErasures(foreignErasedDigests);
         }
         try {
-            ForcedRebuild order = procedure.planOrder(reports);
+            ForcedRebuild order = procedure.planOrder(topology, reports);
             if (order != null) {
                 cluster.environment.trace(
                         TraceLevel.EVENTS,

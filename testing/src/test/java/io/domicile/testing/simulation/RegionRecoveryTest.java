@@ -338,7 +338,7 @@ class RegionRecoveryTest {
 
             for (int elapsedMillis = 0; elapsedMillis < 4_000; elapsedMillis += 2) {
                 script.runForMillis(2);
-                assertThat(RecoveryProcedure.isNeeded(operator.listReports()))
+                assertThat(RecoveryProcedure.isNeeded(script.cluster.maps.getTopology(), operator.listReports()))
                         .as("%d ms after the restart", elapsedMillis)
                         .isFalse();
             }

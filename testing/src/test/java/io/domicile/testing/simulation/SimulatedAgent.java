@@ -96,7 +96,10 @@ final class SimulatedAgent implements CatalogHost {
     }
 
     private void sendMaps(SimulatedNode receiver, Consumer<SimulatedAgent> onReceipt) {
-        List<Topology.Jurisdiction> maps = topology.jurisdictions();
+        // Across a border, a node supplies only the map of its own jurisdiction.
+        List<Topology.Jurisdiction> maps = receiver.machine.jurisdiction == node.machine.jurisdiction
+                ? topology.jurisdictions()
+                : List.of(topology.jurisdictions().get(node.machine.jurisdiction));
         cluster.network.sendFrame(node.machine, receiver.machine, 0, () -> {
             SimulatedAgent other = receiver.getAgent();
             if (other != null) {
@@ -109,9 +112,9 @@ final class SimulatedAgent implements CatalogHost {
     }
 
     private void installNewerMaps(List<Topology.Jurisdiction> maps) {
-        for (int index = 0; index < maps.size(); index++) {
-            if (topology.jurisdictions().get(index).version() < maps.get(index).version()) {
-                installMap(maps.get(index));
+        for (Topology.Jurisdiction map : maps) {
+            if (topology.findJurisdiction(map.name()).orElseThrow().version() < map.version()) {
+                installMap(map);
             }
         }
     }

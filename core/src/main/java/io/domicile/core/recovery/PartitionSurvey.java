@@ -1,0 +1,226 @@
+package io.domicile.core.recovery;
+
+import io.domicile.core.raft.Quorums;
+import io.domicile.core.recovery.RecoveryProcedure.Report;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.Membership;
+import io.domicile.protocol.wire.RecoveryPlan;
+import io.domicile.protocol.wire.ReplicaReport;
+import io.domicile.protocol.wire.Voter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What the shards report of one partition: whether it needs a recovery, and the plan for that. */
+final class PartitionSurvey {
+    private static final int QUORUM_REGION_COUNT = 2;
+    private static final Comparator<GroupStatus> LOG_ORDER =
+            Comparator.comparingLong(GroupStatus::getLastTerm).thenComparingLong(GroupStatus::getLastIndex);
+
+    /** An open replica, which the map need not list. */
+    private record Copy(Report report, int replicaId, List<GroupStatus> groups) {
+        boolean isTrusted(int home) {
+            return groups.stream().anyMatch(group -> group.getHome() == home && !group.getRecovering());
+        }
+    }
+
+    private final Topology topology;
+    private final int partition;
+    private final List<Topology.Replica> listed;
+    private final Set<Integer> silentNodeIds;
+    private final List<Copy> copies = new ArrayList<>();
+
+    private PartitionSurvey(Topology topology, Topology.Jurisdiction map, int partition, Set<Integer> silentNodeIds) {
+        this.topology = topology;
+        this.partition = partition;
+        this.silentNodeIds = silentNodeIds;
+        listed = topology.listReplicas(map, partition);
+    }
+
+    /** Returns the surveys by partition index, or none if {@code reports} is empty. */
+    static List<PartitionSurvey> surveyPartitions(Topology topology, List<Report> reports) {
+        if (reports.isEmpty()) {
+            return List.of();
+        }
+        Topology.Jurisdiction map =
+                topology.locateNode(reports.getFirst().nodeId()).jurisdiction();
+        Set<Integer> silentNodeIds = RecoveryProcedure.listSilentNodes(topology, map, reports).stream()
+                .map(Topology.Node::id)
+                .collect(Collectors.toSet());
+        List<PartitionSurvey> surveys = IntStream.rangeClosed(0, topology.getCatalogPartition())
+                .mapToObj(index -> new PartitionSurvey(topology, map, index, silentNodeIds))
+                .toList();
+        for (Report report : reports) {
+            Map<Integer, Integer> replicaIds = report.status().getReplicasList().stream()
+                    .collect(Collectors.toMap(ReplicaReport::getPartition, ReplicaReport::getReplicaId));
+            report.status().getGroupsList().stream()
+                    .collect(Collectors.groupingBy(GroupStatus::getPartition))
+                    .forEach((index, groups) ->
+                            surveys.get(index).copies.add(new Copy(report, replicaIds.getOrDefault(index, 0), groups)));
+        }
+        return surveys;
+    }
+
+    int getPartition() {
+        return partition;
+    }
+
+    /** Returns whether a group can elect no leader, or has one that reconciles. */
+    boolean needsRecovery() {
+        return IntStream.range(0, Topology.REGION_COUNT).anyMatch(this::needsRecovery);
+    }
+
+    private boolean needsRecovery(int home) {
+        // Only the newest leader knows whether a reconciliation has ended: a replica that restarted or lags still
+        // reports it.
+        boolean isReconciling = streamGroups(home)
+                .filter(GroupStatus::getLeading)
+                .max(Comparator.comparingLong(GroupStatus::getTerm))
+                .filter(leader -> leader.getReconciling() && !leader.getEndsReconciliation())
+                .isPresent();
+        // The replicas of a new cluster are untrusted too, until they have met.
+        return isReconciling
+                || (streamGroups(home)
+                                .anyMatch(
+                                        group -> group.getElectable() && (group.getTerm() > 0 || group.getRecovering()))
+                        && !mayElectLeader(home));
+    }
+
+    /** Returns whether a run must restart this partition, even if only another one makes the run necessary. */
+    boolean needsPlan() {
+        return needsRecovery()
+                || IntStream.range(0, Topology.REGION_COUNT)
+                        .boxed()
+                        .flatMap(home -> streamGroups(home).max(LOG_ORDER).stream())
+                        .map(GroupStatus::getMembership)
+                        .anyMatch(membership -> membership.getReconciling()
+                                || Quorums.listVoters(membership).stream()
+                                        .anyMatch(voter -> voter.getReplicaId()
+                                                > listed.getLast().id()));
+    }
+
+    /** Returns whether the replicas report a group of which none of them has any state. */
+    boolean hasEmptyGroup() {
+        return IntStream.range(0, Topology.REGION_COUNT)
+                .anyMatch(home -> streamGroups(home).findAny().isPresent()
+                        && streamGroups(home).noneMatch(GroupStatus::getElectable));
+    }
+
+    /** Returns whether the map lists a replica on a node that is not removed in enough regions for a quorum. */
+    boolean hasQuorumOfMembers() {
+        return spansQuorum(listed.stream().filter(this::isOnMember).map(Topology.Replica::region));
+    }
+
+    /** Returns whether enough listed nodes have opened a replica. */
+    boolean hasQuorumOfParticipants() {
+        return spansQuorum(listed.stream().filter(this::hasCopy).map(Topology.Replica::region));
+    }
+
+    RecoveryPlan createPlan() {
+        RecoveryPlan.Builder plan = RecoveryPlan.newBuilder().setPartition(partition);
+        Set<Holder> holders = new LinkedHashSet<>();
+        copies.stream()
+                .flatMap(copy -> copy.report.status().getRecovery().getPlansList().stream())
+                .filter(earlier -> earlier.getPartition() == partition)
+                .forEach(earlier -> holders.addAll(earlier.getHoldersList()));
+        for (Copy copy : copies) {
+            int nodeId = copy.report.nodeId();
+            int replicaId = listed.stream()
+                    .filter(replica -> replica.nodeId() == nodeId)
+                    .map(Topology.Replica::id)
+                    .findFirst()
+                    .orElse(copy.replicaId);
+            plan.addParticipants(encodeReplica(new Topology.Replica(replicaId, nodeId, copy.report.region())));
+            holders.add(Holder.newBuilder()
+                    .setReplicaId(replicaId)
+                    .setNodeId(nodeId)
+                    .setDiskId(copy.report.status().getDiskId())
+                    .build());
+        }
+        IntStream.range(0, Topology.REGION_COUNT)
+                .mapToObj(this::selectVoter)
+                .forEach(voter -> plan.addVoters(encodeReplica(voter)));
+        return plan.addAllHolders(holders).build();
+    }
+
+    /** Returns whether every participant of {@code plan} still has a replica. */
+    boolean hasParticipants(RecoveryPlan plan) {
+        return plan.getParticipantsList().stream()
+                .allMatch(participant ->
+                        copies.stream().anyMatch(copy -> copy.report.nodeId() == participant.getNodeId()));
+    }
+
+    /** Returns whether a replica with state is on a disk that {@code plan} does not name. */
+    boolean hasStateOutside(RecoveryPlan plan) {
+        return copies.stream()
+                .anyMatch(copy -> copy.groups.stream().anyMatch(GroupStatus::getElectable)
+                        && plan.getHoldersList().stream()
+                                .noneMatch(holder -> holder.getNodeId() == copy.report.nodeId()
+                                        && holder.getDiskId()
+                                                == copy.report.status().getDiskId()));
+    }
+
+    /** The trusted replica with the newest log gets every trusted vote. A silent node may have a newer membership. */
+    private boolean mayElectLeader(int home) {
+        Membership membership = streamGroups(home)
+                .filter(group -> !group.getRecovering())
+                .max(LOG_ORDER)
+                .map(GroupStatus::getMembership)
+                .orElse(Membership.getDefaultInstance());
+        List<Copy> trusted =
+                copies.stream().filter(copy -> copy.isTrusted(home)).toList();
+        List<Integer> silentRegions = listed.stream()
+                .filter(replica -> silentNodeIds.contains(replica.nodeId()))
+                .map(Topology.Replica::region)
+                .toList();
+        if (membership.getVersion() == 0 || !silentRegions.isEmpty()) {
+            return spansQuorum(
+                    Stream.concat(silentRegions.stream(), trusted.stream().map(copy -> copy.report.region())));
+        }
+        return Quorums.computeQuorumValue(
+                        membership, id -> trusted.stream().anyMatch(copy -> copy.replicaId == id) ? 1 : 0)
+                == 1;
+    }
+
+    /** Prefers the newest replica, which no report of the lost history can remove from the map. */
+    private Topology.Replica selectVoter(int region) {
+        return listed.stream()
+                .filter(replica -> replica.region() == region)
+                .max(Comparator.comparing(this::hasCopy)
+                        .thenComparing(this::isOnMember)
+                        .thenComparingInt(Topology.Replica::id))
+                .orElseThrow();
+    }
+
+    private boolean hasCopy(Topology.Replica replica) {
+        return copies.stream().anyMatch(copy -> copy.report.nodeId() == replica.nodeId());
+    }
+
+    private boolean isOnMember(Topology.Replica replica) {
+        return topology.getNode(replica.nodeId()).state() != Topology.NodeState.REMOVED;
+    }
+
+    private Stream<GroupStatus> streamGroups(int home) {
+        return copies.stream().flatMap(copy -> copy.groups.stream()).filter(group -> group.getHome() == home);
+    }
+
+    private static boolean spansQuorum(Stream<Integer> regions) {
+        return regions.distinct().count() >= QUORUM_REGION_COUNT;
+    }
+
+    private static Voter encodeReplica(Topology.Replica replica) {
+        return Voter.newBuilder()
+                .setReplicaId(replica.id())
+                .setNodeId(replica.nodeId())
+                .setRegion(replica.region())
+                .build();
+    }
+}

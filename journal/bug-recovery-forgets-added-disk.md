@@ -1,0 +1,17 @@
+# An erasure was done while an added node's disk held the customer
+
+**Found by.** A model that tested recovery on real processes. The random runs found the variant with a lost disk.
+
+**Symptom.** After a recovery from copies that predate `node add`, the receipt named three disks, and a fourth had the contents.
+
+**Cause.** The recovered holder sets were those of the copies, plus the disks of the voters.
+
+**Fix.** The command [needs the added node](bug-added-nodes-serve-after-recovery.md), and its disk becomes a holder as a participant.
+That was not enough: if the node starts with an empty disk, no surviving state has the id of its former one, and 8 of 147 random
+runs had a receipt that omitted a disk. So each restarted group also lists every known disk on which no node runs, and a placeholder
+for each node of which no disk is known (`LostDisks`). Erasures wait until an operator retires those.
+
+**Test.** `RecoveryAfterNodeChangeTest.moveWaitsForLostDiskOfNodeThatWasAddedAfterCopies`, and the `RECEIPT` check.
+
+**Cost.** The operator must also retire the placeholder of a node that never held data. If a known node both got and lost a
+disk after the copies, that disk is in no surviving state, and is not listed.

@@ -1,0 +1,35 @@
+package io.domicile.protocol;
+
+/**
+ * The numbers that the maps of one incarnation use. A recovery can lose maps, so each incarnation has its own ranges of
+ * versions, replica ids and node ids.
+ */
+public final class MapRanges {
+    private static final long VERSIONS_PER_INCARNATION = 1_000_000_000;
+    private static final int REPLICA_IDS_PER_INCARNATION = 1_000_000;
+    private static final int NODE_IDS_PER_INCARNATION = 1_000;
+
+    private MapRanges() {}
+
+    public static long getFirstVersion(int incarnation) {
+        return incarnation * VERSIONS_PER_INCARNATION;
+    }
+
+    /** Returns the lowest id that a replica can get in {@code map} or a later version. */
+    public static int getFirstReplicaId(Topology.Jurisdiction map) {
+        // It rises with the version, so that the id of a reverted move is not reused.
+        return getIncarnation(map) * REPLICA_IDS_PER_INCARNATION
+                + (int) (map.version() % VERSIONS_PER_INCARNATION)
+                + Topology.REGION_COUNT
+                + 1;
+    }
+
+    /** Returns the lowest offset in the jurisdiction's range of ids that a node can get in {@code map} or a later version. */
+    public static int getFirstNodeOffset(Topology.Jurisdiction map) {
+        return getIncarnation(map) * NODE_IDS_PER_INCARNATION;
+    }
+
+    private static int getIncarnation(Topology.Jurisdiction map) {
+        return (int) (map.version() / VERSIONS_PER_INCARNATION);
+    }
+}

@@ -1,0 +1,318 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.FaultScript.US;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.domicile.core.catalog.ClusterView;
+import io.domicile.core.catalog.MapEdits;
+import io.domicile.core.catalog.NodeAddress;
+import io.domicile.core.catalog.Obstacles;
+import io.domicile.core.recovery.RecoveryProcedure;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ForcedRebuild;
+import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.storage.disk.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Losses of state while the map and the logs name different replicas. */
+class RecoveryAfterNodeChangeTest {
+    private static final int OBSERVATION_MILLIS = 15_000;
+
+    /** The files and the maps of one disk. */
+    private record Copy(SimulatedNode node, SimulatedDisk.Snapshot files, Topology topology) {}
+
+    private FaultScript script;
+    private MapEditor editor;
+    private List<SimulatedNode> firstNodes;
+
+    @Test
+    void keepsRestoredCopiesThatNewerMapDoesNotList() {
+        runScript(() -> {
+            List<Copy> copies = takeCopies(firstNodes);
+            firstNodes.forEach(this::replaceNode);
+
+            Runnable endLoss = restoreCopies(copies, List.of());
+            script.runForMillis(OBSERVATION_MILLIS);
+
+            assertThat(firstNodes).allMatch(node -> node.getDevice().containsMarker(script.customer));
+            recoverAndExpectValue(endLoss, "old");
+        });
+    }
+
+    @Test
+    void recoversCopiesOfNodesToWhichPartitionsHaveReturned() {
+        runScript(() -> {
+            List<Copy> copies = takeCopies(firstNodes);
+            for (SimulatedNode node : firstNodes) {
+                SimulatedNode successor = replaceNode(node);
+                editMap((topology, _) -> MapEdits.resumeNode(topology, node.machine.name));
+                drainNode(successor);
+            }
+
+            recoverAndExpectValue(restoreCopies(copies, List.of()), "old");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void recoversCopiesAfterRemovalOfTheirVoters(int removedCount) {
+        runScript(() -> {
+            List<Copy> copies = takeCopies(firstNodes.subList(removedCount, Topology.REGION_COUNT));
+            for (SimulatedNode node : firstNodes.subList(0, removedCount)) {
+                replaceNode(node);
+                editMap((topology, view) -> MapEdits.removeNode(topology, node.machine.name, view, false));
+            }
+
+            recoverAndExpectValue(restoreCopies(copies, List.of()), "old");
+        });
+    }
+
+    @Test
+    void recoversFromSecondLossDuringRegionReplacement() {
+        runScript(() -> {
+            destroyNode(firstNodes.get(0));
+            Machine spare = findSpare(0);
+            editMap((topology, view) ->
+                    MapEdits.replaceRegion(topology, "eu-1", "eu-4", List.of(createAddress(spare)), view));
+            script.cluster.getNode(spare).holdDown(true);
+            firstNodes.get(1).holdDown(true);
+            firstNodes.get(1).replaceDevice(true);
+            Runnable endLoss = script.cluster.monitor.acceptDataLoss(EU);
+            firstNodes.get(1).release();
+            script.cluster.getNode(spare).release();
+
+            recoverAndExpectValue(endLoss, "old");
+        });
+    }
+
+    @Test
+    void keepsNewerStateOfLearner() {
+        runScript(() -> {
+            SimulatedNode target = addNode(1);
+            editMap((topology, _) -> MapEdits.drainNode(topology, firstNodes.get(1).machine.name));
+            script.waitUntil(() -> !listCustomerGroups(target).isEmpty());
+            target.holdDown(true);
+            List<Copy> copies = takeCopies(firstNodes);
+            script.write(EU, "key", "newer");
+            target.release();
+            script.waitUntil(() -> listCustomerGroups(target).stream()
+                            .filter(GroupStatus::getCaughtUp)
+                            .count()
+                    == Topology.REGION_COUNT);
+
+            recoverAndExpectValue(restoreCopies(copies, List.of(target)), "newer");
+        });
+    }
+
+    @Test
+    void moveWaitsForLostDiskOfNodeThatWasAddedAfterCopies() {
+        runScript(() -> {
+            List<Copy> copies = takeCopies(firstNodes);
+            SimulatedNode added = replaceNode(firstNodes.getFirst());
+            Device lostDevice = added.getDevice();
+            Runnable endLoss = restoreCopies(copies, List.of());
+            lostDevice.retired = false;
+            script.recoverJurisdiction(EU, endLoss);
+
+            int attempt = script.startMove(EU, US);
+            script.runForMillis(OBSERVATION_MILLIS);
+
+            assertThat(script.getMove(EU, attempt).getWaitingForList())
+                    .singleElement()
+                    .asString()
+                    .contains(added.machine.name);
+            lostDevice.retired = true;
+            script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
+        });
+    }
+
+    @Test
+    void ordersNothingWhileAnotherJurisdictionKnowsAddedNode() {
+        runScript(() -> {
+            List<Copy> copies = takeCopies(firstNodes);
+            SimulatedNode added = replaceNode(firstNodes.getFirst());
+            script.runForMillis(OBSERVATION_MILLIS);
+            script.cluster.decommissionNode(added, true);
+            restoreCopies(copies, List.of());
+            script.runForMillis(OBSERVATION_MILLIS);
+            RecoveryOperator operator = script.cluster.getRecoveryOperator(EU);
+            firstNodes.forEach(node -> operator.sendOrder(node, ForcedRebuild.getDefaultInstance()));
+            script.runForMillis(1_000);
+
+            RecoveryProcedure procedure = new RecoveryProcedure(List.of("us", "br"), List.of());
+            assertThatThrownBy(() -> procedure.planOrder(script.cluster.scenario.topology(), operator.listReports()))
+                    .hasMessageContaining("ids [" + added.nodeId + "]");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void revertsMoveWhoseTargetIsRemoved(boolean isTargetPromoted) {
+        runScript(() -> {
+            SimulatedNode source = firstNodes.get(1);
+            SimulatedNode target = addNode(1);
+            editMap((topology, _) -> MapEdits.drainNode(topology, source.machine.name));
+            script.waitUntil(() -> listCustomerGroups(target).stream().anyMatch(GroupStatus::getElectable));
+            if (isTargetPromoted) {
+                // The group that the first node leads cannot promote the target.
+                script.cutLinks((from, to) -> from == target.machine && to == firstNodes.getFirst().machine);
+                script.waitUntil(() -> listCustomerGroups(target).stream()
+                        .anyMatch(group -> group.getMembership().getVotersList().stream()
+                                .anyMatch(voter -> voter.getNodeId() == target.nodeId)));
+            }
+            destroyNode(target);
+            editMap((topology, _) -> MapEdits.resumeNode(topology, source.machine.name));
+            editMap((topology, view) -> MapEdits.removeNode(topology, target.machine.name, view, true));
+            waitForChanges();
+            script.waitUntilSettled();
+
+            firstNodes.get(2).holdDown(true);
+            assertThat(script.call(EU, script.createRehome(1)).hasFailure()).isFalse();
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    @Test
+    void drainNamesReplacedDisk() {
+        runScript(() -> {
+            SimulatedNode node = firstNodes.getFirst();
+            long replacedDiskId = node.getDevice().diskId;
+            node.holdDown(true);
+            node.replaceDevice(false);
+            node.release();
+            addNode(0);
+            editMap((topology, _) -> MapEdits.drainNode(topology, node.machine.name));
+            script.waitUntil(() -> script.cluster
+                    .maps
+                    .getTopology()
+                    .listPartitions(node.nodeId)
+                    .isEmpty());
+
+            List<String> obstacles = new ArrayList<>();
+            editMap((topology, view) -> {
+                if (view.liveNodeIds().size() < script.cluster.listNodes(EU).size()) {
+                    throw new IllegalArgumentException("a node has not reported yet");
+                }
+                obstacles.addAll(Obstacles.listObstacles(topology, topology.getNode(node.nodeId), view));
+                return topology.jurisdictions().get(EU);
+            });
+
+            assertThat(obstacles).containsOnly("its replaced disk %016x to be retired".formatted(replacedDiskId));
+        });
+    }
+
+    private void runScript(Runnable steps) {
+        FaultScript.run(running -> {
+            script = running;
+            editor = new MapEditor(script.cluster, EU);
+            firstNodes = script.cluster.listNodes(EU);
+            steps.run();
+        });
+    }
+
+    private void editMap(BiFunction<Topology, ClusterView, Topology.Jurisdiction> edit) {
+        editor.addEdit("edit the map", false, edit);
+        script.waitUntil(() -> editor.findPendingEdit() == null);
+    }
+
+    private Machine findSpare(int region) {
+        return script.cluster.listSpares(EU).stream()
+                .filter(spare -> spare.region == region)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static NodeAddress createAddress(Machine spare) {
+        return new NodeAddress(spare.name, spare.name, 1, 2, 3);
+    }
+
+    private SimulatedNode addNode(int region) {
+        Machine spare = findSpare(region);
+        editMap((topology, _) -> MapEdits.addNode(topology, "eu-" + (region + 1), createAddress(spare)));
+        return script.cluster.getNode(spare);
+    }
+
+    /** Moves all replicas of {@code node} to a new node, and returns that. */
+    private SimulatedNode replaceNode(SimulatedNode node) {
+        SimulatedNode successor = addNode(node.machine.region);
+        drainNode(node);
+        return successor;
+    }
+
+    private void drainNode(SimulatedNode node) {
+        editMap((topology, _) -> MapEdits.drainNode(topology, node.machine.name));
+        waitForChanges();
+    }
+
+    private void destroyNode(SimulatedNode node) {
+        script.cluster.decommissionNode(node, true);
+        node.getDevice().retired = true;
+        script.runForMillis(OBSERVATION_MILLIS);
+        script.cluster.listNodes(EU).forEach(script.cluster.getRecoveryOperator(EU)::retireDestroyedDisks);
+    }
+
+    private void waitForChanges() {
+        long deadlineMillis = script.getNowMillis() + 120_000;
+        while (script.cluster.maps.findUnfinishedChange(script.cluster.nodes) != null
+                && script.getNowMillis() < deadlineMillis) {
+            script.runForMillis(200);
+        }
+        assertThat(script.cluster.maps.findUnfinishedChange(script.cluster.nodes))
+                .isNull();
+    }
+
+    private List<GroupStatus> listCustomerGroups(SimulatedNode node) {
+        int partition = script.cluster.scenario.topology().getPartition(script.customer.digest());
+        return script.listGroups(node).stream()
+                .filter(group -> group.getPartition() == partition)
+                .toList();
+    }
+
+    private List<Copy> takeCopies(List<SimulatedNode> nodes) {
+        script.runForMillis(3_000);
+        return nodes.stream()
+                .map(node -> new Copy(node, node.getDevice().disk.takeSnapshot(), node.getDevice().topology))
+                .toList();
+    }
+
+    /** Restarts all nodes: {@code intactNodes} on their disks, and the others on {@code copies} or on empty disks. */
+    private Runnable restoreCopies(List<Copy> copies, List<SimulatedNode> intactNodes) {
+        List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+        nodes.forEach(node -> node.holdDown(true));
+        for (Copy copy : copies) {
+            copy.node.getDevice().disk.restoreSnapshot(copy.files);
+            copy.node.getDevice().topology = copy.topology;
+            copy.node.markUntrusted();
+        }
+        nodes.stream()
+                .filter(node -> !intactNodes.contains(node) && copies.stream().noneMatch(copy -> copy.node == node))
+                .forEach(node -> node.replaceDevice(true));
+        Runnable endLoss = script.cluster.monitor.acceptDataLoss(EU);
+        nodes.forEach(SimulatedNode::release);
+        return endLoss;
+    }
+
+    /** Recovers, and requires {@code expectedValue} and a later write to survive a restart and the loss of a region. */
+    private void recoverAndExpectValue(Runnable endLoss, String expectedValue) {
+        script.recoverJurisdiction(EU, endLoss);
+        waitForChanges();
+        assertThat(script.read(EU, "key")).isEqualTo(expectedValue);
+        script.write(EU, "later", "acknowledged");
+
+        List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+        nodes.forEach(node -> node.holdDown(true));
+        nodes.stream().filter(node -> node.machine.region != 2).forEach(SimulatedNode::release);
+        script.runForMillis(OBSERVATION_MILLIS);
+
+        assertThat(script.read(EU, "key")).isEqualTo(expectedValue);
+        assertThat(script.read(EU, "later")).isEqualTo("acknowledged");
+    }
+}
