@@ -154,7 +154,7 @@ class AccessTest extends ClusterFixture {
 
     @Test
     void anErasureWaitsForTheRenewalOfAnExpiredNodeCertificate() throws IOException, InterruptedException {
-        nodes.startJurisdictions("eu");
+        nodes.startJurisdictions("eu", "us");
         DomicileClient admin = nodes.openClient("eu-admin");
         admin.createCustomer("eu:1", "eu-1").join();
         cluster.issueNodeCertificate("eu-3-0", Duration.ofSeconds(6));
